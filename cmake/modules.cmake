@@ -1,0 +1,11 @@
+# Defines the library chainps_<name> from src/<name>/. The remaining arguments are its dependencies.
+function(chainps_add_module name)
+  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/*.cc)
+  if(sources)
+    add_library(chainps_${name} STATIC ${sources})
+    target_link_libraries(chainps_${name} PUBLIC ${ARGN})
+  else()
+    add_library(chainps_${name} INTERFACE)
+    target_link_libraries(chainps_${name} INTERFACE ${ARGN})
+  endif()
+endfunction()

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "chainps/status.h"
+
+namespace chainps {
+
+inline constexpr uint32_t kMaxDim = 65536;
+
+enum class OptimizerKind : uint32_t { kSgd, kAdagrad, kRowWiseAdagrad, kAdam, kFtrl };
+
+/// The update rule of a table. An optimizer ignores the fields that do not name it.
+struct Optimizer {
+  OptimizerKind kind = OptimizerKind::kSgd;
+  float learning_rate = 0.01F;
+  float epsilon = 0;              // adagrad, rowwise_adagrad, adam
+  float initial_accumulator = 0;  // adagrad, rowwise_adagrad, ftrl
+  double beta1 = 0;               // adam
+  double beta2 = 0;               // adam
+  float l1 = 0;                   // ftrl
+  float l2 = 0;                   // ftrl
+  float beta = 0;                 // ftrl
+
+  static Optimizer make_sgd(float learning_rate);
+  static Optimizer make_adagrad(float learning_rate, float epsilon = 1e-10F, float initial_accumulator = 0);
+  static Optimizer make_rowwise_adagrad(float learning_rate, float epsilon = 1e-8F, float initial_accumulator = 0);
+  static Optimizer make_adam(float learning_rate, double beta1 = 0.9, double beta2 = 0.999, float epsilon = 1e-8F);
+  static Optimizer make_ftrl(float learning_rate, float l1 = 0, float l2 = 0, float beta = 0,
+                             float initial_accumulator = 0.1F);
+
+  bool operator==(const Optimizer&) const = default;
+};
+
+/// Returns "sgd", "adagrad", "rowwise_adagrad", "adam" or "ftrl".
+std::string_view get_optimizer_name(OptimizerKind kind);
+
+enum class InitializerKind : uint32_t { kConstant, kUniform, kNormal };
+
+/// The value of a row that was never pushed: a pure function of (seed, table name, id). The default is zeros.
+struct Initializer {
+  InitializerKind kind = InitializerKind::kConstant;
+  float offset = 0;  // The constant, the lower bound or the mean.
+  float scale = 0;   // The width of the interval or the standard deviation.
+  uint64_t seed = 0;
+
+  static Initializer make_constant(float value) { return {InitializerKind::kConstant, value}; }
+  static Initializer make_uniform(float low, float high, uint64_t seed = 0) {
+    return {InitializerKind::kUniform, low, high - low, seed};
+  }
+  static Initializer make_normal(float mean, float standard_deviation, uint64_t seed = 0) {
+    return {InitializerKind::kNormal, mean, standard_deviation, seed};
+  }
+
+  bool operator==(const Initializer&) const = default;
+};
+
+/// The definition of a table. A dense tensor is a table whose row i holds elements [i * dim, (i + 1) * dim).
+struct TableSpec {
+  std::string name;
+  uint32_t dim = 0;
+  Optimizer optimizer;
+  Initializer initializer;
+  std::vector<uint64_t> tensor_shape;  // Empty for a sparse table.
+
+  bool operator==(const TableSpec&) const = default;
+};
+
+/// Returns kInvalidArgument, naming the parameter and its value, unless servers can store `spec`.
+Status validate_table_spec(const TableSpec& spec);
+
+}  // namespace chainps

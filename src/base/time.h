@@ -1,0 +1,13 @@
+#pragma once
+
+#include <chrono>
+
+namespace chainps {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+/// Protocol modules read the time from their Transport, never from the clock.
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+}  // namespace chainps

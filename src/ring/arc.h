@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/hash.h"
+#include "base/ids.h"
+
+namespace chainps {
+
+using RingPosition = uint64_t;
+
+constexpr RingPosition get_ring_position(TableId table, uint64_t id) {
+  return mix_bits(id + mix_bits(uint64_t{to_underlying(table)} + 1));
+}
+
+/// The ring positions from `first` to `last`, inclusive. One token is always at the maximum, so no arc wraps.
+struct Arc {
+  RingPosition first = 0;
+  RingPosition last = UINT64_MAX;
+
+  [[nodiscard]] constexpr bool contains(RingPosition position) const { return first <= position && position <= last; }
+  [[nodiscard]] constexpr bool contains(const Arc& other) const { return first <= other.first && other.last <= last; }
+
+  auto operator<=>(const Arc&) const = default;
+};
+
+}  // namespace chainps

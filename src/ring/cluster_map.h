@@ -1,0 +1,108 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "chainps/status.h"
+#include "ring/arc.h"
+
+namespace chainps {
+
+/// What a server process states about itself. Constant for the life of the process.
+struct ServerInfo {
+  ServerId id{};
+  std::string name;     // Chosen by the operator; survives restarts.
+  std::string address;  // Advertised host:port.
+  std::string metrics_address;
+  std::string failure_domain;
+  uint32_t pid = 0;
+  uint32_t thread_count = 1;
+  bool starts_as_spare = false;
+
+  bool operator==(const ServerInfo&) const = default;
+};
+
+enum class ServerState : uint32_t {
+  kServing,
+  kSpare,
+  kDraining,
+  kEvicted,  // Unreachable, but possibly alive.
+  kCrashed,  // Confirmed dead.
+};
+
+struct ServerRecord {
+  ServerInfo info;
+  ServerState state = ServerState::kServing;
+
+  bool operator==(const ServerRecord&) const = default;
+};
+
+/// An evicted member that may still hold a complete replica.
+struct Standby {
+  ServerId server{};
+  Epoch eviction_epoch = 0;  // The first epoch in which it was not a member.
+
+  bool operator==(const Standby&) const = default;
+};
+
+struct EpochJoiners {
+  Epoch epoch = 0;
+  std::vector<ServerId> joiners;
+
+  bool operator==(const EpochJoiners&) const = default;
+};
+
+/// In a rebuild epoch, the standby `target` merges the joiner logs of `sources` into its replica.
+struct Rebuild {
+  ServerId target{};
+  std::vector<ServerId> sources;
+
+  bool operator==(const Rebuild&) const = default;
+};
+
+/// One range in one epoch. A change of arc, members, joiners or rebuild, or a new standby, needs a new epoch.
+struct RangeConfig {
+  RangeId id{};
+  Arc arc;
+  Epoch epoch = 0;
+  ServerId owner{};               // Owns the token at arc.last.
+  uint32_t thread_key = 0;        // Selects the server thread. Both halves of a split inherit it.
+  std::vector<ServerId> members;  // Head first. Empty in a rebuild epoch.
+  std::vector<ServerId> joiners;
+  std::vector<Standby> standbys;             // Joiners keep their logs while this is not empty.
+  std::vector<EpochJoiners> joiner_history;  // Each serving epoch since the oldest standby's eviction.
+  std::optional<Rebuild> rebuild;
+  bool is_lost = false;
+
+  [[nodiscard]] bool has_member(ServerId server) const;
+  [[nodiscard]] bool has_joiner(ServerId server) const;
+  [[nodiscard]] const Standby* find_standby(ServerId server) const;
+  [[nodiscard]] uint32_t get_thread_index(const ServerInfo& server) const { return thread_key % server.thread_count; }
+
+  bool operator==(const RangeConfig&) const = default;
+};
+
+/// The configuration that the managers decide and that servers and clients follow.
+struct ClusterMap {
+  ClusterId cluster_id{};
+  MapVersion version = 0;         // 0: no map yet.
+  std::vector<uint64_t> lineage;  // The random proposal tags of the latest versions, this one last.
+  uint32_t replica_count = 3;
+  std::vector<ServerRecord> servers;  // Includes every member, joiner, standby and rebuild source.
+  std::vector<RangeConfig> ranges;    // In ring order, covering the ring. Empty until enough servers have started.
+
+  [[nodiscard]] const ServerRecord* find_server(ServerId server) const;
+  [[nodiscard]] const RangeConfig* find_range(RangeId range) const;
+  /// Returns the index in `ranges` of the range that contains `position`.
+  [[nodiscard]] size_t find_range_index(RingPosition position) const;
+
+  bool operator==(const ClusterMap&) const = default;
+};
+
+/// Returns an error unless `next` is well formed, is newer than `current` and does not conflict with it.
+Status validate_successor_map(const ClusterMap& current, const ClusterMap& next);
+
+}  // namespace chainps

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+#include "chainps/status.h"
+#include "ring/cluster_map.h"
+#include "wire/frame.h"
+
+// Messages between a server and its clients or the managers, encoded by wire/codec.h.
+namespace chainps {
+
+/// A client's first frame on each connection to a server thread. A tail replies on the connections that named the
+/// request's client, and through the head if there is none.
+struct ClientHello {
+  static constexpr FrameType kType = FrameType::kClientHello;
+  ClusterId cluster_id{};
+  ClientId client{};
+  bool coalesce = true;
+};
+
+/// A head reports a worker with staged fragments whose owner has sent it no frame for this long.
+inline constexpr Duration kOwnerSilenceTimeout = 5s;
+
+struct ClientHeartbeat {
+  static constexpr FrameType kType = FrameType::kClientHeartbeat;
+};
+
+/// The last frame before the sender closes the connection.
+struct ConnectionError {
+  static constexpr FrameType kType = FrameType::kConnectionError;
+  Status status;
+};
+
+/// Sent once to each client by a server that heads, or headed, a range whose epoch has changed.
+struct MapNotice {
+  static constexpr FrameType kType = FrameType::kMapNotice;
+  MapVersion version = 0;
+};
+
+/// Servers and managers answer with a MapUpdate if their map is newer than `known_version`, and otherwise not at all.
+struct MapRequest {
+  static constexpr FrameType kType = FrameType::kMapRequest;
+  MapVersion known_version = 0;
+};
+
+struct MapUpdate {
+  static constexpr FrameType kType = FrameType::kMapUpdate;
+  ClusterMap map;
+};
+
+enum class ReplicaPhase : uint32_t {
+  kIdle,           // Holds only a standby or a joiner log.
+  kSyncing,        // A member that waits for SYNC.
+  kServing,        // A member.
+  kCopying,        // A joiner, or the target of a rebuild.
+  kCaughtUp,       // A joiner or rebuild target that may become a member of the next epoch.
+  kStreamBroken,   // A tail that lost a joiner's stream. Only a new epoch resumes the range.
+  kRebuildFailed,  // A rebuild target whose sources do not cover its log.
+};
+
+struct ReplicaReport {
+  RangeId range{};
+  Epoch epoch = 0;
+  ReplicaPhase phase{};
+  LogIndex applied_index = 0;
+  uint64_t row_count = 0;
+  uint64_t state_bytes = 0;  // Values plus optimizer state. A joiner reports what it has copied.
+};
+
+/// The health of the link to one chain neighbour. Time in which the reporter itself was paused does not count.
+struct LinkReport {
+  ServerId peer{};
+  Duration silence{};  // Since the last frame from the peer, or since the link was first needed.
+  Duration lag{};      // The latest ping's round trip, or the age of the unanswered ping if that is greater.
+};
+
+inline constexpr Duration kHeartbeatInterval = 50ms;
+
+/// Each server thread connects to every manager, and sends this every kHeartbeatInterval and when a phase changes.
+/// The first one registers the server. A manager answers with a MapUpdate if `map_version` is behind.
+struct ServerHeartbeat {
+  static constexpr FrameType kType = FrameType::kServerHeartbeat;
+  ServerInfo server;
+  uint32_t thread_index = 0;
+  ClusterId cluster_id{};  // 0 before the first map.
+  MapVersion map_version = 0;
+  uint64_t allocated_bytes = 0;  // Rows and indexes of the whole process.
+  uint64_t memory_limit_bytes = 0;
+  std::vector<ReplicaReport> replicas;
+  std::vector<LinkReport> links;
+  std::vector<WorkerId> abandoned_workers;  // Have staged fragments, and a disconnected or silent owner.
+};
+
+/// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.
+struct PrefaultHint {
+  static constexpr FrameType kType = FrameType::kPrefaultHint;
+  uint64_t total_bytes = 0;
+};
+
+}  // namespace chainps

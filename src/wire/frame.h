@@ -1,0 +1,102 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/units.h"
+
+namespace chainps {
+
+static_assert(std::endian::native == std::endian::little, "frames are little-endian structs");
+
+inline constexpr uint32_t kProtocolVersion = 1;
+/// The limit on the ids and values of one push, and on the values of one reply.
+inline constexpr size_t kMaxPayloadBytes = 256 * kMiB;
+inline constexpr size_t kMaxFrameBytes = kMaxPayloadBytes + 4 * kMiB;
+inline constexpr size_t kFrameAlignment = 8;
+
+enum class FrameType : uint32_t {
+  // wire/request.h
+  kRequest = 1,
+  kReply,
+
+  // wire/control_messages.h
+  kClientHello = 16,
+  kClientHeartbeat,
+  kConnectionError,
+  kMapNotice,
+  kMapRequest,
+  kMapUpdate,
+  kServerHeartbeat,
+  kPrefaultHint,
+
+  // wire/chain_messages.h
+  kLinkHello = 48,
+  kLinkPing,
+  kRelayedReply,
+  kLogOffer,
+  kSync,
+  kAcknowledge,
+  kStreamBegin,
+  kStreamFragment,
+  kStreamChunk,
+  kStreamApply,
+  kStreamEnd,
+  kStreamEcho,
+  kJoinerLogRequest,
+  kJoinerLogBatch,
+
+  // wire/manager_messages.h
+  kOpenSessionRequest = 96,
+  kOpenSessionResponse,
+  kTableRequest,
+  kTableResponse,
+
+  // wire/admin_messages.h
+  kStatusRequest = 128,
+  kStatusResponse,
+};
+
+/// Starts every frame.
+struct FrameHeader {
+  uint32_t size = 0;  // Of the whole frame, this header included.
+  FrameType type{};
+};
+
+constexpr bool is_valid_frame_size(size_t size) {
+  return size >= sizeof(FrameHeader) && size <= kMaxFrameBytes && size % kFrameAlignment == 0;
+}
+
+/// Views the start of `frame`, whose size the caller has checked, as a fixed-layout struct.
+template <class Header>
+Header& get_header(const Buffer& frame) {
+  return *reinterpret_cast<Header*>(frame.data());
+}
+
+inline FrameType get_frame_type(const Buffer& frame) { return get_header<FrameHeader>(frame).type; }
+
+/// Allocates a frame of `size` bytes, header included, plus zeroed padding. The caller fills in the rest.
+inline Buffer allocate_frame(FrameType type, size_t size) {
+  Buffer frame = Buffer::allocate(round_up(size, kFrameAlignment));
+  reinterpret_cast<uint64_t*>(frame.data() + frame.size())[-1] = 0;
+  get_header<FrameHeader>(frame) = {static_cast<uint32_t>(frame.size()), type};
+  return frame;
+}
+
+/// Allocates a frame that starts with the fixed-layout `header`, followed by `body_bytes` for the caller to fill in.
+template <class Header>
+Buffer allocate_frame(Header header, size_t body_bytes) {
+  Buffer frame = allocate_frame(Header::kType, sizeof(Header) + body_bytes);
+  header.frame = get_header<FrameHeader>(frame);
+  get_header<Header>(frame) = header;
+  return frame;
+}
+
+/// Returns what follows a fixed-layout header, padding included.
+template <class Header>
+std::span<std::byte> get_body(const Buffer& frame) {
+  return frame.get_bytes().subspan(sizeof(Header));
+}
+
+}  // namespace chainps

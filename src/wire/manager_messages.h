@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "ring/cluster_map.h"
+#include "wire/request.h"
+
+// Calls from a client to any manager, encoded by wire/codec.h. No hello precedes them, and all may be repeated.
+// Each request starts with `call_id`, and each response with `call_id` and `status`.
+// After kUnavailable the client tries another manager.
+namespace chainps {
+
+struct OpenSessionRequest {
+  static constexpr FrameType kType = FrameType::kOpenSessionRequest;
+  uint64_t call_id = 0;
+};
+
+struct OpenSessionResponse {
+  static constexpr FrameType kType = FrameType::kOpenSessionResponse;
+  uint64_t call_id = 0;
+  Status status;          // kUnavailable until the map has ranges.
+  OwnerNumber owner = 0;  // Higher than any number that any manager returned before the request was sent.
+  ClusterMap map;
+};
+
+enum class TableAction : uint32_t { kCreate, kGet, kList, kDrop };
+
+struct TableRequest {
+  static constexpr FrameType kType = FrameType::kTableRequest;
+  uint64_t call_id = 0;
+  TableAction action{};
+  TableSpec spec;  // kGet and kDrop use only the name.
+};
+
+struct TableResponse {
+  static constexpr FrameType kType = FrameType::kTableResponse;
+  uint64_t call_id = 0;
+  Status status;
+  std::vector<TableRecord> tables;
+};
+
+}  // namespace chainps

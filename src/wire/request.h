@@ -1,0 +1,141 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+#include "base/ids.h"
+#include "chainps/table_spec.h"
+#include "ring/arc.h"
+#include "wire/frame.h"
+
+// Requests to a range, and their replies. Every request that the head admits becomes a log entry: the head fills in
+// `epoch` and `index`, the same bytes travel down the chain, and the tail replies when it applies them.
+namespace chainps {
+
+/// A push may be staged only if its sequence is at most this far beyond the commit that the range knows.
+inline constexpr uint64_t kMaxPendingPushes = 16;
+
+/// Every operation first applies the request's `commit`, if the worker has a session record.
+enum class Operation : uint16_t {
+  kStage,         // Body: sections with values (wire/sections.h).
+  kPull,          // Body: sections without values. Reply: the float32 values of all rows, in request order.
+  kCommit,        // No body.
+  kFence,         // Body: FenceRequest. Reply: FenceReply.
+  kResolve,       // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
+  kCloseSession,  // No body. Deletes an anonymous worker's record. Send it only after a flush.
+  kBarrier,       // No body. Reply: BarrierReply.
+  kCreateTable,   // Body: TableRecord.
+  kDropTable,     // Body: TableId.
+  kDigest,        // Body: DigestCursor. Every member replies, with a DigestReply.
+};
+
+/// RequestHeader::flags: the client cannot hear the tail, so the reply returns along the chain.
+inline constexpr uint16_t kReplyThroughHead = 1;
+/// RequestHeader::flags, for atomicity = "range": the fragment is applied on arrival, and only its header is staged.
+inline constexpr uint16_t kApplyOnArrival = 2;
+
+struct RequestHeader {
+  static constexpr FrameType kType = FrameType::kRequest;
+
+  FrameHeader frame;
+  RangeId range{};
+  Operation operation{};
+  uint16_t flags = 0;
+  Epoch epoch = 0;     // From a client: the epoch in its map. On a chain link: the sender's epoch.
+  LogIndex index = 0;  // Assigned by the head.
+  Arc arc;
+  ClientId client{};
+  uint64_t request_id = 0;  // Opaque to servers.
+  WorkerId worker{};
+  Ballot ballot;
+  Commit commit;
+  // kStage only:
+  uint64_t sequence = 0;
+  uint64_t step = 0;
+  uint64_t total_row_count = 0;  // Over all fragments of the push.
+};
+static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representations_v<RequestHeader>);
+
+enum class ReplyCode : uint16_t {
+  kOk,
+  kRetry,           // Overload or reconfiguration. Send the same request again after a delay.
+  kWrongRoute,      // This server is not the head of that arc. Body: its MapVersion.
+  kStaleBallot,     // The session is not open under `ballot`, or has a higher one. Body: the record's Ballot.
+  kSuperseded,      // kFence: the record has a higher owner.
+  kNoSession,       // There is no record and none may be created. An anonymous worker needs a new owner number.
+  kUnknownTable,    // Send kCreateTable to this range, then the request again. Body: TableId.
+  kDroppedTable,    // Body: TableId.
+  kInvalidRequest,  // Body: a std::string that names the cause.
+  kMemoryLimit,     // The fragment would create rows on a full server. Body: a std::string that names the cause.
+};
+
+struct ReplyHeader {
+  static constexpr FrameType kType = FrameType::kReply;
+
+  FrameHeader frame;
+  RangeId range{};
+  Operation operation{};
+  ReplyCode code{};
+  ClientId client{};
+  uint64_t request_id = 0;
+  LogIndex index = 0;  // Of the request's entry; 0 if the head refused it. Both halves of a split continue the index.
+  Ballot ballot;       // Echoed from the request.
+};
+static_assert(std::has_unique_object_representations_v<ReplyHeader>);
+
+inline ReplyHeader make_reply_header(const RequestHeader& request, ReplyCode code) {
+  return {
+      {}, request.range, request.operation, code, request.client, request.request_id, request.index, request.ballot};
+}
+
+struct FenceRequest {
+  OwnerNumber owner = 0;  // 0, from a manager, leaves the owner unchanged and creates no record.
+};
+
+struct StagedSummary {
+  uint64_t sequence = 0;
+  uint64_t step = 0;
+  uint64_t row_count = 0;
+  uint64_t total_row_count = 0;
+};
+
+struct FenceReply {
+  Commit commit;
+  std::vector<StagedSummary> staged;
+};
+
+/// sync() is complete on a range once `oldest_staged_index` exceeds the index of its first barrier there.
+struct BarrierReply {
+  LogIndex oldest_staged_index = 0;  // UINT64_MAX if no fragment awaits its commit.
+};
+
+struct TableRecord {
+  TableId id{};
+  TableSpec spec;
+
+  bool operator==(const TableRecord&) const = default;
+};
+
+/// A position in a scan of a range's state. The scan starts at the default value.
+struct DigestCursor {
+  TableId table{};
+  uint64_t row_index = 0;
+
+  bool operator==(const DigestCursor&) const = default;
+};
+
+/// Replicas are identical if their replies with equal ReplyHeader::index agree throughout a scan.
+struct DigestReply {
+  ServerId server{};
+  uint64_t digest = 0;
+  uint64_t row_count = 0;
+  DigestCursor next;
+  bool is_last = false;
+};
+
+/// Checks everything about a kRequest frame that does not depend on the range's state.
+Status validate_request(const Buffer& frame);
+
+}  // namespace chainps

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "wire/request.h"
+
+// The body of a kStage or kPull request is a sequence of sections, one per table:
+// a SectionHeader, row_count 64-bit ids, then (unless kRead) row_count * dim float32 values, zero-padded to 8 bytes.
+namespace chainps {
+
+/// No table has this id. An empty push sends one row of it, with id 0 and dim 0, which is counted but never stored.
+inline constexpr TableId kPlaceholderTable{0};
+
+enum class SectionKind : uint32_t {
+  kRead,       // In kPull.
+  kGradients,  // In kStage: one optimizer step per row.
+  kAssign,     // In kStage: overwrites the rows and resets their optimizer state.
+};
+
+struct SectionHeader {
+  TableId table{};
+  SectionKind kind{};
+  uint32_t row_count = 0;
+  uint32_t dim = 0;
+  float learning_rate = 0;  // For kGradients. The client fills in the table's default.
+  uint32_t reserved = 0;
+
+  [[nodiscard]] size_t get_value_count() const { return kind == SectionKind::kRead ? 0 : size_t{row_count} * dim; }
+  [[nodiscard]] size_t get_section_bytes() const {
+    return sizeof(SectionHeader) + row_count * sizeof(uint64_t) +
+           round_up(get_value_count() * sizeof(float), kFrameAlignment);
+  }
+};
+
+/// A view of one section in a frame.
+struct Section {
+  const SectionHeader& header;
+  std::span<uint64_t> ids;
+  std::span<float> values;
+};
+
+inline Section view_section(std::byte* position) {
+  const auto& header = *reinterpret_cast<const SectionHeader*>(position);
+  auto* ids = reinterpret_cast<uint64_t*>(position + sizeof(SectionHeader));
+  return {
+      header, {ids, header.row_count}, {reinterpret_cast<float*>(ids + header.row_count), header.get_value_count()}};
+}
+
+/// Writes `header` and the padding at `position`, and advances it. The caller fills in the returned ids and values.
+inline Section append_section(std::byte*& position, const SectionHeader& header) {
+  std::byte* start = std::exchange(position, position + header.get_section_bytes());
+  reinterpret_cast<uint32_t*>(position)[-1] = 0;
+  *reinterpret_cast<SectionHeader*>(start) = header;
+  return view_section(start);
+}
+
+/// Calls `visitor` with each Section of a valid kStage or kPull request.
+template <class Visitor>
+void for_each_section(const Buffer& request, const Visitor& visitor) {
+  for (size_t offset = sizeof(RequestHeader); offset < request.size();) {
+    const Section section = view_section(request.data() + offset);
+    offset += section.header.get_section_bytes();
+    visitor(section);
+  }
+}
+
+/// Returns a copy of a valid request of any operation, addressed to `range`, with only the rows in `arc`.
+Buffer restrict_request(const Buffer& request, RangeId range, const Arc& arc);
+
+}  // namespace chainps

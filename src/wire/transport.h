@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <utility>
+
+#include "base/buffer.h"
+#include "base/time.h"
+
+namespace chainps {
+
+/// Never reused by a transport. The value 0 means no connection.
+enum class ConnectionId : uint64_t {};
+enum class TimerId : uint64_t {};
+
+/// One event loop of a process.
+struct Endpoint {
+  std::string address;  // host:port
+  uint32_t thread_index = 0;
+
+  bool operator==(const Endpoint&) const = default;
+};
+
+enum class CloseReason : uint8_t {
+  kOrderly,          // The peer sent FIN on an open connection.
+  kRefused,          // The connection attempt was refused.
+  kBroken,           // A reset, a timeout, an unreachable host or any other failure.
+  kMalformed,        // A frame had an invalid size, or the peer has another protocol version.
+  kUnauthenticated,  // The peer has other credentials.
+};
+
+enum class SendMode : uint8_t {
+  kBatched,    // The default. The frames of one loop iteration share a socket write.
+  kImmediate,  // Each frame is its own socket write (coalesce = false).
+  kChainLink,  // Batched, and served before other connections, because it carries the traffic of many clients.
+};
+
+/// Receives the events of connections. A transport never calls it from inside one of the transport's own methods.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  /// An outgoing or accepted connection is established and authenticated.
+  virtual void handle_open(ConnectionId /*connection*/) {}
+  /// `frame` is one whole frame of valid size, aligned to 8. The handler may keep it and modify it.
+  virtual void handle_frame(ConnectionId connection, Buffer frame) = 0;
+  /// The last event of a connection or of a failed attempt. Not called after Transport::close_connection().
+  virtual void handle_close(ConnectionId connection, CloseReason reason) = 0;
+};
+
+/// All that protocol code sees of the outside: ordered connections, a monotonic clock, timers and random numbers.
+/// The event loop and the simulator implement it. Single-threaded. Calls on a closed connection do nothing.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  /// Starts to connect. Frames may be sent at once; they are queued until the connection is open.
+  virtual ConnectionId open_connection(const Endpoint& endpoint, ConnectionHandler& handler) = 0;
+  /// Writes what the socket accepts of the queued frames, then closes.
+  virtual void close_connection(ConnectionId connection) = 0;
+  virtual void set_send_mode(ConnectionId connection, SendMode mode) = 0;
+  /// Queues one whole frame without copying it. The caller must not modify the bytes afterwards.
+  virtual void send_frame(ConnectionId connection, Buffer frame) = 0;
+  [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
+
+  /// The time at which the current loop iteration began.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  virtual uint64_t generate_random() = 0;
+
+  // Use these through Timer.
+  virtual TimerId create_timer(std::function<void()> callback) = 0;
+  /// Replaces the timer's deadline. TimePoint::max() disarms it.
+  virtual void set_timer(TimerId timer, TimePoint deadline) = 0;
+  /// May be called from the timer's own callback.
+  virtual void destroy_timer(TimerId timer) = 0;
+};
+
+/// A one-shot timer that can be armed repeatedly.
+///
+/// A loop iteration handles input, runs the due timers, then writes the batched frames. A zero delay set while handling
+/// input therefore means "at the end of this batch"; set by a timer callback, it means "in the next iteration".
+class Timer {
+ public:
+  Timer(Transport& transport, std::function<void()> callback)
+      : transport_(transport), id_(transport.create_timer([this, callback = std::move(callback)] {
+          deadline_ = TimePoint::max();
+          callback();
+        })) {}
+  ~Timer() { transport_.destroy_timer(id_); }
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+
+  void set_deadline(TimePoint deadline) {
+    deadline_ = deadline;
+    transport_.set_timer(id_, deadline);
+  }
+  /// Arms the timer, unless it is already due to fire sooner.
+  void fire_within(Duration delay) {
+    if (const TimePoint deadline = transport_.get_time() + delay; deadline < deadline_) set_deadline(deadline);
+  }
+  void cancel() { set_deadline(TimePoint::max()); }
+
+ private:
+  Transport& transport_;
+  TimerId id_;
+  TimePoint deadline_ = TimePoint::max();
+};
+
+}  // namespace chainps
