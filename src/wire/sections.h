@@ -6,7 +6,7 @@
 #include "wire/request.h"
 
 // The body of a kStage or kPull request is a sequence of sections, one per table:
-// a SectionHeader, row_count 64-bit ids, then (unless kRead) row_count * dim float32 values, zero-padded to 8 bytes.
+// a SectionHeader, row_count 64-bit ids, then (in kStage) row_count * dim float32 values, zero-padded to 8 bytes.
 namespace chainps {
 
 /// No table has this id. An empty push sends one row of it, with id 0 and dim 0, which is counted but never stored.
@@ -14,6 +14,7 @@ inline constexpr TableId kPlaceholderTable{0};
 
 enum class SectionKind : uint32_t {
   kRead,       // In kPull.
+  kReadState,  // In kPull: reads the optimizer state. `dim` is the number of 4-byte words of state per row.
   kGradients,  // In kStage: one optimizer step per row.
   kAssign,     // In kStage: overwrites the rows and resets their optimizer state.
 };
@@ -26,7 +27,8 @@ struct SectionHeader {
   float learning_rate = 0;  // For kGradients. The client fills in the table's default.
   uint32_t reserved = 0;
 
-  [[nodiscard]] size_t get_value_count() const { return kind == SectionKind::kRead ? 0 : size_t{row_count} * dim; }
+  [[nodiscard]] bool is_read() const { return kind == SectionKind::kRead || kind == SectionKind::kReadState; }
+  [[nodiscard]] size_t get_value_count() const { return is_read() ? 0 : size_t{row_count} * dim; }
   [[nodiscard]] size_t get_section_bytes() const {
     return sizeof(SectionHeader) + row_count * sizeof(uint64_t) +
            round_up(get_value_count() * sizeof(float), kFrameAlignment);

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "base/units.h"
+
+namespace chainps {
+
+/// The byte limits and delays of one server thread. Tests shrink them to reach rare branches.
+struct ServerLimits {
+  /// Per range: entries that await the tail's acknowledgement, or requests that await SYNC. Beyond it, RETRY.
+  size_t retained_bytes = 64 * kMiB;
+  /// Per range: beyond it, only a worker's oldest pending push is admitted.
+  size_t staged_bytes = 256 * kMiB;
+  /// Per range: a joiner whose log is this large stops echoing, until the map has no standby.
+  size_t joiner_log_bytes = 2 * kGiB;
+  /// Per connection: beyond it, pulls are answered with RETRY.
+  size_t client_queue_bytes = 32 * kMiB;
+  /// Per joiner, shared by its streams: row bytes in flight. Log entries wait behind at most this much.
+  size_t copy_window_bytes = 3 * kMiB;
+  /// How long a tail batches acknowledgements. They only release memory upstream; no client waits for them.
+  Duration acknowledge_delay = 1ms;
+  /// The index before a new cluster's first entry.
+  LogIndex initial_index = 0;
+};
+
+}  // namespace chainps
