@@ -1,0 +1,41 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace chainps {
+
+/// Identifies a process even after the kernel has reused its pid. The default value identifies none.
+struct ProcessId {
+  pid_t pid = 0;
+  uint64_t start_ticks = 0;  // The start time, in clock ticks since boot.
+
+  bool operator==(const ProcessId&) const = default;
+};
+
+struct ProcessSpec {
+  std::vector<std::string> arguments;  // The first is the executable's path. No shell interprets them.
+  std::filesystem::path log_file;      // Standard output and standard error are appended to it.
+  std::vector<int> cpus;               // The CPU affinity. Empty: that of the calling thread.
+};
+
+enum class ProcessLifetime { kEndsWithCaller, kDetached };
+
+/// Starts a child process in a session of its own, and reaps it when it exits. Throws if it cannot be executed.
+ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime);
+
+[[nodiscard]] ProcessId get_current_process();
+/// True for a paused process too; false once the process has exited and its sockets are closed.
+[[nodiscard]] bool is_running(ProcessId process);
+/// Does nothing if `process` has exited.
+void send_signal(ProcessId process, int signal_number);
+/// Returns false if `process` still runs after `timeout`.
+[[nodiscard]] bool wait_for_exit(ProcessId process, Duration timeout);
+
+}  // namespace chainps
