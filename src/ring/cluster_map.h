@@ -76,10 +76,15 @@ struct RangeConfig {
   std::vector<EpochJoiners> joiner_history;  // Each serving epoch since the oldest standby's eviction.
   std::optional<Rebuild> rebuild;
   bool is_lost = false;
+  uint32_t crash_count = 0;  // Confirmed crashes among its participants since it last had replica_count members.
 
   [[nodiscard]] bool has_member(ServerId server) const;
   [[nodiscard]] bool has_joiner(ServerId server) const;
   [[nodiscard]] const Standby* find_standby(ServerId server) const;
+  /// Returns the members, then the joiners.
+  [[nodiscard]] std::vector<ServerId> list_participants() const;
+  /// Returns the participants, the standbys and the servers of the rebuild, possibly with duplicates.
+  [[nodiscard]] std::vector<ServerId> list_referenced_servers() const;
   [[nodiscard]] uint32_t get_thread_index(const ServerInfo& server) const { return thread_key % server.thread_count; }
 
   bool operator==(const RangeConfig&) const = default;

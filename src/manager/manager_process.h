@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "membership/manager_settings.h"
+#include "net/cluster_file.h"
+
+namespace chainps {
+
+struct ManagerOptions {
+  ClusterFile cluster;
+  uint32_t manager_index = 0;  // This manager's index among the cluster file's manager addresses.
+  std::string listen_address;  // Empty: its address in the cluster file.
+  ManagerSettings settings;
+};
+
+/// Runs a manager on background threads until it is destroyed. etcd need not be up yet.
+class ManagerProcess {
+ public:
+  /// Throws Error if `options` are invalid or the address cannot be bound.
+  explicit ManagerProcess(const ManagerOptions& options);
+  ~ManagerProcess();
+  ManagerProcess(const ManagerProcess&) = delete;
+  ManagerProcess& operator=(const ManagerProcess&) = delete;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace chainps

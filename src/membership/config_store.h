@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "chainps/status.h"
+
+namespace chainps {
+
+/// A linearizable store of binary records. An absent record has the empty value.
+///
+/// Each callback runs exactly once and within a bounded time, on the caller's event loop but never inside the call. The
+/// owner of the store discards pending callbacks when it destroys the caller.
+class ConfigStore {
+ public:
+  /// `value` is the record's value after the operation, unless `status` is kUnavailable.
+  using Callback = std::function<void(const Status& status, const std::string& value)>;
+
+  virtual ~ConfigStore() = default;
+
+  /// The status is kOk or kUnavailable.
+  virtual void read_record(const std::string& key, Callback callback) = 0;
+  /// The status is kOk if the record had `expected_value` and now has `new_value`, kConflict if it had another value,
+  /// and kUnavailable if the outcome is unknown: the swap may have happened, or may still happen.
+  ///
+  /// It compares values rather than revisions, because a store that was rolled back reissues revisions.
+  virtual void compare_and_swap(const std::string& key, std::string expected_value, std::string new_value,
+                                Callback callback) = 0;
+};
+
+}  // namespace chainps

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "chainps/status.h"
+
+namespace chainps {
+
+inline constexpr uint32_t kMaxRangeCount = 4096;
+
+/// The counts are used only to bootstrap a new cluster.
+struct ManagerSettings {
+  uint32_t server_count = 0;  // The cluster starts once this many servers other than spares have registered.
+  uint32_t range_count = 64;
+  uint32_t replica_count = 3;
+  Duration failure_timeout = 500ms;  // The silence after which a witness suspects a server.
+};
+
+/// Returns kInvalidArgument, naming the setting and its value, unless a cluster can start with `settings`.
+Status validate_manager_settings(const ManagerSettings& settings);
+
+}  // namespace chainps

@@ -1,0 +1,117 @@
+#include "ring/cluster_map.h"
+
+#include <algorithm>
+
+#include "base/containers.h"
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+Status validate_range(const ClusterMap& map, const RangeConfig& range) {
+  for (const ServerId server : range.list_referenced_servers()) {
+    const ServerRecord* record = map.find_server(server);
+    if (record == nullptr || record->info.thread_count == 0) {
+      return make_status(StatusCode::kInvalidArgument, "range {} names server {:x}, which has no valid record",
+                         to_underlying(range.id), to_underlying(server));
+    }
+  }
+  std::vector<ServerId> participants = range.list_participants();
+  std::ranges::sort(participants);
+  if (std::ranges::adjacent_find(participants) != participants.end()) {
+    return make_status(StatusCode::kInvalidArgument, "range {} has a duplicate participant", to_underlying(range.id));
+  }
+  if (range.members.empty() && !range.joiners.empty()) {
+    return make_status(StatusCode::kInvalidArgument, "range {} has joiners but no member", to_underlying(range.id));
+  }
+  return {};
+}
+
+Status validate_ranges(const ClusterMap& map) {
+  RingPosition first = 0;
+  for (const RangeConfig& range : map.ranges) {
+    const bool is_last = &range == &map.ranges.back();
+    if (range.arc.first != first || range.arc.last < first || is_last != (range.arc.last == UINT64_MAX)) {
+      return make_status(StatusCode::kInvalidArgument, "the arc of range {} leaves a gap or an overlap in the ring",
+                         to_underlying(range.id));
+    }
+    if (Status status = validate_range(map, range); !status.is_ok()) return status;
+    first = range.arc.last + 1;
+  }
+  return {};
+}
+
+/// Returns true also if the versions are too far apart to tell.
+bool has_ancestor(const ClusterMap& map, const ClusterMap& ancestor) {
+  const uint64_t distance = map.version - ancestor.version;
+  return ancestor.lineage.empty() || distance >= map.lineage.size() ||
+         map.lineage[map.lineage.size() - 1 - distance] == ancestor.lineage.back();
+}
+
+Status validate_epochs(const ClusterMap& current, const ClusterMap& next) {
+  if (current.ranges.empty()) return {};
+  if (next.ranges.empty()) return make_status(StatusCode::kConflict, "map version {} has no ranges", next.version);
+  for (const RangeConfig& range : next.ranges) {
+    const RangeConfig& previous = current.ranges[current.find_range_index(range.arc.first)];
+    const bool is_unchanged = range.epoch == previous.epoch && range.arc == previous.arc &&
+                              range.members == previous.members && range.joiners == previous.joiners &&
+                              range.rebuild == previous.rebuild;
+    if (range.epoch <= previous.epoch && !is_unchanged) {
+      return make_status(StatusCode::kConflict, "map version {} reissues epoch {} of range {}", next.version,
+                         range.epoch, to_underlying(range.id));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+bool RangeConfig::has_member(ServerId server) const { return contains_value(members, server); }
+
+bool RangeConfig::has_joiner(ServerId server) const { return contains_value(joiners, server); }
+
+const Standby* RangeConfig::find_standby(ServerId server) const {
+  return find_element(standbys, server, &Standby::server);
+}
+
+std::vector<ServerId> RangeConfig::list_participants() const {
+  std::vector<ServerId> servers = members;
+  servers.insert(servers.end(), joiners.begin(), joiners.end());
+  return servers;
+}
+
+std::vector<ServerId> RangeConfig::list_referenced_servers() const {
+  std::vector<ServerId> servers = list_participants();
+  for (const Standby& standby : standbys) servers.push_back(standby.server);
+  if (rebuild) {
+    servers.push_back(rebuild->target);
+    servers.insert(servers.end(), rebuild->sources.begin(), rebuild->sources.end());
+  }
+  return servers;
+}
+
+const ServerRecord* ClusterMap::find_server(ServerId server) const {
+  return find_element(servers, server, [](const ServerRecord& record) { return record.info.id; });
+}
+
+const RangeConfig* ClusterMap::find_range(RangeId range) const { return find_element(ranges, range, &RangeConfig::id); }
+
+size_t ClusterMap::find_range_index(RingPosition position) const {
+  const auto get_token = [](const RangeConfig& range) { return range.arc.last; };
+  return std::ranges::lower_bound(ranges, position, {}, get_token) - ranges.begin();
+}
+
+Status validate_successor_map(const ClusterMap& current, const ClusterMap& next) {
+  if (current.version != 0 && next.cluster_id != current.cluster_id) {
+    return make_status(StatusCode::kWrongCluster, "the map has cluster_id {:x}, expected {:x}",
+                       to_underlying(next.cluster_id), to_underlying(current.cluster_id));
+  }
+  if (next.version <= current.version || !has_ancestor(next, current)) {
+    return make_status(StatusCode::kConflict, "map version {} is not a successor of version {}", next.version,
+                       current.version);
+  }
+  if (Status status = validate_ranges(next); !status.is_ok()) return status;
+  return validate_epochs(current, next);
+}
+
+}  // namespace chainps

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "wire/control_messages.h"
+
+// Calls from an operator's tool to any manager. They follow the conventions of wire/manager_messages.h.
+namespace chainps {
+
+struct StatusRequest {
+  static constexpr FrameType kType = FrameType::kStatusRequest;
+  uint64_t call_id = 0;
+};
+
+/// What the answering manager last heard from one server.
+struct ServerStatus {
+  ServerInfo info;
+  bool is_reachable = false;  // Every thread has sent a heartbeat within the failure timeout.
+  Duration silence{};         // Of the thread that has been silent the longest.
+  MapVersion map_version = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t memory_limit_bytes = 0;
+  std::vector<ReplicaReport> replicas;
+};
+
+/// A range that cannot serve requests.
+struct StalledRange {
+  RangeId range{};
+  std::string reason;
+};
+
+struct StatusResponse {
+  static constexpr FrameType kType = FrameType::kStatusResponse;
+  uint64_t call_id = 0;
+  Status status;
+  Status store_status;  // An error while etcd is unreachable: `map` may then be stale, and no failure is repaired.
+  bool is_healthy = false;  // There are ranges, and each has replica_count members and no joiner and is not stalled.
+  uint32_t expected_server_count = 0;  // The servers other than spares that a new cluster waits for.
+  ClusterMap map;
+  std::vector<ServerStatus> servers;  // Those of `map.servers` in the same order, then those not yet in the map.
+  std::vector<StalledRange> stalled_ranges;
+};
+
+}  // namespace chainps
