@@ -35,7 +35,7 @@ struct StatusResponse {
   static constexpr FrameType kType = FrameType::kStatusResponse;
   uint64_t call_id = 0;
   Status status;
-  Status store_status;  // An error while etcd is unreachable: `map` may then be stale, and no failure is repaired.
+  Status store_status;      // An error while etcd is unreachable: `map` may then be stale, and no failure is repaired.
   bool is_healthy = false;  // There are ranges, and each has replica_count members and no joiner and is not stalled.
   uint32_t expected_server_count = 0;  // The servers other than spares that a new cluster waits for.
   ClusterMap map;

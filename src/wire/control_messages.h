@@ -7,6 +7,7 @@
 #include "chainps/status.h"
 #include "ring/cluster_map.h"
 #include "wire/frame.h"
+#include "wire/registry.h"
 
 // Messages between a server and its clients or the managers, encoded by wire/codec.h.
 namespace chainps {
@@ -91,6 +92,7 @@ struct ServerHeartbeat {
   std::vector<ReplicaReport> replicas;
   std::vector<LinkReport> links;
   std::vector<WorkerId> abandoned_workers;  // Have staged fragments, and a disconnected or silent owner.
+  RegistryVersion registry;                 // Of the copy that thread 0 keeps.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -52,6 +52,11 @@ enum class FrameType : uint32_t {
   kOpenSessionResponse,
   kTableRequest,
   kTableResponse,
+  kManagerHeartbeat,
+
+  // wire/registry.h
+  kRegistryRequest = 112,
+  kRegistryUpdate,
 
   // wire/admin_messages.h
   kStatusRequest = 128,
