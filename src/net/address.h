@@ -1,0 +1,39 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace chainps {
+
+struct HostPort {
+  std::string host;  // A name, or an IP address without brackets.
+  uint16_t port = 0;
+
+  /// Parses "host:port" or "[IPv6 address]:port". Throws kInvalidArgument.
+  static HostPort parse(std::string_view address);
+  [[nodiscard]] std::string to_string() const;
+};
+
+/// An IPv4 or IPv6 address with a port.
+struct SocketAddress {
+  sockaddr_in6 storage{};
+  socklen_t size = sizeof(storage);
+
+  [[nodiscard]] sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  /// The host is numeric. An IPv4-mapped address is written as IPv4.
+  [[nodiscard]] HostPort to_host_port() const;
+};
+
+/// Returns at least one address, or throws kUnavailable. Blocks on DNS.
+std::vector<SocketAddress> resolve_address(const HostPort& address);
+/// Never blocks. Returns nothing if the host is a name.
+std::optional<SocketAddress> resolve_numeric_address(const HostPort& address);
+
+}  // namespace chainps

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/credentials.h"
+
+namespace chainps {
+
+/// The content of cluster.toml. A relative path in the file is relative to the file's directory.
+struct ClusterFile {
+  std::vector<std::string> managers;        // host:port
+  std::vector<std::string> etcd_endpoints;  // http://host:port or https://host:port
+  std::filesystem::path etcd_ca_file;       // The three etcd paths may be empty.
+  std::filesystem::path etcd_certificate_file;
+  std::filesystem::path etcd_key_file;
+  std::filesystem::path secret_file = "cluster.secret";
+  Encryption encryption = Encryption::kRemote;
+
+  /// The result has absolute paths. Throws an Error that names the file, the key and the value.
+  static ClusterFile read(const std::filesystem::path& path);
+  /// Stores the paths under the file's directory as relative, so that the directory can be copied to other machines.
+  /// Creates the secret file unless it exists.
+  void write(const std::filesystem::path& path) const;
+
+  /// Call it on the result of read().
+  [[nodiscard]] Credentials read_credentials() const { return {read_secret_file(secret_file), encryption}; }
+
+  bool operator==(const ClusterFile&) const = default;
+};
+
+}  // namespace chainps

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <system_error>
+#include <utility>
+
+#include "base/log.h"
+
+namespace chainps {
+
+/// Throws an Error "<message>: <description of errno>", with kNotFound for ENOENT and kIoError otherwise.
+template <class... Arguments>
+[[noreturn]] void throw_errno(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  const int error = errno;
+  throw_error(error == ENOENT ? StatusCode::kNotFound : StatusCode::kIoError, "{}: {}",
+              fmt::format(format, std::forward<Arguments>(arguments)...), std::generic_category().message(error));
+}
+
+/// Owns a descriptor. A negative value means none.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~FileDescriptor();
+
+  [[nodiscard]] int get() const { return descriptor_; }
+  explicit operator bool() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+inline constexpr mode_t kPublicFileMode = 0644;
+inline constexpr mode_t kPrivateFileMode = 0600;
+
+// These throw an Error that names the path.
+
+/// open(2) with O_CLOEXEC.
+FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mode = kPublicFileMode);
+std::string read_file(const std::filesystem::path& path);
+/// After a crash or a power loss, `path` has either its old content or `content`. Returns once `content` is durable.
+void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode = kPublicFileMode);
+
+/// Raises the soft RLIMIT_NOFILE to the hard limit.
+void raise_descriptor_limit();
+
+}  // namespace chainps

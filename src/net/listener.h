@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "net/event_loop.h"
+
+namespace chainps {
+
+/// Accepts and authenticates connections on its own thread, then hands each to the loop that its connector named.
+/// Destroy it before the loops and handlers of its targets.
+class Listener {
+ public:
+  struct Target {
+    EventLoop* loop = nullptr;
+    ConnectionHandler* handler = nullptr;
+  };
+
+  /// Binds "host:port"; port 0 selects a free port. Throws an Error that names the address.
+  Listener(std::string_view address, const Credentials& credentials);
+  ~Listener();
+
+  /// The host as given, with the bound port.
+  [[nodiscard]] std::string get_address() const;
+  /// `targets` is indexed by Endpoint::thread_index. Call it once.
+  void start(std::vector<Target> targets);
+};
+
+}  // namespace chainps
