@@ -21,6 +21,7 @@ enum class StatusCode : uint32_t {
   kDataLoss,  // A range is lost, or a file is corrupt.
   kClosed,    // The client is closed.
   kIoError,
+  kCancelled,
 };
 
 /// The outcome of an operation: kOk, or an error code with a message that names the cause.

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "chainps/client_options.h"
+#include "chainps/future.h"
+#include "chainps/table_spec.h"
+
+namespace chainps {
+
+class ClientCore;
+struct TableHandle;
+
+/// A sparse table or a dense tensor. Immutable, cheap to copy, and valid for every client of its cluster.
+class Table {
+ public:
+  explicit Table(std::shared_ptr<const TableHandle> handle) : handle_(std::move(handle)) {}
+
+  [[nodiscard]] const TableSpec& get_spec() const;
+  [[nodiscard]] const std::shared_ptr<const TableHandle>& get_handle() const { return handle_; }
+
+ private:
+  std::shared_ptr<const TableHandle> handle_;
+};
+
+/// One table's part of a pull. For a tensor, `ids` is empty and `output` holds all its elements.
+struct TablePull {
+  Table table;
+  std::span<const uint64_t> ids;  // May contain duplicates.
+  std::span<float> output;        // ids.size() rows of dim values.
+};
+
+/// One table's part of a push. For a tensor, `ids` is empty and `values` holds all its elements.
+struct TablePush {
+  Table table;
+  std::span<const uint64_t> ids;       // The gradients of duplicates are summed, in this order.
+  std::span<const float> values;       // ids.size() rows of dim values.
+  std::optional<float> learning_rate;  // Replaces the optimizer's for this push.
+};
+
+struct PushOptions {
+  /// Identifies the push. The default is the highest submitted step plus 1. Repeating a pending step or the last
+  /// acknowledged one waits for the original and applies nothing. An older step, or other data, is kConflict.
+  std::optional<uint64_t> step;
+  Timeout timeout;
+};
+
+/// One worker's session with a cluster. It retries through failovers by itself.
+///
+/// All methods are thread-safe and throw Error. Invalid arguments are refused before anything is sent. Inputs are
+/// copied before a method returns. An asynchronous method blocks only while ClientOptions::max_pending_bytes is
+/// exceeded. On the I/O thread, whatever would block throws kUnavailable instead. In a forked child, calls throw
+/// kClosed, and destroying the client leaves the parent's session alone.
+class Client {
+ public:
+  /// Opens the session. Pushes that an earlier process left under this worker id are completed or discarded first.
+  static Client connect(const std::filesystem::path& cluster_file, const ClientOptions& options = {});
+
+  Client(Client&&) noexcept = default;
+  Client& operator=(Client&& other) noexcept;
+  /// Calls close() and ignores its errors.
+  ~Client();
+
+  /// Idempotent. A different definition under the same name is kConflict.
+  Table create_table(const TableSpec& spec, Timeout timeout = {});
+  /// Like create_table(). The tensor is divided into blocks, which spread over the ranges. A scalar has shape {1}.
+  Table create_tensor(const std::string& name, const std::vector<uint64_t>& shape, const Optimizer& optimizer,
+                      const Initializer& initializer = {}, Timeout timeout = {});
+  Table get_table(const std::string& name, Timeout timeout = {});
+  std::vector<Table> list_tables(Timeout timeout = {});
+  /// Deletes the table and its rows. After a timeout, call it again to finish.
+  void drop_table(const std::string& name, Timeout timeout = {});
+
+  /// Reads rows that reflect every push acknowledged to this worker. No output is written after it returns or throws.
+  void pull(const std::vector<TablePull>& pulls, Timeout timeout = {});
+  /// The outputs must stay valid until the call completes or Future::cancel() returns.
+  Future pull_async(const std::vector<TablePull>& pulls, Completion completion = {});
+  /// Like pull(), with get_state_dim(spec) words of optimizer state per row. A tensor's `ids` are block indexes.
+  void pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout timeout = {});
+
+  /// Applies one optimizer step to each row, exactly once and atomically across tables and ranges. Returns when the
+  /// push is acknowledged. Each table may appear once. The limit is 256 MiB of distinct ids and their values.
+  void push(const std::vector<TablePush>& pushes, const PushOptions& options = {});
+  /// Pushes are applied and acknowledged in step order.
+  Future push_async(const std::vector<TablePush>& pushes, const PushOptions& options = {}, Completion completion = {});
+  /// A push that overwrites rows and resets their optimizer state. Of duplicate ids, the last is used.
+  void assign(const std::vector<TablePush>& pushes, const PushOptions& options = {});
+  Future assign_async(const std::vector<TablePush>& pushes, const PushOptions& options = {},
+                      Completion completion = {});
+
+  /// Waits until every push submitted so far has completed, and the acknowledged ones are visible to all workers.
+  void flush(Timeout timeout = {});
+  Future flush_async(Completion completion = {});
+  /// Flushes, then waits until every push that was acknowledged to any worker before the call is visible.
+  void sync(Timeout timeout = {});
+  Future sync_async(Completion completion = {});
+
+  /// Flushes and ends the session. Even if it throws, the client is closed, incomplete calls end with kClosed, and no
+  /// acknowledged push is lost. Idempotent.
+  void close(Timeout timeout = {});
+
+  /// Returns the last acknowledged step, and 0 for a new worker id.
+  [[nodiscard]] uint64_t get_last_step() const;
+  [[nodiscard]] ClientCounters get_counters() const;
+  [[nodiscard]] std::shared_ptr<EventLoopThread> get_io_thread() const;
+
+ private:
+  explicit Client(std::shared_ptr<ClientCore> core) : core_(std::move(core)) {}
+
+  std::shared_ptr<ClientCore> core_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+namespace chainps {
+
+/// A thread that performs the network I/O and runs the completions of any number of clients.
+class EventLoopThread;
+
+enum class Atomicity : uint8_t {
+  kPush,   // A push is applied on every range that it touches, or on none.
+  kRange,  // Each range applies its fragment on arrival.
+};
+
+struct ClientOptions {
+  /// Names the worker across restarts. A newer client with the same id supersedes this one. Empty: anonymous.
+  std::string worker_id;
+  /// The default timeout of every blocking call, Client::connect() included.
+  std::chrono::nanoseconds timeout = std::chrono::seconds(60);
+  /// With false, each range has its own connection and each message its own socket write, as if every range were on
+  /// another machine. That costs CPU, and serves benchmarks of scaled-down clusters.
+  bool coalesce = true;
+  /// kRange saves the commit message of a push that no request follows. It is off because a worker that dies during a
+  /// push, or a refused push, leaves some ranges updated. Turn it on only if the model tolerates that.
+  /// See journal/atomic-push.md.
+  Atomicity atomicity = Atomicity::kPush;
+  /// While incomplete calls hold more than this, a new call waits. One call of any size is always admitted.
+  size_t max_pending_bytes = size_t{256} << 20;
+  /// The result of another client's get_io_thread(), for the same cluster. Null: the client starts its own thread.
+  std::shared_ptr<EventLoopThread> io_thread;
+  /// Called every 50 ms by a thread that is blocked in a call. An exception from it ends the call as a timeout would,
+  /// and reaches the caller.
+  std::function<void()> check_interrupt;
+};
+
+/// Totals since the client connected.
+struct ClientCounters {
+  uint64_t update_message_count = 0;  // Push fragments, without retries.
+  uint64_t pull_message_count = 0;    // Without retries.
+  uint64_t commit_message_count = 0;  // Commits that no other request carried.
+  uint64_t retry_count = 0;           // Repeated transmissions of any request.
+};
+
+}  // namespace chainps
