@@ -1,0 +1,32 @@
+#pragma once
+
+#include "session/manager_caller.h"
+#include "session/route_table.h"
+
+namespace chainps {
+
+/// Decides when to ask for a newer cluster map, and whom. It prefers servers, which outnumber the managers.
+class MapFetcher {
+ public:
+  /// `managers` may be null.
+  MapFetcher(Transport& transport, RouteTable& routes, ManagerCaller* managers);
+
+  /// Fetches `version` from the first server that announces it, and from others if that does not answer.
+  void handle_announcement(ConnectionId sender, MapVersion version);
+  /// Polls soon, because a request is stalled and an announcement may have been lost.
+  void schedule_poll();
+  void stop() { timer_.cancel(); }
+
+ private:
+  void poll_map();
+
+  Transport& transport_;
+  RouteTable& routes_;
+  ManagerCaller* managers_;
+  MapVersion announced_version_ = 0;
+  bool is_poll_scheduled_ = false;
+  uint64_t poll_count_ = 0;
+  Timer timer_;
+};
+
+}  // namespace chainps

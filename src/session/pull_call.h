@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "session/range_call.h"
+#include "session/row_partition.h"
+
+namespace chainps {
+
+/// One table's share of a pull.
+struct PullPart {
+  const TableRecord* table = nullptr;
+  std::span<const uint64_t> ids;
+  std::span<float> output;  // One row per id. The last row may be incomplete.
+  SectionKind kind = SectionKind::kRead;
+};
+
+struct PullPlan {
+  RowPartition partition;
+  std::vector<std::span<float>> outputs;  // One per part.
+};
+
+/// The result refers only to the outputs. May run on any thread, and `ranges` may be outdated.
+PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts);
+
+/// Requests the rows of a plan, a bounded number of bytes at a time, and copies each reply to the outputs.
+class PullCall final : public RangeCall {
+ public:
+  PullCall(Router& router, Completion completion, PullPlan plan)
+      : RangeCall(router, std::move(completion)), plan_(std::move(plan)) {}
+
+ private:
+  void send_requests() override;
+  void handle_success(const Reply& reply) override;
+
+  PullPlan plan_;
+  size_t next_fragment_ = 0;
+  size_t next_row_ = 0;
+  size_t requested_bytes_ = 0;  // The ids and values of the unanswered requests.
+};
+
+}  // namespace chainps

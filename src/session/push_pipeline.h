@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "session/commit_sender.h"
+#include "session/recovery.h"
+
+namespace chainps {
+
+/// Stages a worker's pushes, up to kMaxPendingPushes at a time, and completes them in the order of submission.
+class PushPipeline {
+ public:
+  /// Starts the recovery that opens the session. `handle_state` is called with kOk once that has succeeded, and with
+  /// an error if the pipeline can never push again; the owner must then call stop().
+  PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, Atomicity atomicity, Completion handle_state);
+
+  void submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion);
+  /// Calls `completion` once every push submitted so far has completed.
+  void await_pushes(Completion completion);
+  [[nodiscard]] std::vector<Buffer> build_flush_requests() const { return commit_sender_.build_flush_requests(); }
+  /// Completes all current and future pushes with `reason`, whatever their outcome.
+  void stop(const Status& reason);
+
+ private:
+  struct Push final : RequestGroup {
+    Push(PushPipeline& pipeline, std::vector<Buffer> fragments, uint64_t step, Completion completion);
+    void handle_reply(const Reply& reply) override { pipeline.handle_stage_reply(*this, reply); }
+
+    PushPipeline& pipeline;
+    std::vector<Buffer> fragments;  // Empty if the entry only waits for its turn to report `refusal`.
+    uint64_t step;
+    Completion completion;
+    uint64_t sequence = 0;  // 0 until the push is sent under the current ballot.
+    Status refusal;
+  };
+
+  void handle_stage_reply(Push& push, const Reply& reply);
+  void advance_window();
+  void send_push(Push& push);
+  void commit_push(const Push& push);
+  void complete_first_push(const Status& status);
+  void start_recovery();
+  void handle_recovery(const Status& status);
+  void apply_recovery(Push& push);
+  void send_heartbeats();
+
+  Router& router_;
+  WorkerId worker_;
+  Atomicity atomicity_;
+  Completion handle_state_;
+  Recovery recovery_;
+  CommitSender commit_sender_;
+  std::deque<Push> pushes_;
+  size_t sent_count_ = 0;  // The length of the prefix of pushes_ that needs no sending under the current ballot.
+  uint64_t last_sequence_ = 0;
+  uint64_t heartbeat_sequence_ = 0;  // The value of last_sequence_ one heartbeat interval ago.
+  bool is_open_ = false;
+  Status stop_reason_;
+  Timer heartbeat_timer_;
+};
+
+}  // namespace chainps

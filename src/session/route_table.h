@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "session/range_index.h"
+#include "wire/control_messages.h"
+#include "wire/transport.h"
+
+namespace chainps {
+
+/// What a client knows about its own traffic with one range. Both halves of a split inherit it.
+struct RangeProgress {
+  LogIndex highest_index = 0;
+  uint64_t required_commit = 0;   // The sequence of the last committed push with a fragment here.
+  uint64_t sent_commit = 0;       // Carried by a request that is pending or has succeeded.
+  uint64_t confirmed_commit = 0;  // Carried by a request that has succeeded.
+};
+
+/// A client's cluster map, and its connections to the members of each range. It connects on first use.
+class RouteTable {
+ public:
+  /// One thread of one server.
+  struct Peer {
+    Endpoint endpoint;
+    std::vector<ConnectionId> connections;
+    TimePoint reconnect_time;  // Until then, only a request to this peer opens a connection.
+    TimePoint relay_end_time;  // Until then, this peer is asked to reply through the head.
+  };
+
+  struct Route {
+    std::vector<Peer*> members;  // Head first.
+    ConnectionId head_connection{};
+    RangeProgress progress;
+  };
+
+  /// `handler` receives the events of the connections, and must report each close to remove_connection().
+  RouteTable(Transport& transport, ConnectionHandler& handler, const ClientHello& hello, const ClusterMap& map);
+  ~RouteTable() { close_connections(); }
+  RouteTable(const RouteTable&) = delete;
+  RouteTable& operator=(const RouteTable&) = delete;
+
+  [[nodiscard]] const ClientHello& get_hello() const { return hello_; }
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() const { return range_index_; }
+  [[nodiscard]] Route& get_route(size_t range_index) { return routes_[range_index]; }
+  [[nodiscard]] Peer& get_peer(ConnectionId connection) { return *connections_.at(connection).peer; }
+
+  /// Calls `visitor` with the index of each range that overlaps `arc`.
+  template <class Visitor>
+  void for_each_range(const Arc& arc, const Visitor& visitor) const {
+    const uint32_t last = range_index_->find_range_index(arc.last);
+    for (uint32_t index = range_index_->find_range_index(arc.first); index <= last; ++index) visitor(index);
+  }
+
+  /// Closes the connections to peers that are no longer members.
+  void adopt_map(const ClusterMap& map);
+  /// Connects to every member: the tail replies, and any of them may become the head and announce that.
+  /// Returns the connection to the head. `route` must have members.
+  ConnectionId connect_route(Route& route);
+  void mark_open(ConnectionId connection) { connections_.at(connection).is_open = true; }
+  /// Forgets a closed connection, and returns whether it had been open.
+  bool remove_connection(ConnectionId connection);
+  void close_connections();
+
+  /// Sends `frame` to one random peer, if that has a connection.
+  void send_to_random_peer(const Buffer& frame);
+  void send_to_all_peers(const Buffer& frame);
+
+ private:
+  using PeerKey = std::pair<ServerId, uint32_t>;
+
+  struct Connection {
+    Peer* peer = nullptr;
+    bool is_open = false;
+  };
+
+  ConnectionId open_connection(Peer& peer);
+  ConnectionId select_head_connection(Peer& head);
+  void close_peer(Peer& peer);
+
+  Transport& transport_;
+  ConnectionHandler& handler_;
+  ClientHello hello_;
+  ClusterMap map_;
+  std::shared_ptr<const RangeIndex> range_index_;
+  std::vector<Route> routes_;  // Parallel to map_.ranges.
+  std::map<PeerKey, Peer> peers_;
+  std::unordered_map<ConnectionId, Connection> connections_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "chainps/client_options.h"
+#include "session/map_fetcher.h"
+#include "session/request_table.h"
+#include "session/route_table.h"
+
+namespace chainps {
+
+struct RouterOptions {
+  ClientId client{};  // 0: a random id with kToolClientBit.
+  bool coalesce = true;
+  ManagerCaller* managers = nullptr;  // The fallback source of maps. Its owner passes them to update_map().
+  /// Called when the servers turn out to belong to another cluster. It must not destroy the router.
+  std::function<void(const Status&)> handle_failure = [](const Status&) {};
+};
+
+/// Delivers the requests of RequestGroups to the heads of their ranges at least once, through failovers and splits.
+///
+/// Connections lose nothing while they last, so the usual reasons to resend are events: a new epoch, a closed
+/// connection or a refusal. The timeout is a last resort, and grows with the observed latency so that an overloaded
+/// cluster receives no duplicates.
+class Router final : private ConnectionHandler {
+ public:
+  /// `map` must have ranges.
+  Router(Transport& transport, const ClusterMap& map, RouterOptions options);
+
+  [[nodiscard]] Transport& get_transport() const { return transport_; }
+  [[nodiscard]] RouteTable& get_routes() { return routes_; }
+  [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
+  [[nodiscard]] const Commit& get_commit() const { return commit_; }
+
+  /// Every later transmission carries `commit`.
+  void set_commit(const Commit& commit) { commit_ = commit; }
+  /// Lets the router create `table` on the ranges that lack it. Call it before a request names the table.
+  void add_table(const TableRecord& table) { tables_.try_emplace(table.id, table); }
+  /// Ignores a map that is not newer.
+  void update_map(const ClusterMap& map);
+  /// Cancels all requests and closes the connections.
+  void stop();
+
+ private:
+  friend class RequestGroup;
+
+  /// Sends kCreateTable requests. The tag is the id of the request that waits for the table.
+  class TableCreator final : public RequestGroup {
+    using RequestGroup::RequestGroup;
+    void handle_reply(const Reply& reply) override;
+  };
+
+  // router.cc: sending and resending.
+  void submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay);
+  void cancel_requests(const RequestGroup& group);
+  void abandon_request(PendingRequest& request);
+  void transmit_request(PendingRequest& request);
+  void delay_request(PendingRequest& request, Duration delay);
+  void schedule_retry(PendingRequest& request);
+  void restart_timeout(PendingRequest& request);
+  void handle_deadline(PendingRequest& request);
+  void handle_timer();
+
+  // router_input.cc: the events of connections.
+  void handle_open(ConnectionId connection) override { routes_.mark_open(connection); }
+  void handle_frame(ConnectionId connection, Buffer frame) override;
+  void handle_close(ConnectionId connection, CloseReason reason) override;
+  /// Returns false if `frame` is malformed.
+  bool handle_reply(ConnectionId connection, const Buffer& frame);
+  void complete_request(PendingRequest& request, LogIndex index, std::span<const std::byte> body);
+  void fail_request(PendingRequest& request, Status status, std::span<const std::byte> body = {});
+  void create_table(PendingRequest& request, const TableRecord& table);
+
+  Transport& transport_;
+  std::function<void(const Status&)> handle_failure_;
+  RouteTable routes_;
+  MapFetcher map_fetcher_;
+  RequestTable requests_;
+  std::map<TableId, TableRecord> tables_;
+  Commit commit_;
+  Duration smoothed_latency_{};
+  ClientCounters counters_;
+  Timer timer_;
+  TableCreator table_creator_{*this};
+};
+
+}  // namespace chainps

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "session/pull_call.h"
+#include "session/push_builder.h"
+#include "session/push_pipeline.h"
+#include "wire/manager_messages.h"
+
+namespace chainps {
+
+struct SessionOptions {
+  std::vector<std::string> manager_addresses;
+  std::string worker_name;  // Empty: anonymous.
+  bool coalesce = true;
+  Atomicity atomicity = Atomicity::kPush;
+};
+
+enum class CallId : uint64_t {};
+
+/// The protocol of one worker. It has no timeouts: a call is retried until it completes or is cancelled.
+///
+/// Start calls only after the session has opened. A completion may run before its method returns. It may call any
+/// method, but must not destroy the session. Destroying the session calls no completion, like the death of a process.
+class Session {
+ public:
+  using TablesCompletion = std::function<void(const Status&, const std::vector<TableRecord>&)>;
+
+  Session(Transport& transport, SessionOptions options, Completion open_completion);
+
+  /// The last acknowledged push, of this process or an earlier one.
+  [[nodiscard]] const Commit& get_commit() const { return router_->get_commit(); }
+  [[nodiscard]] WorkerId get_worker() const { return worker_; }
+  /// The argument of build_push() and plan_pull().
+  [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() {
+    return router_->get_routes().get_range_index();
+  }
+  [[nodiscard]] const ClientCounters& get_counters() const { return router_->get_counters(); }
+  [[nodiscard]] const ManagerCaller& get_managers() const { return managers_; }
+
+  /// Creates, gets, lists or drops tables. The resulting tables may be used in pulls and pushes.
+  CallId request_tables(TableAction action, const TableSpec& spec, TablesCompletion completion);
+  /// Allows the use of a table that was obtained elsewhere.
+  void add_table(const TableRecord& table) { router_->add_table(table); }
+
+  /// kOk means acknowledged. kResourceExhausted, kNotFound and kInvalidArgument mean that no row has changed (with
+  /// Atomicity::kPush). After any other status the outcome is unknown.
+  void push(std::vector<Buffer> fragments, uint64_t step, Completion completion);
+  CallId pull(PullPlan plan, Completion completion);
+  CallId flush(Completion completion);
+  CallId sync(Completion completion);
+  /// Flushes, deletes an anonymous worker's records, then stops.
+  CallId close(Completion completion);
+
+  /// Completes `call` with `status`, unless it has completed.
+  void finish_call(CallId call, const Status& status);
+  /// Closes the connections, and completes all current and future calls with `reason`.
+  void stop(const Status& reason);
+
+ private:
+  struct Call {
+    Completion completion;
+    std::unique_ptr<RangeCall> range_call;
+    uint64_t manager_call_id = 0;
+  };
+  using Continuation = std::function<void(CallId)>;
+
+  void request_owner(CallId call);
+  void open_pipeline(CallId call, const OpenSessionResponse& response);
+  void handle_pipeline_state(CallId open_call, const Status& status);
+  void flush_pushes(CallId call, const Continuation& next);
+  void delete_records(CallId call, const Continuation& next);
+  void drop_table(CallId call, const TableRecord& table);
+
+  CallId start_call(Completion completion, const Continuation& first_step);
+  /// Returns the completion of one step of `call`. It runs `next`, or finishes the call on an error or without `next`.
+  Completion continue_call(CallId call, Continuation next);
+  template <class CallType, class... Arguments>
+  void call_ranges(CallId call, Continuation next, Arguments&&... arguments);
+  template <class Response, class Request, class Handler>
+  void call_manager(CallId call, const Request& request, Handler handle_success);
+
+  Transport& transport_;
+  SessionOptions options_;
+  WorkerId worker_{};
+  Status stop_reason_;
+  ManagerCaller managers_;
+  std::unique_ptr<Router> router_;
+  std::unique_ptr<PushPipeline> pipeline_;
+  std::map<CallId, Call> calls_;
+  uint64_t last_call_id_ = 0;
+};
+
+}  // namespace chainps
