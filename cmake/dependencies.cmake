@@ -15,6 +15,6 @@ target_compile_definitions(chainps_dependencies INTERFACE
 # Fused multiply-add contraction would make replicas on different CPUs diverge.
 target_compile_options(chainps_dependencies INTERFACE
   -Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno -fno-strict-aliasing
-  -fno-semantic-interposition)
+  -fno-semantic-interposition -fno-trapping-math)
 target_link_libraries(chainps_dependencies INTERFACE Threads::Threads)
 target_link_options(chainps_dependencies INTERFACE -static-libstdc++ -static-libgcc)

@@ -10,10 +10,16 @@
 namespace chainps {
 
 inline constexpr uint32_t kMaxDim = 65536;
+inline constexpr uint32_t kMaxTableNameBytes = 1024;
+inline constexpr uint32_t kMaxTensorRank = 64;
+inline constexpr uint64_t kMaxTensorElements = uint64_t{1} << 40;
 
 enum class OptimizerKind : uint32_t { kSgd, kAdagrad, kRowWiseAdagrad, kAdam, kFtrl };
 
 /// The update rule of a table. An optimizer ignores the fields that do not name it.
+///
+/// Valid input never produces NaN or infinity: values and state saturate at the largest float32, an `epsilon` below
+/// 2^-63 acts as 2^-63, and ftrl, which divides by the learning rate, skips a step whose learning rate is 0.
 struct Optimizer {
   OptimizerKind kind = OptimizerKind::kSgd;
   float learning_rate = 0.01F;
@@ -68,6 +74,17 @@ struct TableSpec {
 
   bool operator==(const TableSpec&) const = default;
 };
+
+/// Returns the number of float32 values of optimizer state per row. Their layout is:
+///   sgd              none
+///   adagrad          dim accumulators
+///   rowwise_adagrad  one accumulator
+///   adam             dim first moments, dim second moments, the step count (which stops at 2^24)
+///   ftrl             dim accumulators, dim linear terms
+uint32_t get_state_dim(const TableSpec& spec);
+
+/// Returns kInvalidArgument unless `learning_rate` is finite and not negative.
+Status validate_learning_rate(float learning_rate);
 
 /// Returns kInvalidArgument, naming the parameter and its value, unless servers can store `spec`.
 Status validate_table_spec(const TableSpec& spec);

@@ -4,6 +4,8 @@
 
 namespace chainps {
 
+inline constexpr size_t kCacheLineBytes = 64;
+
 /// Supplies the memory of rows and indexes. Implementations are thread-safe and outlive their tables.
 class MemorySource {
  public:

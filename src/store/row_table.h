@@ -6,6 +6,9 @@
 
 #include "chainps/table_spec.h"
 #include "store/memory_source.h"
+#include "store/row_array.h"
+#include "store/row_index_map.h"
+#include "store/row_initializer.h"
 
 namespace chainps {
 
@@ -19,25 +22,39 @@ enum class MissingRows : uint8_t { kCreate, kSkip };
 class RowTable {
  public:
   RowTable(TableSpec spec, MemorySource& memory);
-  ~RowTable();
-  RowTable(const RowTable&) = delete;
-  RowTable& operator=(const RowTable&) = delete;
 
-  [[nodiscard]] const TableSpec& get_spec() const;
-  [[nodiscard]] uint64_t get_row_count() const;
+  [[nodiscard]] const TableSpec& get_spec() const { return spec_; }
+  [[nodiscard]] uint64_t get_row_count() const { return rows_.get_row_count(); }
 
   /// Writes ids.size() * dim values. A missing row reads as its initial value and is not created.
   void read_rows(std::span<const uint64_t> ids, float* values) const;
+  /// Writes ids.size() * get_state_dim(spec) values. A missing row reads as its initial state.
+  void read_states(std::span<const uint64_t> ids, float* states) const;
   /// Takes one optimizer step per element of `ids`, in order.
   void apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate, MissingRows missing);
   /// Overwrites the values, and resets the optimizer state.
   void assign_rows(std::span<const uint64_t> ids, const float* values, MissingRows missing);
 
   /// A record is a row's 8-byte id, its values and its optimizer state, without padding.
-  [[nodiscard]] size_t get_record_bytes() const;
+  [[nodiscard]] size_t get_record_bytes() const { return sizeof(uint64_t) + rows_.get_row_bytes(); }
   void export_records(uint64_t first_row_index, size_t row_count, std::byte* records) const;
   /// Appends the records in order. A record whose id already has a row overwrites that row.
   void import_records(std::span<const std::byte> records);
+
+ private:
+  /// Returns the row's values, which its optimizer state follows, or null.
+  [[nodiscard]] float* find_row(uint64_t id) const;
+  /// Creates an uninitialized row for `id`, which must have none.
+  float* append_row(uint64_t id);
+
+  template <class GetId, class OnMissing, class ProcessBatch>
+  void visit_rows(size_t id_count, size_t accessed_bytes, GetId get_id, OnMissing on_missing,
+                  ProcessBatch process_batch) const;
+
+  RowIndexMap row_indexes_;
+  RowArray rows_;
+  RowInitializer initializer_;
+  TableSpec spec_;
 };
 
 }  // namespace chainps

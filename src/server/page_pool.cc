@@ -1,0 +1,181 @@
+#include "server/page_pool.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <vector>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/time.h"
+
+namespace chainps {
+namespace {
+
+constexpr size_t kBasePageBytes = 4 * kKiB;
+/// Without a hint, at most this much free memory is kept faulted in.
+constexpr size_t kMaxReserveBytes = 16 * kMiB;
+constexpr size_t kMaxPrefaultThreads = 4;
+constexpr size_t kPagesPerPrefaultThread = 32;
+/// Pages above the target that are not released. Each prefault thread can overshoot it by one.
+constexpr size_t kHysteresisPages = kMaxPrefaultThreads;
+/// Bounds the time for which coalescing holds the mutex.
+constexpr size_t kCoalesceBatchSize = 64;
+
+/// Reserves twice the physical memory, so that neither fragmentation nor overshooting the limit exhausts the range.
+std::span<std::byte> reserve_address_range() {
+  const size_t size = 2 * static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * static_cast<size_t>(sysconf(_SC_PAGESIZE));
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) {
+    throw_error(StatusCode::kResourceExhausted,
+                "cannot reserve {} bytes of address space for rows: {} (check ulimit -v and vm.overcommit_memory)",
+                size, std::generic_category().message(errno));
+  }
+  madvise(address, size, MADV_HUGEPAGE);  // On failure the pool works with base pages.
+  madvise(address, size, MADV_DONTDUMP);  // Sockets stay open during a core dump, which delays the failover.
+  return {static_cast<std::byte*>(address), size};
+}
+
+std::byte* align_to_huge_page(std::byte* pointer) {
+  const auto address = reinterpret_cast<uintptr_t>(pointer);
+  return pointer + (round_up(address, kHugePageBytes) - address);
+}
+
+size_t get_extent_size(size_t byte_count) { return round_up(std::max<size_t>(byte_count, 1), kCacheLineBytes); }
+
+size_t subtract_saturating(size_t left, size_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+PagePool::PagePool(size_t limit_bytes)
+    : limit_bytes_(limit_bytes), mapping_(reserve_address_range()), base_(align_to_huge_page(mapping_.data())) {
+  unbacked_.add_extent({0, (mapping_.size() / kHugePageBytes - 1) * kHugePageBytes});
+  maintenance_thread_ = std::thread(&PagePool::run_maintenance, this);
+}
+
+PagePool::~PagePool() {
+  {
+    const Lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  work_available_.notify_one();
+  maintenance_thread_.join();
+  munmap(mapping_.data(), mapping_.size());
+}
+
+std::byte* PagePool::allocate(size_t byte_count) {
+  const size_t size = get_extent_size(byte_count);
+  const Lock lock(mutex_);
+  coalesce_freed_extents();
+  std::optional<Extent> extent = free_.take_bytes(size);
+  while (!extent) {
+    add_resident_pages(take_unbacked_pages(size));  // The caller's first access faults them in.
+    extent = free_.take_bytes(size);
+  }
+  allocated_bytes_ += size;
+  if (get_missing_page_count() > 0 || has_surplus_pages()) work_available_.notify_one();
+  return base_ + extent->offset;
+}
+
+void PagePool::deallocate(std::byte* memory, size_t byte_count) {
+  const size_t size = get_extent_size(byte_count);
+  const Lock lock(mutex_);
+  freed_.push_back({static_cast<size_t>(memory - base_), size});
+  freed_bytes_ += size;
+  allocated_bytes_ -= size;
+  if (freed_bytes_ >= kHugePageBytes) work_available_.notify_one();
+}
+
+void PagePool::set_prefault_hint(size_t total_bytes) {
+  const Lock lock(mutex_);
+  hint_bytes_ = std::min({total_bytes, limit_bytes_, mapping_.size() / 2});
+  work_available_.notify_one();
+}
+
+size_t PagePool::get_target_free_page_count() const {
+  const size_t reserve_bytes = std::min(2 * allocated_bytes_, kMaxReserveBytes);  // No page while nearly empty.
+  const size_t hinted_bytes = round_up(subtract_saturating(hint_bytes_, allocated_bytes_), kHugePageBytes);
+  return std::max(reserve_bytes, hinted_bytes) / kHugePageBytes;
+}
+
+size_t PagePool::get_missing_page_count() const {
+  return subtract_saturating(get_target_free_page_count(),
+                             free_.get_whole_page_count() + freed_bytes_ / kHugePageBytes);
+}
+
+bool PagePool::has_surplus_pages() const {
+  return free_.get_whole_page_count() > get_target_free_page_count() + kHysteresisPages;
+}
+
+Extent PagePool::take_unbacked_pages(size_t byte_count) {
+  const std::optional<Extent> pages = unbacked_.take_bytes(round_up(byte_count, kHugePageBytes));
+  CHAINPS_CHECK(pages.has_value());
+  return *pages;
+}
+
+void PagePool::add_resident_pages(Extent pages) {
+  free_.add_extent(pages);
+  resident_bytes_ += pages.size;
+}
+
+void PagePool::coalesce_freed_extents() {
+  for (size_t count = 0; count < kCoalesceBatchSize && !freed_.empty(); ++count) {
+    free_.add_extent(freed_.front());
+    freed_bytes_ -= freed_.front().size;
+    freed_.pop_front();
+  }
+}
+
+void PagePool::run_maintenance() {
+  Lock lock(mutex_);
+  while (!is_stopping_) {
+    if (!freed_.empty()) {
+      coalesce_freed_extents();
+      lock.unlock();
+      std::this_thread::sleep_for(50us);  // The mutex is not fair: relocking at once would starve the event loops.
+      lock.lock();
+    } else if (get_missing_page_count() > 0) {
+      prefault_in_parallel(lock);
+    } else if (has_surplus_pages()) {
+      release_page(lock);
+    } else {
+      work_available_.wait(lock);
+    }
+  }
+}
+
+void PagePool::prefault_in_parallel(Lock& lock) {
+  const size_t thread_count = std::min(get_missing_page_count() / kPagesPerPrefaultThread, kMaxPrefaultThreads);
+  lock.unlock();
+  std::vector<std::jthread> extra_threads;
+  for (size_t index = 1; index < thread_count; ++index) extra_threads.emplace_back([this] { prefault_pages(); });
+  prefault_pages();
+  extra_threads.clear();
+  lock.lock();
+}
+
+void PagePool::prefault_pages() {
+  Lock lock(mutex_);
+  for (size_t count = 0; count < kPagesPerPrefaultThread && get_missing_page_count() > 0; ++count) {
+    const Extent page = take_unbacked_pages(kHugePageBytes);
+    lock.unlock();
+    // The first write suffices unless the kernel has no huge page to give.
+    for (size_t offset = page.offset; offset < page.get_end(); offset += kBasePageBytes) base_[offset] = std::byte{0};
+    lock.lock();
+    add_resident_pages(page);
+  }
+}
+
+void PagePool::release_page(Lock& lock) {
+  const Extent page = free_.take_whole_page();
+  lock.unlock();
+  madvise(base_ + page.offset, page.size, MADV_DONTNEED);
+  lock.lock();
+  unbacked_.add_extent(page);
+  resident_bytes_ -= page.size;
+}
+
+}  // namespace chainps

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <span>
+#include <thread>
+
+#include "server/extent_set.h"
+#include "store/memory_source.h"
+
+namespace chainps {
+
+/// The servers' MemorySource: a best-fit allocator over one reserved address range with transparent huge pages.
+///
+/// A background thread does everything slow. It faults in free pages ahead of demand, coalesces freed memory and
+/// returns surplus pages to the operating system. A caller takes a page fault only if it outruns that thread.
+class PagePool final : public MemorySource {
+ public:
+  /// Throws kResourceExhausted if the address range cannot be reserved.
+  explicit PagePool(size_t limit_bytes);
+  ~PagePool() override;
+  PagePool(const PagePool&) = delete;
+  PagePool& operator=(const PagePool&) = delete;
+
+  std::byte* allocate(size_t byte_count) override;
+  void deallocate(std::byte* memory, size_t byte_count) override;
+  [[nodiscard]] size_t get_allocated_bytes() const override { return allocated_bytes_; }
+  [[nodiscard]] size_t get_limit_bytes() const override { return limit_bytes_; }
+  void set_prefault_hint(size_t total_bytes) override;
+
+  /// The physical memory that the pool holds, allocated or free.
+  [[nodiscard]] size_t get_resident_bytes() const { return resident_bytes_; }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  void run_maintenance();
+  void prefault_pages();
+
+  // These require mutex_. Those that take the lock release it while they work.
+  [[nodiscard]] size_t get_target_free_page_count() const;
+  [[nodiscard]] size_t get_missing_page_count() const;
+  [[nodiscard]] bool has_surplus_pages() const;
+  Extent take_unbacked_pages(size_t byte_count);
+  void add_resident_pages(Extent pages);
+  void coalesce_freed_extents();
+  void prefault_in_parallel(Lock& lock);
+  void release_page(Lock& lock);
+
+  size_t limit_bytes_;
+  std::span<std::byte> mapping_;
+  std::byte* base_;  // The first huge page boundary in mapping_. Extents are relative to it.
+  std::atomic<size_t> allocated_bytes_ = 0;
+  std::atomic<size_t> resident_bytes_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable work_available_;
+  ExtentSet free_;            // Resident and ready for allocation.
+  ExtentSet unbacked_;        // Whole pages without physical memory.
+  std::deque<Extent> freed_;  // Deallocated, but not yet in free_.
+  size_t freed_bytes_ = 0;
+  size_t hint_bytes_ = 0;
+  bool is_stopping_ = false;
+
+  std::thread maintenance_thread_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "chainps/table_spec.h"
+
+namespace chainps {
+
+/// Takes one step on each of `rows`, in order, skipping null ones. A row is `dim` values followed by their optimizer
+/// state, and `gradients` holds rows.size() * dim values. The result is bit-identical on every CPU, and it is finite
+/// if the arguments pass validate_learning_rate() and find_invalid_value().
+void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size_t dim, std::span<float* const> rows,
+                           const float* gradients);
+
+}  // namespace chainps
