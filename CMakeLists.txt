@@ -16,6 +16,7 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
+include(cmake/portable.cmake)
 
 chainps_add_module(base chainps_dependencies)
 chainps_add_module(ring chainps_base)
@@ -36,6 +37,7 @@ file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 if(cli_sources)
   add_executable(chainps ${cli_sources})
   target_link_libraries(chainps PRIVATE chainps_bench chainps_server)
+  chainps_link_portably(chainps)
 endif()
 
 if(CHAINPS_BUILD_TESTS)

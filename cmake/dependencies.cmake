@@ -17,4 +17,3 @@ target_compile_options(chainps_dependencies INTERFACE
   -Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno -fno-strict-aliasing
   -fno-semantic-interposition -fno-trapping-math)
 target_link_libraries(chainps_dependencies INTERFACE Threads::Threads)
-target_link_options(chainps_dependencies INTERFACE -static-libstdc++ -static-libgcc)

@@ -1,10 +1,6 @@
-find_package(GTest REQUIRED)
+find_package(GTest CONFIG REQUIRED)
 
-# Each directory tests/unit/<module>/ becomes the executable <module>_test.
-file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
-foreach(module ${modules})
-  file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cc)
-  add_executable(${module}_test ${sources})
-  target_link_libraries(${module}_test PRIVATE chainps_${module} GTest::gtest GTest::gtest_main)
-  add_test(NAME ${module}_test COMMAND ${module}_test)
-endforeach()
+add_subdirectory(unit)
+if(CHAINPS_TEST_HOOKS AND EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/simulation/CMakeLists.txt)
+  add_subdirectory(simulation)
+endif()

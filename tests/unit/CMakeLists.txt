@@ -1,0 +1,11 @@
+# Each directory <module>/ becomes the executable <module>_test.
+file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.cc)
+list(TRANSFORM modules REPLACE "/.*" "")
+list(REMOVE_DUPLICATES modules)
+foreach(module ${modules})
+  file(GLOB sources ${module}/*.cc)
+  add_executable(${module}_test ${sources})
+  target_include_directories(${module}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${module}_test PRIVATE chainps_${module} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${module}_test COMMAND ${module}_test)
+endforeach()
