@@ -13,12 +13,16 @@ has_command() {
   command -v "$1" >/dev/null
 }
 
+# Prints VALUE limited to the range from MINIMUM to MAXIMUM. MINIMUM takes precedence.
+clamp_integer() {
+  local value=$(($1 < $3 ? $1 : $3))
+  echo $((value > $2 ? value : $2))
+}
+
 # Prints how many jobs of CORES_PER_JOB cores and MEMORY_MIB_PER_JOB fit the machine, and at least 1.
 get_job_count() {
   local cores_per_job=$1 memory_mib_per_job=$2 core_count memory_mib
   core_count=${CHAINPS_CORES:-$(env -u OMP_NUM_THREADS nproc)}
   memory_mib=$(awk '$1 == "MemAvailable:" { print int($2 / 1024) }' /proc/meminfo)
-  local core_limit=$((core_count / cores_per_job)) memory_limit=$((memory_mib / memory_mib_per_job))
-  local job_count=$((core_limit < memory_limit ? core_limit : memory_limit))
-  echo $((job_count > 1 ? job_count : 1))
+  clamp_integer $((core_count / cores_per_job)) 1 $((memory_mib / memory_mib_per_job))
 }
