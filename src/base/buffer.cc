@@ -48,10 +48,10 @@ void Buffer::free_block(Block* block) {
 }
 
 Buffer Buffer::allocate(size_t size) {
-  if (size > kBlockBytes / 2) return allocate_block(std::max(size, kBlockBytes));
+  if (size > kBlockBytes / 2) return allocate_block(std::max(size, kBlockBytes)).slice(0, size);
   thread_local Buffer current;
   thread_local size_t offset = 0;
-  if (current.block_ && current.block_->reference_count.load(std::memory_order_acquire) == 1) offset = 0;
+  if (current.is_unique()) offset = 0;
   if (offset + size > current.size()) {
     current = allocate_block(kBlockBytes);
     offset = 0;

@@ -31,8 +31,13 @@ class Buffer {
   [[nodiscard]] size_t size() const { return bytes_.size(); }
   [[nodiscard]] bool empty() const { return bytes_.empty(); }
   [[nodiscard]] std::span<std::byte> get_bytes() const { return bytes_; }
+  /// True if this buffer has a block that no other buffer references.
+  [[nodiscard]] bool is_unique() const {
+    return block_ && block_->reference_count.load(std::memory_order_acquire) == 1;
+  }
 
   [[nodiscard]] Buffer slice(size_t offset, size_t size) const { return {block_, bytes_.subspan(offset, size)}; }
+  void remove_prefix(size_t size) { bytes_ = bytes_.subspan(size); }
   /// Returns the same content in a block that is at most twice its size, copying if necessary.
   [[nodiscard]] Buffer compact() const;
   /// Extends this view over `next` if that directly follows it in the same block.

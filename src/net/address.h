@@ -18,6 +18,8 @@ struct HostPort {
   /// Parses "host:port" or "[IPv6 address]:port". Throws kInvalidArgument.
   static HostPort parse(std::string_view address);
   [[nodiscard]] std::string to_string() const;
+
+  bool operator==(const HostPort&) const = default;
 };
 
 /// An IPv4 or IPv6 address with a port.

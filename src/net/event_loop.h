@@ -1,10 +1,18 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <functional>
 #include <memory>
+#include <optional>
+#include <random>
 #include <thread>
+#include <vector>
 
+#include "net/connection.h"
+#include "net/connector.h"
 #include "net/credentials.h"
+#include "net/timer_queue.h"
 #include "wire/transport.h"
 
 namespace chainps {
@@ -27,17 +35,49 @@ class EventLoop final : public Transport {
   void stop();
   /// Runs `task` on the loop's thread. Tasks run in the order of posting.
   void post(std::function<void()> task);
+  /// Thread-safe. Takes over a connection that a Listener has accepted.
+  void adopt_channel(Channel channel, ConnectionHandler& handler);
 
   ConnectionId open_connection(const Endpoint& endpoint, ConnectionHandler& handler) override;
-  void close_connection(ConnectionId connection) override;
-  void set_send_mode(ConnectionId connection, SendMode mode) override;
-  void send_frame(ConnectionId connection, Buffer frame) override;
-  [[nodiscard]] size_t get_queued_bytes(ConnectionId connection) const override;
+  void close_connection(ConnectionId id) override;
+  void set_send_mode(ConnectionId id, SendMode mode) override;
+  void send_frame(ConnectionId id, Buffer frame) override;
+  [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override;
   [[nodiscard]] TimePoint get_time() const override;
   uint64_t generate_random() override;
   TimerId create_timer(std::function<void()> callback) override;
   void set_timer(TimerId timer, TimePoint deadline) override;
   void destroy_timer(TimerId timer) override;
+
+ private:
+  [[nodiscard]] Connection* find_connection(ConnectionId id) const;
+  ConnectionId add_connection(ConnectionHandler& handler);
+  Socket remove_connection(ConnectionId id);
+  void attach_channel(ConnectionId id, Channel channel);
+  void fail_connection(ConnectionId id, const ConnectionFailure& failure);
+
+  void wait_for_events(Duration max_wait);
+  void handle_events();
+  size_t serve_connection(ConnectionId id, uint32_t events);
+  void flush_connections();
+
+  Poller poller_;
+  TimerQueue timers_;
+  std::shared_ptr<TaskQueue> tasks_;
+  Connector connector_;
+  ReceiveArena arena_;
+  FailureLog failure_log_;
+  std::mt19937_64 random_engine_;
+  std::optional<TimePoint> iteration_time_;
+  bool is_stopping_ = false;
+
+  // Shared, so that a connection survives the handler call that closes it.
+  boost::unordered_flat_map<ConnectionId, std::shared_ptr<Connection>> connections_;
+  uint64_t last_connection_id_ = 0;
+  std::vector<ConnectionId> chain_links_;
+  std::vector<ConnectionId> unflushed_connections_;
+  std::span<const epoll_event> unhandled_events_;
+  bool has_all_ready_events_ = false;  // `unhandled_events_` names every connection that is ready.
 };
 
 /// Runs a loop on a new thread. The destructor stops the loop and joins the thread.

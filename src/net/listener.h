@@ -22,9 +22,27 @@ class Listener {
   ~Listener();
 
   /// The host as given, with the bound port.
-  [[nodiscard]] std::string get_address() const;
+  [[nodiscard]] std::string get_address() const { return address_.to_string(); }
   /// `targets` is indexed by Endpoint::thread_index. Call it once.
   void start(std::vector<Target> targets);
+
+ private:
+  void run();
+  void accept_connections();
+  void pause_accepting(std::string_view cause);
+  void dispatch_connection(Handshake& handshake, const ConnectionFailure* failure);
+
+  Credentials credentials_;
+  HostPort address_;
+  Socket socket_;
+  std::vector<Target> targets_;
+  Poller poller_;
+  TaskQueue tasks_{poller_};
+  HandshakePool handshakes_{poller_};
+  FailureLog failure_log_;
+  TimePoint resume_time_ = TimePoint::max();
+  bool is_stopping_ = false;
+  std::jthread thread_;
 };
 
 }  // namespace chainps

@@ -1,0 +1,78 @@
+#include "net/address.h"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+
+#include <array>
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+/// Appends to `results` and returns the error code of getaddrinfo().
+int query_addresses(const HostPort& address, int flags, std::vector<SocketAddress>& results) {
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  const int error = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &list);
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(list, freeaddrinfo);
+  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+    results.push_back({.size = entry->ai_addrlen});
+    std::memcpy(&results.back().storage, entry->ai_addr, entry->ai_addrlen);
+  }
+  return error;
+}
+
+}  // namespace
+
+HostPort HostPort::parse(std::string_view address) {
+  const size_t colon = address.rfind(':');
+  std::string_view host = address.substr(0, colon);
+  const std::string_view port_digits = colon == std::string_view::npos ? "" : address.substr(colon + 1);
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  if (has_brackets) host = host.substr(1, host.size() - 2);
+
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(port_digits.begin(), port_digits.end(), port);
+  const bool is_valid_host = !host.empty() && (has_brackets || host.find(':') == std::string_view::npos);
+  if (!is_valid_host || error != std::errc() || end != port_digits.end()) {
+    throw_error(StatusCode::kInvalidArgument,
+                "address '{}' must be host:port or [IPv6 address]:port, with a port from 0 to 65535", address);
+  }
+  return {std::string(host), port};
+}
+
+std::string HostPort::to_string() const {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
+}
+
+HostPort SocketAddress::to_host_port() const {
+  std::array<char, INET6_ADDRSTRLEN> host{};
+  if (storage.sin6_family == AF_INET) {
+    inet_ntop(AF_INET, &reinterpret_cast<const sockaddr_in&>(storage).sin_addr, host.data(), host.size());
+  } else if (IN6_IS_ADDR_V4MAPPED(&storage.sin6_addr)) {
+    inet_ntop(AF_INET, &storage.sin6_addr.s6_addr32[3], host.data(), host.size());
+  } else {
+    inet_ntop(AF_INET6, &storage.sin6_addr, host.data(), host.size());
+  }
+  return {host.data(), ntohs(storage.sin6_port)};  // The port has the same offset in both families.
+}
+
+std::vector<SocketAddress> resolve_address(const HostPort& address) {
+  std::vector<SocketAddress> results;
+  if (const int error = query_addresses(address, 0, results)) {
+    throw_error(StatusCode::kUnavailable, "cannot resolve host '{}': {}", address.host, gai_strerror(error));
+  }
+  return results;
+}
+
+std::optional<SocketAddress> resolve_numeric_address(const HostPort& address) {
+  std::vector<SocketAddress> results;
+  if (query_addresses(address, AI_NUMERICHOST, results) != 0) return std::nullopt;
+  return results.front();
+}
+
+}  // namespace chainps

@@ -1,0 +1,86 @@
+#include "net/cluster_file.h"
+
+#include <toml++/toml.h>
+
+#include <array>
+#include <limits>
+#include <sstream>
+
+#include "net/address.h"
+#include "net/file.h"
+#include "net/toml_reader.h"
+
+namespace chainps {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr int64_t kFormatVersion = 1;
+constexpr std::array<std::string_view, 3> kEncryptionNames = {"remote", "always", "never"};
+constexpr std::array kPathKeys = {
+    std::pair{"etcd_ca_file", &ClusterFile::etcd_ca_file},
+    std::pair{"etcd_certificate_file", &ClusterFile::etcd_certificate_file},
+    std::pair{"etcd_key_file", &ClusterFile::etcd_key_file},
+    std::pair{"secret_file", &ClusterFile::secret_file},
+};
+
+Path get_directory(const Path& path) { return std::filesystem::absolute(path).parent_path(); }
+
+Path make_relative_if_inside(const Path& path, const Path& directory) {
+  const Path relative = path.lexically_normal().lexically_relative(directory.lexically_normal());
+  return relative.empty() || *relative.begin() == ".." ? path : relative;
+}
+
+toml::array make_array(const std::vector<std::string>& strings) {
+  toml::array array;
+  array.insert(array.end(), strings.begin(), strings.end());
+  return array;
+}
+
+std::vector<std::string> read_addresses(TomlReader& reader, std::string_view key) {
+  std::vector<std::string> addresses = reader.read_strings(key);
+  try {
+    for (const std::string& address : addresses) HostPort::parse(address);
+  } catch (const Error& error) {
+    reader.reject_value(key, error.what());
+  }
+  return addresses;
+}
+
+}  // namespace
+
+ClusterFile ClusterFile::read(const Path& path) {
+  TomlReader reader = TomlReader::parse_file(path);
+  if (reader.read_integer("format_version", 0, std::numeric_limits<int64_t>::max()) != kFormatVersion) {
+    reader.reject_value("format_version", fmt::format("this build reads only version {}", kFormatVersion));
+  }
+  ClusterFile cluster;
+  cluster.managers = read_addresses(reader, "managers");
+  cluster.etcd_endpoints = reader.read_strings("etcd_endpoints");
+  cluster.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, cluster.encryption);
+  for (const auto& [key, member] : kPathKeys) {
+    const std::string value = reader.read_string(key, (cluster.*member).native());
+    cluster.*member = value.empty() ? Path() : get_directory(path) / value;
+  }
+  reader.reject_unknown_keys();
+  if (cluster.managers.empty()) reader.reject_value("managers", "expected at least one address");
+  if (cluster.secret_file.empty()) reader.reject_value("secret_file", "expected a path");
+  return cluster;
+}
+
+void ClusterFile::write(const Path& path) const {
+  const Path directory = get_directory(path);
+  toml::table table{{"format_version", kFormatVersion},
+                    {"managers", make_array(managers)},
+                    {"etcd_endpoints", make_array(etcd_endpoints)},
+                    {"encryption", kEncryptionNames.at(static_cast<size_t>(encryption))}};
+  for (const auto& [key, member] : kPathKeys) {
+    if (!(this->*member).empty()) table.insert(key, make_relative_if_inside(this->*member, directory).native());
+  }
+  create_secret_file(directory / secret_file);
+  std::ostringstream text;
+  text << table << '\n';
+  write_file_atomically(path, text.view());
+}
+
+}  // namespace chainps

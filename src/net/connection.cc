@@ -1,0 +1,53 @@
+#include "net/connection.h"
+
+#include "base/ids.h"
+
+namespace chainps {
+
+bool Connection::attach_channel(Channel channel) {
+  channel_ = std::move(channel);
+  if (!poller_.add_descriptor(channel_.socket.get_descriptor(), to_underlying(id_))) return false;
+  flush_frames();
+  return true;
+}
+
+Socket Connection::detach_socket() {
+  if (is_open()) poller_.remove_descriptor(channel_.socket.get_descriptor());
+  return std::move(channel_.socket);
+}
+
+size_t Connection::receive_frames(size_t byte_budget) {
+  size_t byte_count = 0;
+  while (is_open()) {
+    const auto [size, has_more] = channel_.receive_bytes(reader_.prepare_read(), byte_count < byte_budget);
+    reader_.commit_read(size);
+    byte_count += size;
+    while (is_open()) {
+      Buffer frame = reader_.take_frame();
+      if (frame.empty()) break;
+      handler_.handle_frame(id_, std::move(frame));
+    }
+    if (!has_more) break;
+  }
+  return byte_count;
+}
+
+bool Connection::send_frame(Buffer frame) {
+  const bool was_empty = queue_.empty();
+  queue_.append_buffer(std::move(frame));
+  if (is_socket_full_) return false;
+  if (send_mode_ != SendMode::kImmediate) return was_empty;
+  flush_frames();
+  return false;
+}
+
+void Connection::flush_frames() {
+  if (!is_open() || get_queued_bytes() == 0) return;
+  channel_.send_queued(queue_);
+  const bool is_full = get_queued_bytes() > 0;
+  if (std::exchange(is_socket_full_, is_full) != is_full) {
+    poller_.set_events(channel_.socket.get_descriptor(), to_underlying(id_), is_full ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  }
+}
+
+}  // namespace chainps

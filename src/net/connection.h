@@ -1,0 +1,45 @@
+#pragma once
+
+#include "net/channel.h"
+#include "net/frame_reader.h"
+#include "net/poller.h"
+
+namespace chainps {
+
+/// Moves frames between a channel and a handler. Its id is its token in the poller.
+class Connection {
+ public:
+  Connection(ConnectionId id, ConnectionHandler& handler, Poller& poller, ReceiveArena& arena)
+      : id_(id), handler_(handler), poller_(poller), reader_(arena) {}
+
+  /// Returns false if the poller cannot watch the socket.
+  [[nodiscard]] bool attach_channel(Channel channel);
+  /// Stops all input and output, even from inside the handler. The result is closed if no channel was attached.
+  Socket detach_socket();
+
+  /// Passes frames to the handler until the socket is drained or about `byte_budget` bytes are read. Returns the
+  /// number of bytes read, and throws a ConnectionFailure.
+  size_t receive_frames(size_t byte_budget);
+  /// Returns true if the caller must schedule flush_frames().
+  [[nodiscard]] bool send_frame(Buffer frame);
+  /// Writes what the socket accepts, and watches for EPOLLOUT while anything remains.
+  void flush_frames();
+
+  void set_send_mode(SendMode mode) { send_mode_ = mode; }
+  [[nodiscard]] bool is_chain_link() const { return send_mode_ == SendMode::kChainLink; }
+  [[nodiscard]] bool is_open() const { return channel_.socket.is_open(); }
+  [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_byte_count() + channel_.get_unsent_bytes(); }
+  [[nodiscard]] ConnectionHandler& get_handler() const { return handler_; }
+
+ private:
+  ConnectionId id_;
+  ConnectionHandler& handler_;
+  Poller& poller_;
+  Channel channel_;
+  SendMode send_mode_ = SendMode::kBatched;
+  bool is_socket_full_ = false;
+  FrameReader reader_;
+  SendQueue queue_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,189 @@
+#include "net/event_loop.h"
+
+#include <algorithm>
+
+namespace chainps {
+namespace {
+
+// Input budgets of one iteration. A chain link may read more than all clients together, so that under overload the
+// requests that a head has admitted drain faster than new ones enter.
+constexpr size_t kClientBudgetBytes = 256 * kKiB;
+constexpr size_t kAllClientsBudgetBytes = 1 * kMiB;
+constexpr size_t kChainLinkBudgetBytes = 2 * kMiB;
+
+std::mt19937_64 create_random_engine() {
+  const Secret entropy = generate_secret();
+  std::seed_seq seed(entropy.begin(), entropy.end());
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+EventLoop::EventLoop(const Credentials& credentials)
+    : tasks_(std::make_shared<TaskQueue>(poller_)),
+      connector_(credentials, poller_, tasks_,
+                 {std::bind_front(&EventLoop::attach_channel, this),
+                  [this](ConnectionId id, CloseReason reason) { fail_connection(id, ConnectionFailure(reason)); }}),
+      random_engine_(create_random_engine()) {}
+
+EventLoop::~EventLoop() {
+  tasks_->take_tasks();  // What they own may still call this loop from its destructor.
+  for (const auto& [id, connection] : connections_) {
+    connection->flush_frames();
+    connection->detach_socket().close_orderly();
+  }
+}
+
+void EventLoop::run() {
+  while (!std::exchange(is_stopping_, false)) run_iteration(Duration::max());
+}
+
+void EventLoop::run_iteration(Duration max_wait) {
+  wait_for_events(max_wait);
+  const TimePoint now = iteration_time_.emplace(TimePoint::clock::now());
+  handle_events();
+  tasks_->run_tasks();
+  connector_.run_due_attempts(now);
+  timers_.run_due_timers(now);
+  flush_connections();
+  iteration_time_.reset();
+}
+
+void EventLoop::wait_for_events(Duration max_wait) {
+  has_all_ready_events_ = false;
+  if (!unhandled_events_.empty()) return;
+  flush_connections();  // Frames may have been sent between iterations.
+  const TimePoint now = TimePoint::clock::now();
+  const TimePoint deadline = std::min(timers_.get_next_deadline(), connector_.get_next_deadline());
+  unhandled_events_ = poller_.wait_until(now + std::min(max_wait, deadline - now));
+  has_all_ready_events_ = unhandled_events_.size() < Poller::kMaxEvents;
+}
+
+void EventLoop::handle_events() {
+  const auto take_event = [this] { return std::exchange(unhandled_events_, unhandled_events_.subspan(1)).front(); };
+  for (size_t client_bytes = 0; !unhandled_events_.empty() && client_bytes < kAllClientsBudgetBytes;) {
+    if (const epoll_event event = take_event(); event.data.u64 >= HandshakePool::kFirstToken) {
+      connector_.handle_event(event.data.u64);
+    } else {
+      client_bytes += serve_connection(ConnectionId{event.data.u64}, event.events);
+    }
+  }
+  if (has_all_ready_events_ && unhandled_events_.empty()) return;
+  // The event of a chain link may be queued behind thousands of others. Handlers may change the list, hence the copy.
+  for (const ConnectionId link : std::vector(chain_links_)) serve_connection(link, EPOLLIN | EPOLLOUT);
+}
+
+/// Returns the number of bytes that count against kAllClientsBudgetBytes.
+size_t EventLoop::serve_connection(ConnectionId id, uint32_t events) {
+  const auto entry = connections_.find(id);
+  if (entry == connections_.end()) return 0;
+  if ((events & EPOLLOUT) != 0) unflushed_connections_.push_back(id);
+  if (events == EPOLLOUT) return 0;
+  try {
+    const std::shared_ptr connection = entry->second;
+    if (!connection->is_chain_link()) return connection->receive_frames(kClientBudgetBytes);
+    connection->receive_frames(kChainLinkBudgetBytes);
+  } catch (const ConnectionFailure& failure) {
+    // An open connection that times out after a firewall's ICMP error reports ECONNREFUSED too.
+    const bool is_refused = failure.get_reason() == CloseReason::kRefused;
+    fail_connection(id, is_refused ? ConnectionFailure(CloseReason::kBroken) : failure);
+  }
+  return 0;
+}
+
+void EventLoop::flush_connections() {
+  if (unflushed_connections_.empty()) return;
+  for (const ConnectionId link : chain_links_) connections_.at(link)->flush_frames();
+  for (const ConnectionId id : unflushed_connections_) {
+    Connection* connection = find_connection(id);
+    if (connection != nullptr && !connection->is_chain_link()) connection->flush_frames();
+  }
+  unflushed_connections_.clear();
+}
+
+void EventLoop::stop() {
+  post([this] { is_stopping_ = true; });
+}
+
+void EventLoop::post(std::function<void()> task) { tasks_->post_task(std::move(task)); }
+
+void EventLoop::adopt_channel(Channel channel, ConnectionHandler& handler) {
+  post([this, &handler, channel = std::make_shared<Channel>(std::move(channel))] {
+    attach_channel(add_connection(handler), std::move(*channel));
+  });
+}
+
+ConnectionId EventLoop::open_connection(const Endpoint& endpoint, ConnectionHandler& handler) {
+  const ConnectionId id = add_connection(handler);
+  connector_.add_attempt(id, endpoint);
+  return id;
+}
+
+void EventLoop::close_connection(ConnectionId id) {
+  if (Connection* connection = find_connection(id)) {
+    connection->flush_frames();
+    remove_connection(id).close_orderly();
+  }
+}
+
+void EventLoop::set_send_mode(ConnectionId id, SendMode mode) {
+  if (Connection* connection = find_connection(id)) {
+    connection->set_send_mode(mode);
+    std::erase(chain_links_, id);
+    if (connection->is_chain_link()) chain_links_.push_back(id);
+  }
+}
+
+void EventLoop::send_frame(ConnectionId id, Buffer frame) {
+  Connection* connection = find_connection(id);
+  if (connection != nullptr && connection->send_frame(std::move(frame))) unflushed_connections_.push_back(id);
+}
+
+size_t EventLoop::get_queued_bytes(ConnectionId id) const {
+  const Connection* connection = find_connection(id);
+  return connection != nullptr ? connection->get_queued_bytes() : 0;
+}
+
+Connection* EventLoop::find_connection(ConnectionId id) const {
+  const auto entry = connections_.find(id);
+  return entry != connections_.end() ? entry->second.get() : nullptr;
+}
+
+ConnectionId EventLoop::add_connection(ConnectionHandler& handler) {
+  const ConnectionId id{++last_connection_id_};
+  connections_.emplace(id, std::make_shared<Connection>(id, handler, poller_, arena_));
+  return id;
+}
+
+Socket EventLoop::remove_connection(ConnectionId id) {
+  Socket socket = connections_.at(id)->detach_socket();
+  connections_.erase(id);
+  std::erase(chain_links_, id);
+  return socket;
+}
+
+void EventLoop::attach_channel(ConnectionId id, Channel channel) {
+  Connection* connection = find_connection(id);
+  if (connection == nullptr) return;
+  if (connection->attach_channel(std::move(channel))) {
+    connection->get_handler().handle_open(id);
+  } else {
+    fail_connection(id, ConnectionFailure(CloseReason::kBroken, "epoll cannot watch another socket"));
+  }
+}
+
+void EventLoop::fail_connection(ConnectionId id, const ConnectionFailure& failure) {
+  const Connection* connection = find_connection(id);
+  if (connection == nullptr) return;
+  ConnectionHandler& handler = connection->get_handler();
+  failure_log_.record_failure(remove_connection(id).get_peer_address().to_string(), failure.what());
+  handler.handle_close(id, failure.get_reason());
+}
+
+TimePoint EventLoop::get_time() const { return iteration_time_ ? *iteration_time_ : TimePoint::clock::now(); }
+uint64_t EventLoop::generate_random() { return random_engine_(); }
+TimerId EventLoop::create_timer(std::function<void()> callback) { return timers_.create_timer(std::move(callback)); }
+void EventLoop::set_timer(TimerId timer, TimePoint deadline) { timers_.set_timer(timer, deadline); }
+void EventLoop::destroy_timer(TimerId timer) { timers_.destroy_timer(timer); }
+
+}  // namespace chainps

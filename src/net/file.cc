@@ -1,0 +1,70 @@
+#include "net/file.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "base/units.h"
+
+namespace chainps {
+namespace {
+
+bool write_all(const FileDescriptor& file, std::string_view content) {
+  while (!content.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(write(file.get(), content.data(), content.size()));
+    if (size < 0) return false;
+    content.remove_prefix(size);
+  }
+  return true;
+}
+
+}  // namespace
+
+FileDescriptor::~FileDescriptor() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mode) {
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (!file) throw_errno("cannot open {}", path.native());
+  return file;
+}
+
+std::string read_file(const std::filesystem::path& path) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  std::string content;
+  std::array<char, 64 * kKiB> chunk;
+  while (const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), chunk.data(), chunk.size()))) {
+    if (size < 0) throw_errno("cannot read {}", path.native());
+    content.append(chunk.data(), size);
+  }
+  return content;
+}
+
+void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode) {
+  std::string temporary_path = path.native() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file) throw_errno("cannot create {}", path.native());
+  if (fchmod(file.get(), mode) != 0 || !write_all(file, content) || fsync(file.get()) != 0 ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    const int error = errno;
+    unlink(temporary_path.c_str());
+    errno = error;
+    throw_errno("cannot write {}", path.native());
+  }
+  const FileDescriptor directory = open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY);
+  if (fsync(directory.get()) != 0) throw_errno("cannot sync the directory of {}", path.native());
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace chainps

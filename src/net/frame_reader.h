@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+
+#include "net/socket.h"
+#include "wire/frame.h"
+
+namespace chainps {
+
+/// The memory into which all connections of a loop receive. Successive frames are adjacent in it.
+class ReceiveArena {
+ public:
+  /// Returns the free space, after making it large enough for a read. Invalidates unclaimed bytes.
+  std::span<std::byte> prepare_space();
+  [[nodiscard]] std::span<std::byte> get_space() const { return block_.get_bytes().subspan(offset_); }
+  /// Takes the first `size` bytes of the free space.
+  Buffer claim_bytes(size_t size) { return block_.slice(std::exchange(offset_, offset_ + size), size); }
+
+ private:
+  Buffer block_;
+  size_t offset_ = 0;
+};
+
+/// Splits one connection's byte stream into frames. It copies only a partial frame that would overrun the arena's
+/// block, and holds no memory between frames.
+///
+/// For each read: prepare_read(), commit_read(), then take_frame() until it returns an empty buffer.
+class FrameReader {
+ public:
+  explicit FrameReader(ReceiveArena& arena) : arena_(arena) {}
+
+  ReceiveRegions prepare_read();
+  void commit_read(size_t size);
+  /// Throws a ConnectionFailure if the next frame has an invalid size.
+  Buffer take_frame();
+
+ private:
+  void begin_partial_frame(size_t frame_size);
+
+  ReceiveArena& arena_;
+  Buffer partial_frame_;      // Has the size of the whole frame.
+  size_t missing_bytes_ = 0;  // Of `partial_frame_`.
+  // These bytes are at the start of the arena's free space during a read, and in `partial_header_` between reads.
+  size_t unparsed_bytes_ = 0;
+  std::array<std::byte, sizeof(FrameHeader)> partial_header_{};
+};
+
+}  // namespace chainps

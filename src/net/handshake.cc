@@ -1,0 +1,127 @@
+#include "net/handshake.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include <cstddef>
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "wire/frame.h"
+
+namespace chainps {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {"chainps"};
+
+template <class Value>
+std::span<const std::byte> view_bytes(const Value& value) {
+  static_assert(std::has_unique_object_representations_v<Value>);
+  return std::as_bytes(std::span(&value, 1));
+}
+
+Secret compute_hmac(const Secret& key, std::span<const std::byte> message) {
+  // By default OpenSSL frees its state at exit, while loop threads may still use it.
+  static const bool is_initialized = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1;
+  Secret digest;
+  const auto* data = reinterpret_cast<const unsigned char*>(message.data());
+  CHAINPS_CHECK(is_initialized &&
+                HMAC(EVP_sha256(), key.data(), sizeof(key), data, message.size(), digest.data(), nullptr));
+  return digest;
+}
+
+}  // namespace
+
+Handshake::Handshake(Socket socket, ConnectionRole role, const Credentials& credentials, uint32_t thread_index)
+    : channel_{std::move(socket)},
+      role_(role),
+      secret_(credentials.secret),
+      own_{{kMagic, kProtocolVersion, thread_index, to_underlying(credentials.encryption)}} {
+  if (role == ConnectionRole::kAcceptor) {
+    complete_own_hello();
+    send_bytes(view_bytes(own_.hello));
+  }
+}
+
+bool Handshake::advance() try {
+  if (!channel_.tls) {
+    if (!exchange_greetings()) return false;
+    if (!requires_tls()) return true;
+    channel_.tls = std::make_unique<TlsSession>(role_, derive_key(KeyPurpose::kTls));
+  }
+  return channel_.tls->advance_handshake(channel_.socket);
+} catch (const ConnectionFailure& failure) {
+  if (failure.get_reason() != CloseReason::kOrderly) throw;
+  throw ConnectionFailure(CloseReason::kBroken);  // FIN from an unauthenticated peer is evidence of nothing.
+}
+
+void Handshake::complete_own_hello() {
+  const HostPort local_address = channel_.socket.get_local_address();
+  peer_address_ = channel_.socket.get_peer_address();
+  std::array addresses = {local_address.to_string(), peer_address_.to_string()};
+  if (role_ == ConnectionRole::kAcceptor) std::swap(addresses[0], addresses[1]);
+  const std::string path = fmt::format("path {} {}", addresses[0], addresses[1]);
+
+  own_.hello.is_local = peer_address_.host == local_address.host || peer_address_.host.starts_with("127.") ? 1 : 0;
+  own_.hello.path_digest = compute_hmac(secret_, std::as_bytes(std::span(path)));
+  own_.hello.nonce = generate_secret();
+}
+
+bool Handshake::exchange_greetings() {
+  const bool is_connector = role_ == ConnectionRole::kConnector;
+  const bool had_hello = received_bytes_ >= sizeof(Hello);
+  const std::span missing_bytes = std::as_writable_bytes(std::span(&peer_, 1)).subspan(received_bytes_);
+  received_bytes_ += channel_.socket.receive_bytes({.second = missing_bytes});
+  if (received_bytes_ >= offsetof(Hello, thread_index)) check_peer_protocol();
+
+  if (!had_hello && received_bytes_ >= sizeof(Hello)) {
+    if (is_connector) complete_own_hello();
+    own_.proof = derive_key(is_connector ? KeyPurpose::kConnectorProof : KeyPurpose::kAcceptorProof);
+    send_bytes(is_connector ? view_bytes(own_) : view_bytes(own_.proof));
+  }
+  if (received_bytes_ < sizeof(Greeting)) return false;
+
+  const Secret expected_proof = derive_key(is_connector ? KeyPurpose::kAcceptorProof : KeyPurpose::kConnectorProof);
+  if (CRYPTO_memcmp(peer_.proof.data(), expected_proof.data(), expected_proof.size()) != 0) {
+    throw ConnectionFailure(CloseReason::kUnauthenticated, "the peer has a different cluster secret");
+  }
+  return true;
+}
+
+void Handshake::check_peer_protocol() const {
+  if (peer_.hello.magic != kMagic) {
+    throw ConnectionFailure(CloseReason::kMalformed, "the peer does not use the chainps protocol");
+  }
+  if (const uint32_t version = peer_.hello.protocol_version; version != kProtocolVersion) {
+    throw ConnectionFailure(CloseReason::kMalformed,
+                            fmt::format("the peer has protocol version {}, expected {}", version, kProtocolVersion));
+  }
+}
+
+void Handshake::send_bytes(std::span<const std::byte> bytes) {
+  SendQueue queue;
+  queue.append_buffer(Buffer::copy_from(bytes));
+  channel_.socket.send_queued(queue);
+}
+
+Secret Handshake::derive_key(KeyPurpose purpose) const {
+  const struct {
+    uint32_t purpose;
+    Hello connector;
+    Hello acceptor;
+  } transcript{to_underlying(purpose), get_hello(ConnectionRole::kConnector), get_hello(ConnectionRole::kAcceptor)};
+  return compute_hmac(secret_, view_bytes(transcript));
+}
+
+bool Handshake::requires_tls() const {
+  const Hello& own = own_.hello;
+  const Hello& peer = peer_.hello;
+  const auto is_requested = [&](Encryption encryption) {
+    return own.encryption == to_underlying(encryption) || peer.encryption == to_underlying(encryption);
+  };
+  const bool is_local = own.is_local != 0 && peer.is_local != 0 && own.path_digest == peer.path_digest;
+  return is_requested(Encryption::kAlways) || (is_requested(Encryption::kRemote) && !is_local);
+}
+
+}  // namespace chainps

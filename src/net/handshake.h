@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "net/channel.h"
+#include "net/credentials.h"
+
+namespace chainps {
+
+/// Authenticates both ends of a new connection with the cluster's secret:
+///
+///     acceptor -> connector   Hello
+///     connector -> acceptor   Hello, HMAC-SHA256(secret, 0 | connector's Hello | acceptor's Hello)
+///     acceptor -> connector   HMAC-SHA256(secret, 1 | ...)
+///     both, if encrypted      TLS handshake with the pre-shared key HMAC-SHA256(secret, 2 | ...)
+///
+/// The proofs cover both `encryption` settings, so nobody on the path can turn TLS off. Each message fits in an empty
+/// send buffer, so a handshake waits only for input.
+class Handshake {
+ public:
+  /// An acceptor ignores `thread_index`.
+  Handshake(Socket socket, ConnectionRole role, const Credentials& credentials, uint32_t thread_index = 0);
+
+  /// Call it when the socket is readable. Returns true once complete, and throws a ConnectionFailure.
+  bool advance();
+
+  [[nodiscard]] Channel& get_channel() { return channel_; }
+  /// The thread index that the connector named.
+  [[nodiscard]] uint32_t get_thread_index() const { return get_hello(ConnectionRole::kConnector).thread_index; }
+  [[nodiscard]] const HostPort& get_peer_address() const { return peer_address_; }
+
+ private:
+  struct Hello {
+    // These two fields are the same in every protocol version.
+    std::array<char, 8> magic{};
+    uint32_t protocol_version = 0;
+
+    uint32_t thread_index = 0;
+    uint32_t encryption = 0;
+    uint32_t is_local = 0;  // The sender sees its peer on its own machine.
+    Secret path_digest{};   // Of both socket addresses as the sender sees them. A proxy makes the two digests differ.
+    Secret nonce{};
+  };
+  struct Greeting {
+    Hello hello;
+    Secret proof{};
+  };
+  enum class KeyPurpose : uint8_t { kConnectorProof, kAcceptorProof, kTls };
+
+  [[nodiscard]] const Hello& get_hello(ConnectionRole role) const { return role == role_ ? own_.hello : peer_.hello; }
+  void complete_own_hello();
+  bool exchange_greetings();
+  void check_peer_protocol() const;
+  void send_bytes(std::span<const std::byte> bytes);
+  [[nodiscard]] Secret derive_key(KeyPurpose purpose) const;
+  [[nodiscard]] bool requires_tls() const;
+
+  Channel channel_;
+  ConnectionRole role_;
+  Secret secret_;
+  HostPort peer_address_;
+  Greeting own_;
+  Greeting peer_;
+  size_t received_bytes_ = 0;  // Of `peer_`.
+};
+
+}  // namespace chainps

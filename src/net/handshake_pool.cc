@@ -1,0 +1,44 @@
+#include "net/handshake_pool.h"
+
+namespace chainps {
+
+void HandshakePool::add_handshake(Handshake handshake, Callback callback) {
+  const uint64_t token = next_token_++;
+  const int descriptor = handshake.get_channel().socket.get_descriptor();
+  entries_.emplace(token, Entry{std::move(handshake), std::move(callback), TimePoint::clock::now()});
+  if (!poller_.add_descriptor(descriptor, token)) {
+    const ConnectionFailure failure(CloseReason::kBroken, "epoll cannot watch another socket");
+    finish_handshake(token, &failure);
+  }
+}
+
+void HandshakePool::handle_event(uint64_t token) {
+  const auto entry = entries_.find(token);
+  try {
+    if (entry == entries_.end() || !entry->second.handshake.advance()) return;
+  } catch (const ConnectionFailure& failure) {
+    finish_handshake(token, &failure);
+    return;
+  }
+  finish_handshake(token, nullptr);
+}
+
+void HandshakePool::expire_handshakes(TimePoint now, Duration timeout) {
+  while (!entries_.empty() && entries_.begin()->second.start_time + timeout <= now) {
+    const ConnectionFailure failure(CloseReason::kBroken, "the handshake timed out");
+    finish_handshake(entries_.begin()->first, &failure);
+  }
+}
+
+TimePoint HandshakePool::get_next_deadline() const {
+  return entries_.empty() ? TimePoint::max() : entries_.begin()->second.start_time + kTimeout;
+}
+
+void HandshakePool::finish_handshake(uint64_t token, const ConnectionFailure* failure) {
+  const auto node = entries_.extract(token);
+  Entry& entry = node.mapped();
+  poller_.remove_descriptor(entry.handshake.get_channel().socket.get_descriptor());
+  entry.callback(entry.handshake, failure);
+}
+
+}  // namespace chainps

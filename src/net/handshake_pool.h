@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "net/handshake.h"
+#include "net/poller.h"
+
+namespace chainps {
+
+/// Drives the unfinished handshakes of one thread, and times them out.
+class HandshakePool {
+ public:
+  static constexpr Duration kTimeout = 5s;
+  /// The pool's tokens start here. Lower ones are free for other users of the poller.
+  static constexpr uint64_t kFirstToken = uint64_t{1} << 63;
+
+  /// `failure` is null on success. The socket is no longer registered with the poller.
+  using Callback = std::function<void(Handshake& handshake, const ConnectionFailure* failure)>;
+
+  explicit HandshakePool(Poller& poller) : poller_(poller) {}
+
+  void add_handshake(Handshake handshake, Callback callback);
+  /// Ignores a token that names no handshake.
+  void handle_event(uint64_t token);
+  void expire_handshakes(TimePoint now, Duration timeout = kTimeout);
+
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] size_t size() const { return entries_.size(); }
+
+ private:
+  struct Entry {
+    Handshake handshake;
+    Callback callback;
+    TimePoint start_time;
+  };
+
+  void finish_handshake(uint64_t token, const ConnectionFailure* failure);
+
+  Poller& poller_;
+  std::map<uint64_t, Entry> entries_;  // By token, and therefore by start time.
+  uint64_t next_token_ = kFirstToken;
+};
+
+}  // namespace chainps

@@ -1,0 +1,81 @@
+#include "net/listener.h"
+
+#include <algorithm>
+
+namespace chainps {
+namespace {
+
+constexpr uint64_t kListeningToken = 1;
+constexpr size_t kMaxAcceptsPerIteration = 64;
+constexpr size_t kMaxHandshakes = 4096;
+constexpr Duration kOverloadPause = 20ms;
+constexpr Duration kOverloadHandshakeTimeout = 1s;
+
+}  // namespace
+
+Listener::Listener(std::string_view address, const Credentials& credentials)
+    : credentials_(credentials), address_(HostPort::parse(address)), socket_(Socket::listen_on(address_)) {
+  address_.port = socket_.get_local_address().port;
+  if (!poller_.add_descriptor(socket_.get_descriptor(), kListeningToken)) throw_errno("cannot watch {}", address);
+}
+
+Listener::~Listener() {
+  tasks_.post_task([this] { is_stopping_ = true; });
+}
+
+void Listener::start(std::vector<Target> targets) {
+  targets_ = std::move(targets);
+  thread_ = std::jthread([this] { run(); });
+}
+
+void Listener::run() {
+  while (!is_stopping_) {
+    for (const epoll_event& event : poller_.wait_until(std::min(resume_time_, handshakes_.get_next_deadline()))) {
+      event.data.u64 == kListeningToken ? accept_connections() : handshakes_.handle_event(event.data.u64);
+    }
+    const TimePoint now = TimePoint::clock::now();
+    handshakes_.expire_handshakes(now);
+    if (resume_time_ <= now) {
+      handshakes_.expire_handshakes(now, kOverloadHandshakeTimeout);
+      poller_.set_events(socket_.get_descriptor(), kListeningToken, EPOLLIN);
+      resume_time_ = TimePoint::max();
+    }
+    tasks_.run_tasks();
+  }
+}
+
+void Listener::accept_connections() {
+  for (size_t count = 0; count < kMaxAcceptsPerIteration; ++count) {
+    if (handshakes_.size() >= kMaxHandshakes) {
+      pause_accepting(fmt::format("{} handshakes are unfinished", handshakes_.size()));
+      return;
+    }
+    Socket socket = socket_.accept_connection();
+    if (!socket.is_open()) {
+      if (errno != EAGAIN && errno != ECONNABORTED) pause_accepting(std::generic_category().message(errno));
+      return;
+    }
+    handshakes_.add_handshake(Handshake(std::move(socket), ConnectionRole::kAcceptor, credentials_),
+                              std::bind_front(&Listener::dispatch_connection, this));
+  }
+}
+
+/// New connections wait in the kernel's backlog meanwhile.
+void Listener::pause_accepting(std::string_view cause) {
+  failure_log_.write_line(fmt::format("cannot accept connections on {}: {}", get_address(), cause));
+  poller_.set_events(socket_.get_descriptor(), kListeningToken, 0);
+  resume_time_ = TimePoint::clock::now() + kOverloadPause;
+}
+
+void Listener::dispatch_connection(Handshake& handshake, const ConnectionFailure* failure) {
+  const std::string peer_address = handshake.get_peer_address().to_string();
+  if (failure != nullptr) {
+    failure_log_.record_failure(peer_address, failure->what());
+  } else if (const uint32_t index = handshake.get_thread_index(); index < targets_.size()) {
+    targets_[index].loop->adopt_channel(std::move(handshake.get_channel()), *targets_[index].handler);
+  } else {
+    failure_log_.record_failure(peer_address, fmt::format("thread index {} is not below {}", index, targets_.size()));
+  }
+}
+
+}  // namespace chainps

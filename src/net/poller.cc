@@ -1,0 +1,52 @@
+#include "net/poller.h"
+
+#include <sys/timerfd.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace chainps {
+
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)), timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+  if (!epoll_ || !timer_) throw_errno("cannot create an event loop");
+  add_wakeup_descriptor(timer_.get());
+}
+
+bool Poller::change_registration(int operation, int descriptor, uint64_t token, uint32_t events) {
+  epoll_event event{events, {.u64 = token}};
+  return epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0;
+}
+
+bool Poller::add_descriptor(int descriptor, uint64_t token) {
+  return change_registration(EPOLL_CTL_ADD, descriptor, token, EPOLLIN);
+}
+
+void Poller::add_wakeup_descriptor(int descriptor) {
+  if (!change_registration(EPOLL_CTL_ADD, descriptor, kWakeupToken, EPOLLIN | EPOLLET)) {
+    throw_errno("cannot add a descriptor to epoll");
+  }
+}
+
+void Poller::set_events(int descriptor, uint64_t token, uint32_t events) {
+  CHAINPS_CHECK(change_registration(EPOLL_CTL_MOD, descriptor, token, events));
+}
+
+void Poller::remove_descriptor(int descriptor) { change_registration(EPOLL_CTL_DEL, descriptor, 0, 0); }
+
+std::span<const epoll_event> Poller::wait_until(TimePoint deadline) {
+  const TimePoint now = TimePoint::clock::now();
+  const bool may_block = deadline > now;
+  // A pending timer is never postponed: one early return is cheaper than a system call for each change of deadline.
+  if (may_block && (deadline < timer_deadline_ || timer_deadline_ <= now)) {
+    const Duration time = deadline.time_since_epoch();
+    const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
+    CHAINPS_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+    timer_deadline_ = deadline;
+  }
+  const int event_count = epoll_wait(epoll_.get(), events_.data(), kMaxEvents, may_block ? -1 : 0);
+  CHAINPS_CHECK(event_count >= 0 || errno == EINTR);
+  return std::span(events_).first(std::max(event_count, 0));
+}
+
+}  // namespace chainps

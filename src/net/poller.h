@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/time.h"
+#include "net/file.h"
+
+namespace chainps {
+
+/// Level-triggered epoll with a deadline of nanosecond resolution. An event's `data.u64` is its descriptor's token.
+class Poller {
+ public:
+  static constexpr size_t kMaxEvents = 128;
+  /// Marks events whose only purpose is to end a wait.
+  static constexpr uint64_t kWakeupToken = 0;
+
+  Poller();
+
+  /// Watches for input. Returns false at the kernel's limit on memory or watches.
+  [[nodiscard]] bool add_descriptor(int descriptor, uint64_t token);
+  /// Each signal of the eventfd or timerfd ends one wait. It is edge-triggered, so nobody needs to read it.
+  void add_wakeup_descriptor(int descriptor);
+  void set_events(int descriptor, uint64_t token, uint32_t events);
+  /// Call it before closing: close() leaves the registration in place while a new child process has a copy.
+  void remove_descriptor(int descriptor);
+
+  /// May return early. The result is valid until the next call. Successive calls rotate through all ready descriptors.
+  std::span<const epoll_event> wait_until(TimePoint deadline);
+
+ private:
+  bool change_registration(int operation, int descriptor, uint64_t token, uint32_t events);
+
+  FileDescriptor epoll_;
+  FileDescriptor timer_;
+  TimePoint timer_deadline_;
+  std::array<epoll_event, kMaxEvents> events_{};
+};
+
+}  // namespace chainps

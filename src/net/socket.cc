@@ -1,0 +1,134 @@
+#include "net/socket.h"
+
+#include <netinet/tcp.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "net/close_on_fork.h"
+#include "net/file.h"
+
+namespace chainps {
+namespace {
+
+// These only reclaim the connections of dead machines. Failure detection has its own, much shorter timeouts.
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kUserTimeoutMilliseconds = 60'000;
+
+}  // namespace
+
+template <class Value>
+bool Socket::set_option(int level, int name, const Value& value) {
+  return setsockopt(descriptor_, level, name, &value, sizeof(value)) == 0;
+}
+
+Socket Socket::create_for(const SocketAddress& address) {
+  Socket result(open_close_on_fork_descriptor(
+      [&] { return socket(address.get()->sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); }));
+  if (!result.is_open()) return result;
+  // Accepted sockets inherit these options from the listening socket.
+  result.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  result.set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  result.set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  result.set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  result.set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
+  // The pacing timers of BBR cost CPU time. Linux permits Reno to every user.
+  if (!result.set_option(IPPROTO_TCP, TCP_CONGESTION, "cubic")) result.set_option(IPPROTO_TCP, TCP_CONGESTION, "reno");
+  return result;
+}
+
+Socket Socket::listen_on(const HostPort& address) {
+  int error = 0;
+  for (const SocketAddress& candidate : resolve_address(address)) {
+    Socket result = create_for(candidate);
+    if (result.is_open() && result.set_option(SOL_SOCKET, SO_REUSEADDR, 1) &&
+        bind(result.descriptor_, candidate.get(), candidate.size) == 0 && listen(result.descriptor_, INT_MAX) == 0) {
+      return result;
+    }
+    error = errno;
+    if (error == EADDRINUSE) break;  // Connectors would reach the other process before the next candidate.
+  }
+  errno = error;
+  throw_errno("cannot listen on {}", address.to_string());
+}
+
+Socket Socket::connect_to(const SocketAddress& address) {
+  Socket result = create_for(address);
+  if (!result.is_open() || (connect(result.descriptor_, address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+    if (errno == ECONNREFUSED) throw ConnectionFailure(CloseReason::kRefused);
+    throw ConnectionFailure(CloseReason::kBroken, std::generic_category().message(errno));
+  }
+  // A socket connects to itself if the kernel selects the unused destination port as its source port.
+  if (result.get_local_address() == address.to_host_port()) throw ConnectionFailure(CloseReason::kRefused);
+  return result;
+}
+
+Socket::~Socket() {
+  if (!is_open()) return;
+  set_option(SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  release_close_on_fork_descriptor(descriptor_);
+}
+
+Socket Socket::accept_connection() const {
+  return Socket(open_close_on_fork_descriptor(
+      [this] { return accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); }));
+}
+
+void Socket::close_orderly() { release_close_on_fork_descriptor(std::exchange(descriptor_, -1)); }
+
+size_t Socket::receive_bytes(const ReceiveRegions& regions) const {
+  std::array<iovec, 2> vectors = {
+      {{regions.first.data(), regions.first.size()}, {regions.second.data(), regions.second.size()}}};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t size = regions.first.empty() ? recv(descriptor_, regions.second.data(), regions.second.size(), 0)
+                                             : recvmsg(descriptor_, &message, 0);
+  if (size > 0) return size;
+  if (size < 0 && errno == EAGAIN) return 0;
+  // A socket reports its error once: after a failed send, a reset reads like FIN. EPIPE means that FIN came first.
+  const int error = size < 0 ? errno : send_error_;
+  if (error == 0 || error == EPIPE) throw ConnectionFailure(CloseReason::kOrderly);
+  throw ConnectionFailure(error == ECONNREFUSED ? CloseReason::kRefused : CloseReason::kBroken);
+}
+
+ssize_t Socket::send_buffers(std::span<const Buffer> buffers) const {
+  if (buffers.size() == 1) return send(descriptor_, buffers[0].data(), buffers[0].size(), MSG_NOSIGNAL);
+  std::array<iovec, IOV_MAX> vectors;
+  std::ranges::transform(buffers, vectors.begin(),
+                         [](const Buffer& buffer) { return iovec{buffer.data(), buffer.size()}; });
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = buffers.size()};
+  return sendmsg(descriptor_, &message, MSG_NOSIGNAL);
+}
+
+void Socket::send_queued(SendQueue& queue) {
+  while (!queue.empty() && send_error_ == 0) {
+    const size_t buffer_count = queue.get_buffers().size();
+    const size_t batch_count = std::min<size_t>(buffer_count, IOV_MAX);
+    if (const ssize_t size = send_buffers(queue.get_buffers().first(batch_count)); size >= 0) {
+      queue.consume_bytes(size);
+      if (queue.get_buffers().size() > buffer_count - batch_count) return;  // The socket is full.
+    } else if (errno == EAGAIN) {
+      return;
+    } else {
+      send_error_ = errno;
+      shutdown(descriptor_, SHUT_RD);  // Makes the socket readable, and sends nothing.
+    }
+  }
+  queue.consume_bytes(queue.get_byte_count());
+}
+
+HostPort Socket::get_local_address() const {
+  SocketAddress address;
+  getsockname(descriptor_, address.get(), &address.size);
+  return address.to_host_port();
+}
+
+HostPort Socket::get_peer_address() const {
+  SocketAddress address;
+  getpeername(descriptor_, address.get(), &address.size);
+  return address.to_host_port();
+}
+
+}  // namespace chainps

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+#include "net/address.h"
+#include "net/send_queue.h"
+#include "wire/transport.h"
+
+namespace chainps {
+
+/// Ends one connection or attempt. It never leaves this module.
+class ConnectionFailure : public std::runtime_error {
+ public:
+  /// `cause` is for the log. It is empty for routine failures, such as those of a peer that crashed.
+  explicit ConnectionFailure(CloseReason reason, const std::string& cause = "")
+      : std::runtime_error(cause), reason_(reason) {}
+
+  [[nodiscard]] CloseReason get_reason() const { return reason_; }
+
+ private:
+  CloseReason reason_;
+};
+
+/// The destination of one read: `first` is filled before `second`. At most one of them is empty.
+struct ReceiveRegions {
+  std::span<std::byte> first;
+  std::span<std::byte> second;
+
+  [[nodiscard]] size_t size() const { return first.size() + second.size(); }
+};
+
+/// A non-blocking TCP socket that no child process inherits.
+///
+/// Managers take FIN as evidence of a crash, so the destructor sends RST. Only close_orderly() and exit send FIN.
+class Socket {
+ public:
+  /// Throws an Error that names `address`.
+  static Socket listen_on(const HostPort& address);
+  /// A failure is thrown as a ConnectionFailure, here or by the first receive_bytes().
+  static Socket connect_to(const SocketAddress& address);
+
+  Socket() = default;
+  Socket(Socket&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)), send_error_(other.send_error_) {}
+  Socket& operator=(Socket other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    send_error_ = other.send_error_;
+    return *this;
+  }
+  ~Socket();
+
+  /// On failure, returns a closed socket and sets errno.
+  [[nodiscard]] Socket accept_connection() const;
+  void close_orderly();
+
+  /// Makes one system call. Returns 0 if no byte is available, and throws a ConnectionFailure at the end of the stream.
+  [[nodiscard]] size_t receive_bytes(const ReceiveRegions& regions) const;
+  /// Consumes what the socket accepts of `queue`. After an error it discards all output, and leaves the report to
+  /// receive_bytes(), which first returns what the peer had sent.
+  void send_queued(SendQueue& queue);
+
+  [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] HostPort get_local_address() const;
+  /// The port is 0 unless the socket is connected.
+  [[nodiscard]] HostPort get_peer_address() const;
+
+ private:
+  explicit Socket(int descriptor) : descriptor_(descriptor) {}
+
+  static Socket create_for(const SocketAddress& address);
+  template <class Value>
+  bool set_option(int level, int name, const Value& value);
+  [[nodiscard]] ssize_t send_buffers(std::span<const Buffer> buffers) const;
+
+  int descriptor_ = -1;
+  int send_error_ = 0;
+};
+
+}  // namespace chainps

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "net/poller.h"
+
+namespace chainps {
+
+/// Passes tasks from any thread to the thread that waits on a Poller. It may outlive the poller.
+class TaskQueue {
+ public:
+  explicit TaskQueue(Poller& poller);
+
+  void post_task(std::function<void()> task);
+  /// Runs the tasks that were posted before this call.
+  void run_tasks();
+  std::vector<std::function<void()>> take_tasks();
+
+ private:
+  FileDescriptor wakeup_;
+  std::mutex mutex_;
+  std::vector<std::function<void()>> tasks_;
+};
+
+}  // namespace chainps
