@@ -13,6 +13,8 @@ class HeapMemory final : public MemorySource {
  public:
   explicit HeapMemory(size_t limit_bytes = SIZE_MAX) : limit_bytes_(limit_bytes) {}
 
+  void set_limit_bytes(size_t limit_bytes) { limit_bytes_ = limit_bytes; }
+
   std::byte* allocate(size_t byte_count) override {
     allocated_bytes_ += byte_count;
     return static_cast<std::byte*>(operator new(byte_count, kAlignment));
