@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "launcher/process.h"
+#include "net/file.h"
 
 namespace chainps {
 
@@ -15,12 +17,14 @@ struct LocalClusterOptions {
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
   uint32_t thread_count = 1;        // Per server.
-  uint64_t memory_limit_bytes = 0;  // Per server. 0: the server's default.
+  uint64_t memory_limit_bytes = 0;  // Per server. 0: the servers share one server's default equally.
   /// If not empty, servers and spares are pinned to `thread_count` of these CPUs each, taken in turn.
   std::vector<int> server_cpus;
   std::vector<std::string> server_arguments;  // Appended to each `chainps server` command.
   std::filesystem::path executable;           // The chainps binary. Empty: the running program.
   bool is_detached = false;
+  /// The starting process exists only to own the cluster, so stop() in another process sends it SIGTERM too.
+  bool is_owner_dedicated = false;
 };
 
 enum class NodeRole { kEtcd, kManager, kServer };
@@ -28,10 +32,22 @@ enum class NodeRole { kEtcd, kManager, kServer };
 struct LocalNode {
   std::string name;  // etcd-N, manager-N or server-N (spares too). A server has this name in the cluster map.
   NodeRole role{};
-  std::string address;          // The host:port that its clients connect to.
-  std::vector<uint16_t> ports;  // Every port that it listens on.
+  std::string address;  // The host:port that its clients connect to.
   ProcessSpec spec;
   ProcessId process;  // The latest incarnation.
+};
+
+/// The processes of a local cluster, as stored in its data directory.
+struct ClusterRecord {
+  LocalClusterOptions options;
+  ProcessId owner;               // Started the cluster, and holds its port reservations.
+  std::vector<LocalNode> nodes;  // Empty once the cluster has been stopped.
+
+  /// Returns nothing if no cluster was ever started in `data_directory`.
+  static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);
+  /// Blocks other writers, in any process, until the result is closed.
+  [[nodiscard]] static FileDescriptor lock(const std::filesystem::path& data_directory);
+  void write(const std::filesystem::path& data_directory) const;
 };
 
 }  // namespace chainps

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "launcher/cluster_record.h"
+#include "launcher/node_planner.h"
 
 namespace chainps {
 
@@ -23,8 +24,7 @@ class LocalCluster {
   /// True if `data_directory` holds the record of a cluster that was started and has not been stopped.
   static bool exists(const std::filesystem::path& data_directory);
 
-  LocalCluster(LocalCluster&&) noexcept;
-  LocalCluster& operator=(LocalCluster&&) noexcept;
+  LocalCluster(LocalCluster&&) noexcept = default;
   ~LocalCluster();
 
   [[nodiscard]] std::filesystem::path get_cluster_file_path() const;
@@ -47,12 +47,13 @@ class LocalCluster {
   void stop();
 
  private:
-  struct Ownership;
-
   explicit LocalCluster(const std::filesystem::path& data_directory);
 
+  void start_nodes(const LocalClusterOptions& options);
+
   std::filesystem::path data_directory_;
-  std::unique_ptr<Ownership> ownership_;  // Null if attached.
+  std::unique_ptr<NodePlanner> planner_;  // Null once moved from.
+  bool is_owner_ = false;                 // The cluster ends with this object.
 };
 
 }  // namespace chainps

@@ -7,8 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
-
 namespace chainps {
 
 /// Identifies a process even after the kernel has reused its pid. The default value identifies none.
@@ -35,7 +33,7 @@ ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime);
 [[nodiscard]] bool is_running(ProcessId process);
 /// Does nothing if `process` has exited.
 void send_signal(ProcessId process, int signal_number);
-/// Returns false if `process` still runs after `timeout`.
-[[nodiscard]] bool wait_for_exit(ProcessId process, Duration timeout);
+/// Throws kTimeout if `process` still runs after two minutes.
+void wait_for_exit(ProcessId process);
 
 }  // namespace chainps

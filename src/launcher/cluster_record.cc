@@ -1,0 +1,45 @@
+#include "launcher/cluster_record.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <nlohmann/json.hpp>
+
+namespace chainps {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole, {{NodeRole::kEtcd, "etcd"},
+                                        {NodeRole::kManager, "manager"},
+                                        {NodeRole::kServer, "server"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessId, pid, start_ticks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, arguments, log_file, cpus)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, spec, process)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalClusterOptions, server_count, spare_count, range_count, replica_count,
+                                   thread_count, memory_limit_bytes, server_cpus, server_arguments, executable,
+                                   is_detached, is_owner_dedicated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, options, owner, nodes)
+
+constexpr const char* kRecordFileName = "processes.json";
+
+std::optional<ClusterRecord> ClusterRecord::read(const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = data_directory / kRecordFileName;
+  if (!std::filesystem::exists(path)) return std::nullopt;
+  try {
+    return nlohmann::json::parse(read_file(path)).get<ClusterRecord>();
+  } catch (const nlohmann::json::exception& error) {
+    throw_error(StatusCode::kDataLoss, "'{}' is not the record of a local cluster: {}", path.string(), error.what());
+  }
+}
+
+FileDescriptor ClusterRecord::lock(const std::filesystem::path& data_directory) {
+  FileDescriptor directory = open_file(data_directory, O_RDONLY | O_DIRECTORY);
+  while (flock(directory.get(), LOCK_EX) != 0) {
+    if (errno != EINTR) throw_errno("cannot lock '{}'", data_directory.string());
+  }
+  return directory;
+}
+
+void ClusterRecord::write(const std::filesystem::path& data_directory) const {
+  write_file_atomically(data_directory / kRecordFileName, nlohmann::json(*this).dump(2) + "\n", kPrivateFileMode);
+}
+
+}  // namespace chainps

@@ -1,0 +1,162 @@
+#include "launcher/local_cluster.h"
+
+#include <csignal>
+#include <span>
+
+#include "base/containers.h"
+#include "launcher/etcd.h"
+#include "launcher/readiness.h"
+#include "membership/manager_settings.h"
+
+namespace chainps {
+namespace {
+
+namespace fs = std::filesystem;
+
+ClusterRecord read_record(const fs::path& data_directory) {
+  std::optional<ClusterRecord> record = ClusterRecord::read(data_directory);
+  if (!record)
+    throw_error(StatusCode::kNotFound, "data directory '{}' holds no local cluster", data_directory.string());
+  return std::move(*record);
+}
+
+LocalNode& get_recorded_node(ClusterRecord& record, std::string_view name) {
+  LocalNode* node = find_element(record.nodes, name, &LocalNode::name);
+  if (node == nullptr) throw_error(StatusCode::kNotFound, "the local cluster has no node named '{}'", name);
+  return *node;
+}
+
+/// Refuses a directory in which a new cluster would overwrite a live cluster's files or the user's own.
+void check_unused(const fs::path& data_directory) {
+  if (const auto record = ClusterRecord::read(data_directory)) {
+    const bool has_owner = record->options.is_owner_dedicated && is_running(record->owner);
+    if (!has_owner && std::ranges::none_of(record->nodes, is_running, &LocalNode::process)) return;
+    throw_error(StatusCode::kConflict,
+                "a cluster is already running in data directory '{}'; stop it with 'chainps down'",
+                data_directory.string());
+  }
+  for (const char* name : {kClusterFileName, kEtcdDirectoryName}) {
+    if (fs::exists(data_directory / name)) {
+      throw_error(StatusCode::kConflict, "data directory '{}' contains '{}', which no local cluster created",
+                  data_directory.string(), name);
+    }
+  }
+}
+
+void spawn_node(LocalNode& node, bool is_detached) {
+  node.process = spawn_process(node.spec, is_detached ? ProcessLifetime::kDetached : ProcessLifetime::kEndsWithCaller);
+}
+
+void kill_and_wait(std::span<const LocalNode> nodes) {
+  for (const LocalNode& node : nodes) send_signal(node.process, SIGKILL);
+  for (const LocalNode& node : nodes) wait_for_exit(node.process);
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const fs::path& data_directory)
+    : data_directory_(fs::absolute(data_directory)), planner_(std::make_unique<NodePlanner>(data_directory_)) {}
+
+LocalCluster::~LocalCluster() {
+  if (planner_ == nullptr || !is_owner_) return;
+  try {
+    // Not so in a forked child, or if the directory has been reused since.
+    if (read_record(data_directory_).owner == get_current_process()) stop();
+  } catch (const std::exception& error) {
+    write_log("cannot stop the local cluster: {}", error.what());
+  }
+}
+
+LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClusterOptions& options) {
+  throw_if_error(validate_manager_settings({.server_count = options.server_count,
+                                            .range_count = options.range_count,
+                                            .replica_count = options.replica_count}));
+  std::ignore = find_etcd_executable();  // Fails before any file is written.
+  LocalCluster cluster(data_directory);
+  cluster.start_nodes(options);
+  cluster.is_owner_ = true;
+  wait_until_serving(ClusterFile::read(cluster.get_cluster_file_path()), cluster.list_nodes());
+  cluster.is_owner_ = !options.is_detached;
+  return cluster;
+}
+
+void LocalCluster::start_nodes(const LocalClusterOptions& options) {
+  fs::create_directories(data_directory_);
+  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  check_unused(data_directory_);
+  ClusterRecord record{.options = options, .owner = get_current_process()};
+  record.options.executable = fs::canonical(options.executable.empty() ? "/proc/self/exe" : options.executable);
+  record.write(data_directory_);
+  fs::remove_all(data_directory_ / kEtcdDirectoryName);
+  record.nodes = planner_->plan_cluster(record.options);
+  try {
+    for (LocalNode& node : record.nodes) spawn_node(node, options.is_detached);
+    record.write(data_directory_);
+  } catch (...) {
+    kill_and_wait(record.nodes);
+    throw;
+  }
+}
+
+LocalCluster LocalCluster::attach(const fs::path& data_directory) {
+  read_record(data_directory);
+  return LocalCluster(data_directory);
+}
+
+bool LocalCluster::exists(const fs::path& data_directory) {
+  const auto record = ClusterRecord::read(data_directory);
+  return record && !record->nodes.empty();
+}
+
+fs::path LocalCluster::get_cluster_file_path() const { return data_directory_ / kClusterFileName; }
+
+std::vector<LocalNode> LocalCluster::list_nodes() const { return read_record(data_directory_).nodes; }
+
+LocalNode LocalCluster::get_node(std::string_view name) const {
+  ClusterRecord record = read_record(data_directory_);
+  return get_recorded_node(record, name);
+}
+
+void LocalCluster::kill_node(std::string_view name) const { send_signal(get_node(name).process, SIGKILL); }
+void LocalCluster::pause_node(std::string_view name) const { send_signal(get_node(name).process, SIGSTOP); }
+void LocalCluster::resume_node(std::string_view name) const { send_signal(get_node(name).process, SIGCONT); }
+
+LocalNode LocalCluster::restart_node(std::string_view name) {
+  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  ClusterRecord record = read_record(data_directory_);
+  LocalNode& node = get_recorded_node(record, name);
+  kill_and_wait({&node, 1});
+  spawn_node(node, !is_owner_);
+  record.write(data_directory_);
+  return node;
+}
+
+LocalNode LocalCluster::add_server(bool is_spare) {
+  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  ClusterRecord record = read_record(data_directory_);
+  const auto server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
+  if (server_count == 0) {
+    throw_error(StatusCode::kNotFound, "the cluster in data directory '{}' is stopped", data_directory_.string());
+  }
+  LocalNode& node = record.nodes.emplace_back(planner_->plan_server(record.options, server_count, is_spare));
+  spawn_node(node, !is_owner_);
+  record.write(data_directory_);
+  return node;
+}
+
+void LocalCluster::stop() {
+  FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  ClusterRecord record = read_record(data_directory_);
+  kill_and_wait(std::exchange(record.nodes, {}));
+  fs::remove_all(data_directory_ / kEtcdDirectoryName);  // Its map names only dead servers now.
+  record.write(data_directory_);
+  is_owner_ = false;
+  lock = {};  // The owner takes it to stop.
+  if (record.options.is_owner_dedicated && record.owner != get_current_process()) {
+    send_signal(record.owner, SIGTERM);
+    send_signal(record.owner, SIGCONT);
+    wait_for_exit(record.owner);
+  }
+}
+
+}  // namespace chainps

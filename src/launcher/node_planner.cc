@@ -1,0 +1,80 @@
+#include "launcher/node_planner.h"
+
+#include "launcher/etcd.h"
+#include "server/default_memory_limit.h"
+
+namespace chainps {
+namespace {
+
+constexpr size_t kEtcdMemberCount = 3;
+constexpr size_t kManagerCount = 3;
+
+uint64_t choose_memory_limit(const LocalClusterOptions& options) {
+  if (options.memory_limit_bytes != 0) return options.memory_limit_bytes;
+  return get_default_memory_limit() / options.server_count;
+}
+
+}  // namespace
+
+std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& options) {
+  std::vector<EtcdMember> members(kEtcdMemberCount);
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    members[index] = {fmt::format("etcd-{}", index), reserve_address(), reserve_address()};
+  }
+  const std::filesystem::path etcd_directory = data_directory_ / kEtcdDirectoryName;
+  create_directory(etcd_directory);
+  create_directory(data_directory_ / kLogDirectoryName);
+  ClusterFile cluster;
+  configure_etcd(members, etcd_directory, cluster);
+
+  std::vector<LocalNode> nodes;
+  for (const EtcdMember& member : members) {
+    auto command = make_etcd_command(member, members, cluster, etcd_directory / member.name);
+    nodes.push_back(make_node(NodeRole::kEtcd, member.name, member.client_address, std::move(command)));
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    nodes.push_back(plan_manager(options, index));
+    cluster.managers.push_back(nodes.back().address);
+  }
+  for (size_t index = 0; index < options.server_count + options.spare_count; ++index) {
+    nodes.push_back(plan_server(options, index, index >= options.server_count));
+  }
+  cluster.write(data_directory_ / kClusterFileName);
+  return nodes;
+}
+
+LocalNode NodePlanner::plan_manager(const LocalClusterOptions& options, size_t manager_index) {
+  return make_node(
+      NodeRole::kManager, fmt::format("manager-{}", manager_index), reserve_address(),
+      {options.executable, "manager", "--cluster", data_directory_ / kClusterFileName,
+       fmt::format("--index={}", manager_index), fmt::format("--servers={}", options.server_count),
+       fmt::format("--ranges={}", options.range_count), fmt::format("--replicas={}", options.replica_count)});
+}
+
+LocalNode NodePlanner::plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare) {
+  const std::string name = fmt::format("server-{}", server_index);
+  const std::string address = reserve_address();
+  std::vector<std::string> command = {options.executable, "server", "--cluster", data_directory_ / kClusterFileName};
+  command.insert(command.end(),
+                 {"--name=" + name, "--listen=" + address, fmt::format("--threads={}", options.thread_count)});
+  command.push_back(fmt::format("--memory-limit={}", choose_memory_limit(options)));
+  if (is_spare) command.emplace_back("--spare");
+  command.insert(command.end(), options.server_arguments.begin(), options.server_arguments.end());
+
+  LocalNode node = make_node(NodeRole::kServer, name, address, std::move(command));
+  const std::vector<int>& cpus = options.server_cpus;
+  for (size_t thread_index = 0; !cpus.empty() && thread_index < options.thread_count; ++thread_index) {
+    node.spec.cpus.push_back(cpus[(server_index * options.thread_count + thread_index) % cpus.size()]);
+  }
+  return node;
+}
+
+LocalNode NodePlanner::make_node(NodeRole role, const std::string& name, const std::string& address,
+                                 std::vector<std::string> command) const {
+  return {.name = name,
+          .role = role,
+          .address = address,
+          .spec = {.arguments = std::move(command), .log_file = data_directory_ / kLogDirectoryName / (name + ".log")}};
+}
+
+}  // namespace chainps

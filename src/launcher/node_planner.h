@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "launcher/cluster_record.h"
+#include "launcher/port_reservation.h"
+
+namespace chainps {
+
+// Entries of a local cluster's data directory.
+inline constexpr const char* kClusterFileName = "cluster.toml";
+inline constexpr const char* kEtcdDirectoryName = "etcd";
+inline constexpr const char* kLogDirectoryName = "logs";
+
+/// Chooses the names, addresses and commands of a local cluster's nodes. Their ports stay reserved while it exists.
+class NodePlanner {
+ public:
+  explicit NodePlanner(std::filesystem::path data_directory) : data_directory_(std::move(data_directory)) {}
+
+  /// Writes the cluster file and the credentials of a new cluster, and returns its nodes.
+  std::vector<LocalNode> plan_cluster(const LocalClusterOptions& options);
+  LocalNode plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare);
+
+ private:
+  LocalNode plan_manager(const LocalClusterOptions& options, size_t manager_index);
+  [[nodiscard]] LocalNode make_node(NodeRole role, const std::string& name, const std::string& address,
+                                    std::vector<std::string> command) const;
+  std::string reserve_address() { return reservations_.emplace_back().get_address(); }
+
+  std::filesystem::path data_directory_;
+  std::vector<PortReservation> reservations_;
+};
+
+}  // namespace chainps

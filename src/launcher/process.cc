@@ -1,0 +1,139 @@
+#include "launcher/process.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+#include <iterator>
+#include <optional>
+#include <sstream>
+#include <system_error>
+#include <thread>
+
+#include "base/log.h"
+#include "base/time.h"
+#include "base/units.h"
+
+namespace chainps {
+namespace {
+
+struct ProcessStatus {
+  uint64_t start_ticks = 0;
+  bool has_exited = false;
+};
+
+std::optional<ProcessStatus> read_process_status(pid_t pid) {
+  // Indexes among the fields of proc_pid_stat(5) that follow the parenthesized command name.
+  constexpr size_t kState = 0;
+  constexpr size_t kThreadCount = 17;
+  constexpr size_t kStartTime = 19;
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), text, '\0');
+  std::istringstream stream(text.substr(text.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+  if (fields.size() <= kStartTime) return std::nullopt;
+  // The main thread becomes a zombie first; the descriptors close with the last thread.
+  return ProcessStatus{.start_ticks = std::stoull(fields[kStartTime]),
+                       .has_exited = fields[kState] == "Z" && fields[kThreadCount] == "1"};
+}
+
+ProcessId identify_process(pid_t pid) { return {pid, read_process_status(pid).value_or(ProcessStatus{}).start_ticks}; }
+
+/// Everything that the child needs before exec, prepared in advance because it must not allocate.
+struct ChildContext {
+  std::vector<const char*> arguments;
+  const char* log_file = nullptr;
+  std::optional<cpu_set_t> cpus;
+  ProcessLifetime lifetime{};
+  pid_t parent = 0;
+  int error_number = 0;  // Set by the child if it fails.
+};
+
+bool prepare_child(const ChildContext& context) {
+  if (context.lifetime == ProcessLifetime::kEndsWithCaller &&
+      (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != context.parent)) {
+    return false;
+  }
+  if (context.cpus && sched_setaffinity(0, sizeof(cpu_set_t), &*context.cpus) != 0) return false;
+  const int input = open("/dev/null", O_RDONLY | O_CLOEXEC);
+  const int output = open(context.log_file, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  return input >= 0 && output >= 0 && dup2(input, STDIN_FILENO) >= 0 && dup2(output, STDOUT_FILENO) >= 0 &&
+         dup2(output, STDERR_FILENO) >= 0 && setsid() >= 0 && pthread_sigmask(SIG_SETMASK, &no_signals, nullptr) == 0;
+}
+
+int run_child(void* argument) {
+  auto& context = *static_cast<ChildContext*>(argument);
+  if (prepare_child(context)) execv(context.arguments[0], const_cast<char* const*>(context.arguments.data()));
+  context.error_number = errno;
+  return EXIT_FAILURE;
+}
+
+/// Works like posix_spawn, which cannot set a parent-death signal. fork would stall a caller with a large heap.
+pid_t start_child(const ProcessSpec& spec, ProcessLifetime lifetime) {
+  ChildContext context{.log_file = spec.log_file.c_str(), .lifetime = lifetime, .parent = getpid()};
+  for (const std::string& argument : spec.arguments) context.arguments.push_back(argument.c_str());
+  context.arguments.push_back(nullptr);
+  if (!spec.cpus.empty()) {
+    cpu_set_t& cpus = context.cpus.emplace();
+    for (const int cpu : spec.cpus) CPU_SET(cpu, &cpus);
+  }
+
+  std::vector<std::byte> stack(64 * kKiB);
+  const pid_t pid = clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
+  const int error_number = pid < 0 ? errno : context.error_number;
+  if (error_number == 0) return pid;
+  if (pid > 0) waitpid(pid, nullptr, 0);
+  throw_error(StatusCode::kIoError, "cannot start '{}' with log file '{}': {}", spec.arguments[0],
+              spec.log_file.string(), std::system_category().message(error_number));
+}
+
+}  // namespace
+
+ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime) {
+  std::packaged_task<ProcessId()> start([&] { return identify_process(start_child(spec, lifetime)); });
+  const std::shared_future<ProcessId> process = start.get_future();
+  // The parent-death signal is sent when the parent *thread* exits, so each child gets a thread that outlives it.
+  std::thread([start = std::move(start), process]() mutable {
+    sigset_t all_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
+    start();
+    try {
+      waitpid(process.get().pid, nullptr, 0);
+    } catch (const Error&) {
+      return;  // The caller rethrows it.
+    }
+  }).detach();
+  return process.get();
+}
+
+ProcessId get_current_process() { return identify_process(getpid()); }
+
+bool is_running(ProcessId process) {
+  const auto status = read_process_status(process.pid);
+  return status && status->start_ticks == process.start_ticks && !status->has_exited;
+}
+
+void send_signal(ProcessId process, int signal_number) {
+  if (is_running(process)) kill(process.pid, signal_number);
+}
+
+void wait_for_exit(ProcessId process) {
+  constexpr Duration kTimeout = 120s;
+  const TimePoint deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (is_running(process)) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw_error(StatusCode::kTimeout, "process {} did not exit within {} s", process.pid, kTimeout / 1s);
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+}  // namespace chainps

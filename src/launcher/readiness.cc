@@ -1,0 +1,56 @@
+#include "launcher/readiness.h"
+
+#include <fstream>
+#include <thread>
+
+#include "client/blocking_calls.h"
+#include "wire/admin_messages.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kStartTimeout = 120s;
+constexpr Duration kStatusTimeout = 500ms;
+constexpr Duration kPollInterval = 20ms;
+
+void check_running(const LocalNode& node) {
+  if (is_running(node.process)) return;
+  std::ifstream log(node.spec.log_file);
+  std::string last_line = "no output";
+  for (std::string line; std::getline(log, line);) last_line = line;
+  throw_error(StatusCode::kUnavailable, "{} exited during start-up; '{}' ends with: {}", node.name,
+              node.spec.log_file.string(), last_line);
+}
+
+Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
+  StatusResponse response;
+  try {
+    response = call_manager<StatusResponse>(cluster, StatusRequest{}, kStatusTimeout);
+  } catch (const Error& error) {
+    return error.get_status();
+  }
+  if (!response.store_status.is_ok()) return response.store_status;
+  const auto ready_count = std::ranges::count_if(response.servers, [&](const ServerStatus& server) {
+    return response.map.find_server(server.info.id) != nullptr && server.map_version >= response.map.version;
+  });
+  if (response.is_healthy && ready_count >= server_count) return {};
+  return make_status(StatusCode::kUnavailable, "{} of {} servers have the map, and {} ranges are stalled", ready_count,
+                     server_count, response.stalled_ranges.size());
+}
+
+}  // namespace
+
+void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kStartTimeout;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const Status status = check_serving(cluster, std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role));
+    std::ranges::for_each(nodes, check_running);
+    if (status.is_ok()) return;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw_error(StatusCode::kTimeout, "the cluster did not start within {} s: {}", kStartTimeout / 1s,
+                  status.message);
+    }
+  }
+}
+
+}  // namespace chainps

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "launcher/cluster_record.h"
+#include "net/cluster_file.h"
+
+namespace chainps {
+
+/// Returns when the cluster is healthy and every server among `nodes` has adopted its map. Throws on a timeout, or,
+/// quoting its log, when a node exits.
+void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes);
+
+}  // namespace chainps
