@@ -16,6 +16,8 @@ namespace chainps {
 
 /// A push may be staged only if its sequence is at most this far beyond the commit that the range knows.
 inline constexpr uint64_t kMaxPendingPushes = 16;
+/// Leaves room to wrap a request in a chain message.
+inline constexpr size_t kMaxRequestBytes = kMaxFrameBytes - kKiB;
 
 /// Every operation first applies the request's `commit`, if the worker has a session record.
 enum class Operation : uint16_t {

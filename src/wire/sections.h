@@ -67,7 +67,10 @@ void for_each_section(const Buffer& request, const Visitor& visitor) {
   }
 }
 
+uint64_t count_rows(const Buffer& request);
+
 /// Returns a copy of a valid request of any operation, addressed to `range`, with only the rows in `arc`.
+/// Sections that become empty remain, so that both halves of a split refuse what the whole range would have refused.
 Buffer restrict_request(const Buffer& request, RangeId range, const Arc& arc);
 
 }  // namespace chainps

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "chain/role.h"
+
+namespace chainps {
+
+/// The head's decision on each request: log it, hold it until SYNC, or refuse it. Whatever may fail is refused here,
+/// so that applying an entry cannot.
+class Admission {
+ public:
+  Admission(const ServerContext& server, const RangeLog& log)
+      : server_(server), log_(log), progress_time_(server.transport.get_time()) {}
+
+  /// Returns the refusal of `request`, or nullopt to admit it. `is_memory_full` covers all participants.
+  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request, bool is_memory_full) const;
+
+  void hold_request(Buffer request);
+  std::vector<Buffer> take_held_requests();
+  void refuse_held_requests();
+
+  /// Once the range has made no progress for a second, answers RETRY to its pending requests and to new ones.
+  void detect_stall(bool is_synced);
+
+ private:
+  [[nodiscard]] bool is_stalled() const { return is_stall_reported_ && progress_index_ == log_.get_applied_index(); }
+
+  const ServerContext& server_;
+  const RangeLog& log_;
+  std::vector<Buffer> held_requests_;
+  size_t held_bytes_ = 0;
+  LogIndex progress_index_ = 0;
+  TimePoint progress_time_;
+  bool is_stall_reported_ = false;
+};
+
+}  // namespace chainps

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "range/outcome.h"
+#include "wire/control_messages.h"
+#include "wire/transport.h"
+
+namespace chainps {
+
+/// The clients that are connected to one server thread, and the delivery of replies to them.
+class ClientRegistry {
+ public:
+  ClientRegistry(Transport& transport, size_t queue_limit_bytes)
+      : transport_(transport), queue_limit_bytes_(queue_limit_bytes) {}
+
+  void add_connection(ConnectionId connection, const ClientHello& hello);
+  void remove_connection(ConnectionId connection);
+  /// Notes that the connection's client is alive. Returns false if `connection` is not a client's.
+  bool record_activity(ConnectionId connection);
+  /// Whether `client` is connected and has sent a frame within kOwnerSilenceTimeout.
+  [[nodiscard]] bool is_active(ClientId client) const;
+
+  /// Returns false if the reply's client is not connected. A client that does not read gets RETRY instead of rows,
+  /// and finally loses its connection.
+  bool try_send_reply(const Buffer& reply);
+  void refuse_request(const Buffer& request, const Outcome& outcome);
+  /// Sends `frame` once to each client.
+  void broadcast_frame(const Buffer& frame);
+
+ private:
+  struct Client {
+    boost::container::small_vector<ConnectionId, 2> connections;
+    uint32_t reply_count = 0;
+    TimePoint last_frame_time;
+  };
+
+  Transport& transport_;
+  size_t queue_limit_bytes_;
+  boost::unordered_flat_map<ClientId, Client> clients_;
+  boost::unordered_flat_map<ConnectionId, ClientId> connections_;
+};
+
+}  // namespace chainps

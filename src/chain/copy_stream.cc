@@ -1,0 +1,99 @@
+#include "chain/copy_stream.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace chainps {
+namespace {
+
+constexpr size_t kMaxChunkBytes = 32 * kKiB;
+/// Paces a long retained log, such as a rebuilt one, so that no loop iteration sends or applies all of it.
+constexpr size_t kEntryWindowBytes = 8 * kMiB;
+
+}  // namespace
+
+CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, const RangeLog& log, ServerId joiner)
+    : messages_{config.id, config.epoch},
+      log_(log),
+      link_(server.acquire_link(config, joiner, LinkDirection::kDownstream)) {
+  const auto stream_count = static_cast<size_t>(
+      std::ranges::count_if(server.map.ranges, [&](const RangeConfig& range) { return range.has_joiner(joiner); }));
+  const size_t window_bytes = server.limits.copy_window_bytes / stream_count + 1;
+  chunk_bytes_ = std::min(window_bytes, kMaxChunkBytes);
+  window_chunk_count_ = window_bytes / chunk_bytes_;
+}
+
+void CopyStream::advance_stream() {
+  if (is_broken_ || !link_->is_open()) return;
+  if (!std::exchange(is_started_, true)) send_snapshot();
+  send_entries();
+  if (announced_applied_index_ < log_.get_applied_index()) {
+    announced_applied_index_ = log_.get_applied_index();
+    link_->send_frame(messages_.build_message(FrameType::kStreamApply, announced_applied_index_));
+  }
+  if (!is_ended_) send_rows();
+}
+
+void CopyStream::send_snapshot() {
+  const RangeState& state = log_.get_state();
+  sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
+  initial_last_index_ = log_.get_last_index();
+  compensated_bytes_ = state.tables.get_created_bytes();
+
+  const RangeSnapshot snapshot = state.take_snapshot();
+  Buffer message = messages_.allocate_message(FrameType::kStreamBegin, sent_index_, get_encoded_size(snapshot));
+  encode_value(snapshot, get_chain_body(message).data());
+  link_->send_frame(std::move(message));
+  for (const Buffer& fragment : state.sessions.list_fragments()) {
+    link_->send_frame(messages_.build_message(FrameType::kStreamFragment, 0, fragment.get_bytes()));
+  }
+}
+
+void CopyStream::send_entries() {
+  while (sent_index_ < log_.get_last_index() && unechoed_entry_bytes_ < kEntryWindowBytes) {
+    Buffer entry = log_.stamp_entry(++sent_index_, messages_.epoch);
+    unechoed_entry_bytes_ += entry.size();
+    link_->send_frame(std::move(entry));
+  }
+}
+
+void CopyStream::send_rows() {
+  // As many bytes as pushes create are sent outside the window, so the scan ends at any rate of row creation.
+  const uint64_t created_bytes = log_.get_state().tables.get_created_bytes();
+  while (compensated_bytes_ < created_bytes) {
+    record_probe("row_created_during_copy");
+    const size_t byte_count = send_chunk(std::min(chunk_bytes_, created_bytes - compensated_bytes_));
+    compensated_bytes_ = byte_count == 0 ? created_bytes : compensated_bytes_ + byte_count;
+  }
+  while (sent_chunk_number_ - echoed_chunk_number_ < window_chunk_count_) {
+    ++sent_chunk_number_;
+    if (send_chunk(chunk_bytes_) > 0) continue;
+    --sent_chunk_number_;
+    // An entry that was retained at the start may have been acknowledged in an earlier epoch.
+    is_ended_ = sent_index_ >= initial_last_index_;
+    if (is_ended_) link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
+    return;
+  }
+}
+
+size_t CopyStream::send_chunk(size_t byte_limit) {
+  const auto chunk = scan_.take_chunk(log_.get_state().tables, byte_limit);
+  if (!chunk) return 0;
+  Buffer message = messages_.allocate_message(FrameType::kStreamChunk, sent_chunk_number_, chunk->get_byte_count());
+  get_header<ChainHeader>(message).table = chunk->table;
+  chunk->export_records(get_chain_body(message).data());
+  link_->send_frame(std::move(message));
+  return chunk->get_byte_count();
+}
+
+void CopyStream::handle_echo(const Buffer& echo) {
+  const auto& header = get_header<ChainHeader>(echo);
+  while (echoed_index_ < std::min(header.index, sent_index_)) {
+    unechoed_entry_bytes_ -= log_.get_entry(++echoed_index_).size();
+  }
+  echoed_chunk_number_ = decode_value<uint64_t>(get_chain_body(echo).get_bytes()).value_or(echoed_chunk_number_);
+  is_joiner_full_ = header.is_memory_full != 0;
+}
+
+}  // namespace chainps

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "chain/role.h"
+#include "range/row_scan.h"
+
+namespace chainps {
+
+/// The tail's end of the stream to one joiner: a snapshot of the sessions, then chunks of rows interleaved with every
+/// log entry. Each chunk holds its rows as of the preceding kStreamApply.
+class CopyStream {
+ public:
+  CopyStream(const ServerContext& server, const RangeConfig& config, const RangeLog& log, ServerId joiner);
+
+  /// Sends whatever is due. Call it after SYNC, whenever the log has changed, an echo has arrived or the link has
+  /// opened.
+  void advance_stream();
+  void handle_echo(const Buffer& echo);
+  void handle_link_close() { is_broken_ = is_started_; }
+
+  [[nodiscard]] bool uses_link(const Link& link) const { return link_.get() == &link; }
+  [[nodiscard]] bool is_broken() const { return is_broken_; }
+  [[nodiscard]] bool is_joiner_full() const { return is_joiner_full_; }
+  /// The last entry that the joiner is known to hold.
+  [[nodiscard]] LogIndex get_echoed_index() const { return echoed_index_; }
+
+ private:
+  void send_snapshot();
+  void send_entries();
+  void send_rows();
+  /// Returns the record bytes sent, or 0 if the joiner has every row.
+  size_t send_chunk(size_t byte_limit);
+
+  RangeEpoch messages_;
+  const RangeLog& log_;
+  std::shared_ptr<Link> link_;
+  size_t chunk_bytes_;
+  uint64_t window_chunk_count_;
+
+  bool is_started_ = false;
+  bool is_ended_ = false;
+  bool is_broken_ = false;
+  bool is_joiner_full_ = false;
+
+  LogIndex initial_last_index_ = 0;
+  LogIndex sent_index_ = 0;
+  LogIndex echoed_index_ = 0;
+  LogIndex announced_applied_index_ = 0;
+  size_t unechoed_entry_bytes_ = 0;
+
+  RowScan scan_;
+  uint64_t sent_chunk_number_ = 0;
+  uint64_t echoed_chunk_number_ = 0;
+  uint64_t compensated_bytes_ = 0;  // Follows TableSet::get_created_bytes().
+};
+
+}  // namespace chainps

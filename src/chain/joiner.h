@@ -1,0 +1,38 @@
+#pragma once
+
+#include "chain/joiner_log.h"
+#include "chain/role.h"
+
+namespace chainps {
+
+/// A replica that is being filled from the tail's CopyStream. It echoes each entry before the tail may apply it, so
+/// it is in the acknowledgement path from the start.
+class Joiner final : public Role {
+ public:
+  /// `config` and `joiner_log` outlive the role.
+  Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog& joiner_log);
+
+  void handle_link_frame(Link& link, Buffer frame) override;
+  [[nodiscard]] ReplicaPhase get_phase() const override {
+    return is_caught_up_ ? ReplicaPhase::kCaughtUp : ReplicaPhase::kCopying;
+  }
+  [[nodiscard]] RangeLog* get_log() const override { return log_.get(); }
+  std::unique_ptr<RangeLog> release_log() override { return is_caught_up_ ? std::move(log_) : nullptr; }
+
+ private:
+  void begin_copy(const Buffer& frame);
+  void continue_copy(const Buffer& frame);
+  void send_echo();
+
+  const ServerContext& server_;
+  const RangeConfig& config_;
+  JoinerLog& joiner_log_;
+  std::shared_ptr<Link> tail_;
+  Timer echo_timer_;
+  std::unique_ptr<RangeLog> log_;
+  uint64_t received_chunk_number_ = 0;
+  uint64_t echoed_chunk_number_ = 0;
+  bool is_caught_up_ = false;
+};
+
+}  // namespace chainps

@@ -1,0 +1,115 @@
+#include "chain/link_set.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace chainps {
+namespace {
+bool is_acquired(const std::shared_ptr<Link>& link) { return link.use_count() > 1; }
+}  // namespace
+
+std::shared_ptr<Link>& LinkSet::find_or_create_link(const Key& key) {
+  std::shared_ptr<Link>& link = links_[key];
+  if (!link) link = std::make_shared<Link>(transport_);
+  return link;
+}
+
+std::shared_ptr<Link> LinkSet::acquire_link(const ServerInfo& peer, uint32_t peer_thread_index,
+                                            LinkDirection direction) {
+  const std::shared_ptr<Link>& link = find_or_create_link({peer.id, peer_thread_index, direction});
+  if (!is_acquired(link)) link->last_frame_time_ = transport_.get_time();
+  if (direction == LinkDirection::kDownstream) link->endpoint_ = {peer.address, peer_thread_index};
+  connect_link(peer.id, *link);
+  return link;
+}
+
+void LinkSet::connect_link(ServerId peer, Link& link) {
+  if (!link.endpoint_ || link.connection_ != ConnectionId{}) return;
+  link.connection_ = transport_.open_connection(*link.endpoint_, *this);
+  connections_[link.connection_] = &link;
+  transport_.send_frame(link.connection_, encode_message(LinkHello{server_, thread_index_, peer, ++last_generation_}));
+}
+
+bool LinkSet::accept_link(ConnectionId connection, const LinkHello& hello) {
+  if (hello.destination != server_) return false;
+  Link& link = *find_or_create_link({hello.source, hello.source_thread_index, LinkDirection::kUpstream});
+  if (hello.generation <= link.generation_) return false;
+  disconnect_link(link);
+  link.generation_ = hello.generation;
+  link.connection_ = connection;
+  connections_[connection] = &link;
+  handle_open(connection);
+  return true;
+}
+
+void LinkSet::disconnect_link(Link& link) {
+  if (link.connection_ == ConnectionId{}) return;
+  transport_.close_connection(link.connection_);
+  handle_close(link.connection_, CloseReason::kOrderly);
+}
+
+void LinkSet::handle_open(ConnectionId connection) {
+  Link& link = *connections_.at(connection);
+  link.is_open_ = true;
+  transport_.set_send_mode(connection, SendMode::kChainLink);
+  observer_.handle_link_open(link);
+}
+
+void LinkSet::handle_frame(ConnectionId connection, Buffer frame) {
+  Link& link = *connections_.at(connection);
+  link.last_frame_time_ = transport_.get_time();
+  const auto ping = decode_message<LinkPing>(frame);
+  if (!ping) {
+    observer_.handle_link_frame(link, std::move(frame));
+  } else if (!ping->is_answer) {
+    link.send_frame(encode_message(LinkPing{.is_answer = true}));
+  } else if (const auto ping_time = std::exchange(link.unanswered_ping_time_, std::nullopt)) {
+    link.round_trip_ = transport_.get_time() - *ping_time;
+  }
+}
+
+void LinkSet::handle_close(ConnectionId connection, CloseReason /*reason*/) {
+  Link& link = *connections_.at(connection);
+  connections_.erase(connection);
+  link.connection_ = {};
+  link.unanswered_ping_time_.reset();
+  if (std::exchange(link.is_open_, false)) observer_.handle_link_close(link);
+}
+
+void LinkSet::broadcast_frame(const Buffer& frame) {
+  for (const auto& [key, link] : links_) link->send_frame(frame);
+}
+
+void LinkSet::handle_tick(Duration pause) {
+  const TimePoint now = transport_.get_time();
+  for (const auto& [key, link] : links_) {
+    if (!is_acquired(link)) {
+      if (key.direction == LinkDirection::kDownstream) disconnect_link(*link);
+      continue;
+    }
+    connect_link(key.peer, *link);
+    link->last_frame_time_ = std::min(now, link->last_frame_time_ + pause);
+    if (auto& ping_time = link->unanswered_ping_time_) {
+      ping_time = std::min(now, *ping_time + pause);
+    } else if (link->is_open_) {
+      ping_time = now;
+      link->send_frame(encode_message(LinkPing{}));
+    }
+  }
+  std::erase_if(
+      links_, [](const auto& item) { return !is_acquired(item.second) && item.second->connection_ == ConnectionId{}; });
+}
+
+std::vector<LinkReport> LinkSet::build_reports() const {
+  const TimePoint now = transport_.get_time();
+  std::vector<LinkReport> reports;
+  for (const auto& [key, link] : links_) {
+    if (!is_acquired(link)) continue;
+    const Duration lag = std::max(link->round_trip_, now - link->unanswered_ping_time_.value_or(now));
+    reports.push_back({key.peer, now - link->last_frame_time_, lag});
+  }
+  return reports;
+}
+
+}  // namespace chainps

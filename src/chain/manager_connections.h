@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "wire/transport.h"
+
+namespace chainps {
+
+/// A server thread's connections to all managers.
+class ManagerConnections final : public ConnectionHandler {
+ public:
+  using FrameHandler = std::function<void(ConnectionId, const Buffer&)>;
+
+  ManagerConnections(Transport& transport, std::vector<std::string> addresses, FrameHandler frame_handler)
+      : transport_(transport),
+        addresses_(std::move(addresses)),
+        connections_(addresses_.size()),
+        frame_handler_(std::move(frame_handler)) {}
+
+  /// Reconnects where necessary. Skips a manager for which an earlier heartbeat is still queued.
+  void send_heartbeat(const Buffer& heartbeat) {
+    for (size_t index = 0; index < addresses_.size(); ++index) {
+      ConnectionId& connection = connections_[index];
+      if (connection == ConnectionId{}) connection = transport_.open_connection({addresses_[index]}, *this);
+      if (transport_.get_queued_bytes(connection) == 0) transport_.send_frame(connection, heartbeat);
+    }
+  }
+
+  void handle_frame(ConnectionId connection, Buffer frame) override { frame_handler_(connection, frame); }
+  void handle_close(ConnectionId connection, CloseReason /*reason*/) override {
+    std::ranges::replace(connections_, connection, ConnectionId{});
+  }
+
+ private:
+  Transport& transport_;
+  std::vector<std::string> addresses_;
+  std::vector<ConnectionId> connections_;
+  FrameHandler frame_handler_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,194 @@
+#include "chain/member.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+
+namespace chainps {
+
+Member::Member(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog> log)
+    : server_(server),
+      messages_{config.id, config.epoch},
+      log_(std::move(log)),
+      admission_(server, *log_),
+      acknowledge_timer_(server.transport, [this] { send_acknowledgement(); }) {
+  const auto position = std::ranges::find(config.members, server.id);
+  if (position != config.members.begin()) {
+    predecessor_ = server.acquire_link(config, position[-1], LinkDirection::kUpstream);
+  }
+  if (position + 1 != config.members.end()) {
+    successor_ = server.acquire_link(config, position[1], LinkDirection::kDownstream);
+    return;
+  }
+  for (const ServerId joiner : config.joiners) streams_.emplace_back(server, config, *log_, joiner);
+  finish_collection();
+}
+
+ReplicaPhase Member::get_phase() const {
+  if (std::ranges::any_of(streams_, &CopyStream::is_broken)) return ReplicaPhase::kStreamBroken;
+  return is_synced_ ? ReplicaPhase::kServing : ReplicaPhase::kSyncing;
+}
+
+bool Member::is_memory_full() const {
+  return is_downstream_full_ || server_.memory.is_full() || std::ranges::any_of(streams_, &CopyStream::is_joiner_full);
+}
+
+void Member::handle_request(Buffer request) {
+  if (const auto refusal = admission_.check_request(request, is_memory_full())) {
+    server_.clients.refuse_request(request, *refusal);
+  } else if (is_synced_) {
+    append_request(std::move(request));
+  } else {
+    admission_.hold_request(std::move(request));
+  }
+}
+
+void Member::handle_link_open(Link& link) {
+  if (&link == predecessor_.get() && is_collected_) offer_log();
+  propagate_entries();
+}
+
+void Member::handle_link_close(Link& link) {
+  if (&link == successor_.get()) successor_index_.reset();
+  for (CopyStream& stream : streams_) {
+    if (!stream.uses_link(link)) continue;
+    record_probe("broken_stream");
+    stream.handle_link_close();
+    server_.report_timer.fire_within(0s);
+  }
+}
+
+void Member::handle_link_frame(Link& link, Buffer frame) {
+  if (&link == predecessor_.get()) {
+    handle_predecessor_frame(std::move(frame));
+  } else if (&link == successor_.get()) {
+    handle_successor_frame(std::move(frame));
+  } else if (get_frame_type(frame) == FrameType::kStreamEcho) {
+    for (CopyStream& stream : streams_) {
+      if (stream.uses_link(link)) stream.handle_echo(frame);
+    }
+    propagate_entries();
+  }
+}
+
+void Member::handle_predecessor_frame(Buffer frame) {
+  if (get_frame_type(frame) == FrameType::kRequest) {
+    if (log_->try_append(std::move(frame))) propagate_entries();
+  } else if (get_frame_type(frame) == FrameType::kSync) {
+    CHAINPS_CHECK(log_->get_last_index() == get_header<ChainHeader>(frame).index);
+    if (!is_synced_) finish_sync();
+    send_acknowledgement();
+  }
+}
+
+void Member::handle_successor_frame(Buffer frame) {
+  const auto& header = get_header<ChainHeader>(frame);
+  switch (get_frame_type(frame)) {
+    case FrameType::kRequest:
+      if (log_->try_append(std::move(frame))) record_probe("entry_from_successor");
+      break;
+    case FrameType::kLogOffer:
+      CHAINPS_CHECK(header.index <= log_->get_last_index() && header.index >= log_->get_applied_index());
+      successor_index_ = header.index;
+      if (is_synced_) sync_successor();
+      if (!is_collected_) finish_collection();
+      break;
+    case FrameType::kAcknowledge:
+      is_downstream_full_ = header.is_memory_full != 0;
+      apply_entries(header.index);
+      send_acknowledgement();
+      break;
+    case FrameType::kRelayedReply:
+      send_reply(get_chain_body(frame), true);
+      break;
+    default:
+      break;
+  }
+}
+
+void Member::finish_collection() {
+  is_collected_ = true;
+  if (is_head()) {
+    finish_sync();
+  } else {
+    offer_log();
+  }
+}
+
+void Member::offer_log() {
+  if (!predecessor_->is_open()) return;
+  for (LogIndex index = log_->get_applied_index() + 1; index <= log_->get_last_index(); ++index) {
+    predecessor_->send_frame(log_->stamp_entry(index, messages_.epoch));
+  }
+  predecessor_->send_frame(messages_.build_message(FrameType::kLogOffer, log_->get_last_index()));
+}
+
+void Member::finish_sync() {
+  is_synced_ = true;
+  sync_successor();
+  for (Buffer& request : admission_.take_held_requests()) append_request(std::move(request));
+}
+
+void Member::sync_successor() {
+  propagate_entries();
+  if (successor_index_) successor_->send_frame(messages_.build_message(FrameType::kSync, *successor_index_));
+}
+
+void Member::append_request(Buffer request) {
+  auto& header = get_header<RequestHeader>(request);
+  header.epoch = messages_.epoch;
+  header.index = log_->get_last_index() + 1;
+  log_->try_append(std::move(request));
+  propagate_entries();
+}
+
+void Member::propagate_entries() {
+  if (!is_synced_) return;
+  if (is_tail()) commit_entries();
+  while (successor_index_ && *successor_index_ < log_->get_last_index()) {
+    successor_->send_frame(log_->stamp_entry(++*successor_index_, messages_.epoch));
+  }
+}
+
+void Member::commit_entries() {
+  LogIndex index = log_->get_last_index();
+  for (const CopyStream& stream : streams_) index = std::min(index, stream.get_echoed_index());
+  if (index > log_->get_applied_index()) {
+    apply_entries(index);
+    // Deadlines are aligned, so that the acknowledgements of all ranges share one write.
+    const Duration period = std::max<Duration>(server_.limits.acknowledge_delay, 1ns);
+    if (!is_head()) acknowledge_timer_.fire_within(period - server_.transport.get_time().time_since_epoch() % period);
+  }
+  for (CopyStream& stream : streams_) stream.advance_stream();
+}
+
+void Member::apply_entries(LogIndex index) {
+  log_->apply_entries(index, [this](const Buffer& entry, const Outcome& outcome) {
+    const auto& request = get_header<RequestHeader>(entry);
+    if (is_bug_seeded("diverge_replica") && is_head() && request.sequence == 7) {
+      log_->get_state().tables.apply_fragment(entry);
+    }
+    if (is_bug_seeded("drop_reply") && request.operation == Operation::kPull && request.commit.sequence == 7) return;
+    if (!is_tail() && request.operation != Operation::kDigest) return;
+    send_reply(log_->get_state().answer_entry(entry, outcome, server_.id), (request.flags & kReplyThroughHead) != 0);
+  });
+}
+
+void Member::send_reply(const Buffer& reply, bool is_relayed) {
+  const bool is_sent = (is_head() || !is_relayed) && server_.clients.try_send_reply(reply);
+  if (is_sent || is_head()) return;
+  // The client repeats a request whose reply a congested link drops.
+  if (predecessor_->get_queued_bytes() > server_.limits.client_queue_bytes) return;
+  record_probe("relayed_reply");
+  predecessor_->send_frame(messages_.build_message(FrameType::kRelayedReply, 0, reply.get_bytes()));
+}
+
+void Member::send_acknowledgement() {
+  if (is_head()) return;
+  Buffer message = messages_.build_message(FrameType::kAcknowledge, log_->get_applied_index());
+  get_header<ChainHeader>(message).is_memory_full = is_memory_full() ? 1 : 0;
+  predecessor_->send_frame(std::move(message));
+}
+
+}  // namespace chainps

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "chain/admission.h"
+#include "chain/copy_stream.h"
+#include "chain/role.h"
+
+namespace chainps {
+
+/// A full replica in a chain: the head, the tail, both, or one between them.
+///
+/// An epoch starts with a log exchange. From the tail up, each member offers its retained entries to its predecessor,
+/// so that the head holds the longest log; then SYNC carries what each lacks back down. A link that reconnects repeats
+/// the exchange. After SYNC, entries travel down, the tail applies them once every joiner has echoed them, and the
+/// other members apply them when the tail's acknowledgement arrives.
+class Member final : public Role {
+ public:
+  Member(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog> log);
+
+  [[nodiscard]] bool is_head() const { return !predecessor_; }
+  /// Head only. `request` holds at least a RequestHeader, and names this range's arc.
+  void handle_request(Buffer request);
+  void detect_stall() { admission_.detect_stall(is_synced_); }
+  /// Call it before the epoch ends.
+  void refuse_held_requests() { admission_.refuse_held_requests(); }
+
+  void handle_link_open(Link& link) override;
+  void handle_link_close(Link& link) override;
+  void handle_link_frame(Link& link, Buffer frame) override;
+  [[nodiscard]] ReplicaPhase get_phase() const override;
+  [[nodiscard]] RangeLog* get_log() const override { return log_.get(); }
+  std::unique_ptr<RangeLog> release_log() override { return std::move(log_); }
+
+ private:
+  [[nodiscard]] bool is_tail() const { return !successor_; }
+  [[nodiscard]] bool is_memory_full() const;
+
+  void handle_predecessor_frame(Buffer frame);
+  void handle_successor_frame(Buffer frame);
+
+  void finish_collection();
+  void offer_log();
+  void finish_sync();
+  void sync_successor();
+
+  void append_request(Buffer request);
+  /// Sends new entries to the successor or, at the tail, commits them.
+  void propagate_entries();
+  void commit_entries();
+  void apply_entries(LogIndex index);
+  void send_reply(const Buffer& reply, bool is_relayed);
+  void send_acknowledgement();
+
+  const ServerContext& server_;
+  RangeEpoch messages_;
+  std::unique_ptr<RangeLog> log_;
+  Admission admission_;
+  std::shared_ptr<Link> predecessor_;
+  std::shared_ptr<Link> successor_;
+  std::vector<CopyStream> streams_;
+  Timer acknowledge_timer_;
+
+  bool is_collected_ = false;  // The log includes those of all members downstream.
+  bool is_synced_ = false;
+  std::optional<LogIndex> successor_index_;  // The successor's last entry, once it has offered on this connection.
+  bool is_downstream_full_ = false;
+};
+
+}  // namespace chainps

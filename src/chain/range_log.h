@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "range/range_state.h"
+
+namespace chainps {
+
+/// A range's state at its applied index, and the retained entries that follow it.
+class RangeLog {
+ public:
+  RangeLog(MemorySource& memory, LogIndex applied_index, const RangeSnapshot& snapshot = {})
+      : state_(memory, snapshot), applied_index_(applied_index) {}
+
+  [[nodiscard]] RangeState& get_state() { return state_; }
+  [[nodiscard]] const RangeState& get_state() const { return state_; }
+  [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
+  [[nodiscard]] LogIndex get_last_index() const { return applied_index_ + retained_.size(); }
+  [[nodiscard]] size_t get_retained_bytes() const { return retained_bytes_; }
+  [[nodiscard]] const Buffer& get_entry(LogIndex index) const { return retained_[index - applied_index_ - 1]; }
+
+  /// Returns the retained entry at `index` as a frame to send in `epoch`.
+  [[nodiscard]] Buffer stamp_entry(LogIndex index, Epoch epoch) const {
+    const Buffer& entry = get_entry(index);
+    if (get_header<RequestHeader>(entry).epoch == epoch) return entry;
+    Buffer copy = Buffer::copy_from(entry.get_bytes());
+    get_header<RequestHeader>(copy).epoch = epoch;
+    return copy;
+  }
+
+  /// Ignores an entry that is not the next one. The participants' logs are prefixes of one log, so such an entry is
+  /// a repeat, or follows a gap that the next SYNC fills.
+  bool try_append(Buffer entry) {
+    if (get_header<RequestHeader>(entry).index != get_last_index() + 1) return false;
+    retained_bytes_ += entry.size();
+    retained_.push_back(std::move(entry));
+    return true;
+  }
+
+  /// Applies and releases the entries up to `index`, calling `observer(entry, outcome)` after each.
+  template <class Observer>
+  void apply_entries(LogIndex index, const Observer& observer) {
+    while (applied_index_ < index && !retained_.empty()) {
+      const Buffer entry = std::move(retained_.front());
+      retained_.pop_front();
+      retained_bytes_ -= entry.size();
+      ++applied_index_;
+      observer(entry, state_.apply_entry(entry));
+    }
+  }
+
+  /// Only a rebuild does this: a member's log is never truncated.
+  void discard_retained_entries() {
+    retained_.clear();
+    retained_bytes_ = 0;
+  }
+
+ private:
+  RangeState state_;
+  LogIndex applied_index_;
+  std::deque<Buffer> retained_;
+  size_t retained_bytes_ = 0;
+};
+
+}  // namespace chainps

@@ -1,0 +1,75 @@
+#include "chain/replica.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/containers.h"
+#include "chain/joiner.h"
+#include "chain/rebuild.h"
+
+namespace chainps {
+
+bool Replica::is_needed(const RangeConfig& config, ServerId server) {
+  const auto was_joiner = [&](const EpochJoiners& epoch) { return contains_value(epoch.joiners, server); };
+  return config.has_member(server) || config.has_joiner(server) || config.find_standby(server) != nullptr ||
+         std::ranges::any_of(config.joiner_history, was_joiner);
+}
+
+void Replica::adopt_config(const RangeConfig& config) {
+  if (config.epoch != config_.epoch) start_epoch(config);
+  config_ = config;
+
+  if (config.find_standby(server_.id) == nullptr) standby_.reset();
+  Epoch oldest_eviction_epoch = UINT64_MAX;
+  for (const Standby& standby : config.standbys) {
+    oldest_eviction_epoch = std::min(oldest_eviction_epoch, standby.eviction_epoch);
+  }
+  joiner_log_.discard_before(oldest_eviction_epoch);
+}
+
+void Replica::start_epoch(const RangeConfig& config) {
+  if (head_ != nullptr) head_->refuse_held_requests();
+  head_ = nullptr;
+
+  // A server that was evicted after the last epoch that it adopted was a member, even if it skipped its promotion.
+  const Standby* standby = config.find_standby(server_.id);
+  if (config.has_member(server_.id) || (standby != nullptr && standby->eviction_epoch > config_.epoch)) {
+    if (role_) standby_ = role_->release_log();
+    CHAINPS_CHECK(standby_ != nullptr);
+  }
+  config_ = config;
+  role_ = create_role();
+}
+
+std::unique_ptr<Role> Replica::create_role() {
+  if (config_.has_member(server_.id)) {
+    auto member = std::make_unique<Member>(server_, config_, std::move(standby_));
+    if (member->is_head()) head_ = member.get();
+    return member;
+  }
+  if (config_.has_joiner(server_.id) && !config_.members.empty()) {
+    return std::make_unique<Joiner>(server_, config_, joiner_log_);
+  }
+  if (!config_.rebuild) return nullptr;
+  const auto& [target, sources] = *config_.rebuild;
+  if (target == server_.id) return std::make_unique<RebuildTarget>(server_, config_, sources, standby_, joiner_log_);
+  if (!contains_value(sources, server_.id)) return nullptr;
+  return std::make_unique<RebuildSource>(server_, config_, target, joiner_log_);
+}
+
+std::vector<SessionRecord> Replica::sweep_fragments() {
+  RangeLog* log = get_log();
+  return log != nullptr ? log->get_state().sessions.sweep_fragments() : std::vector<SessionRecord>{};
+}
+
+ReplicaReport Replica::build_report() const {
+  ReplicaReport report{config_.id, config_.epoch, role_ ? role_->get_phase() : ReplicaPhase::kIdle};
+  if (const RangeLog* log = get_log()) {
+    report.applied_index = log->get_applied_index();
+    report.row_count = log->get_state().tables.get_row_count();
+    report.state_bytes = log->get_state().tables.get_state_bytes();
+  }
+  return report;
+}
+
+}  // namespace chainps

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "chain/joiner_log.h"
+#include "chain/member.h"
+
+namespace chainps {
+
+/// All that a server holds of one range. It carries the data from each epoch's role to the next.
+class Replica {
+ public:
+  /// `initial_log` is the replica of a member that has no earlier role: the empty one of a new cluster.
+  Replica(const ServerContext& server, std::unique_ptr<RangeLog> initial_log)
+      : server_(server), standby_(std::move(initial_log)) {}
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  /// Whether `server` has anything to do or to keep for the range.
+  static bool is_needed(const RangeConfig& config, ServerId server);
+
+  void adopt_config(const RangeConfig& config);
+  /// Returns the sessions whose fragments have waited since the previous call.
+  std::vector<SessionRecord> sweep_fragments();
+
+  [[nodiscard]] const RangeConfig& get_config() const { return config_; }
+  [[nodiscard]] Role* get_role() const { return role_.get(); }
+  /// Returns null unless this server is the head.
+  [[nodiscard]] Member* get_head() const { return head_; }
+  [[nodiscard]] ReplicaReport build_report() const;
+
+ private:
+  void start_epoch(const RangeConfig& config);
+  std::unique_ptr<Role> create_role();
+  [[nodiscard]] RangeLog* get_log() const { return role_ ? role_->get_log() : standby_.get(); }
+
+  const ServerContext& server_;
+  RangeConfig config_;
+  std::unique_ptr<RangeLog> standby_;  // A complete replica that no role is using.
+  JoinerLog joiner_log_;
+  std::unique_ptr<Role> role_;
+  Member* head_ = nullptr;
+};
+
+}  // namespace chainps

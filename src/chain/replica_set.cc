@@ -1,0 +1,94 @@
+#include "chain/replica_set.h"
+
+#include <set>
+
+namespace chainps {
+
+Replica* ReplicaSet::find_replica(RangeId range) const {
+  const auto found = replicas_.find(range);
+  return found == replicas_.end() ? nullptr : found->second.get();
+}
+
+std::vector<std::pair<RangeId, Epoch>> ReplicaSet::list_headed_ranges() const {
+  std::vector<std::pair<RangeId, Epoch>> ranges;
+  for (const auto& [id, replica] : replicas_) {
+    if (replica->get_head() != nullptr) ranges.emplace_back(id, replica->get_config().epoch);
+  }
+  return ranges;
+}
+
+bool ReplicaSet::adopt_map() {
+  const auto headed_ranges = list_headed_ranges();
+  const ServerRecord* record = server_.map.find_server(server_.id);
+  for (const RangeConfig& config : server_.map.ranges) {
+    if (record == nullptr || config.get_thread_index(record->info) != server_.thread_index ||
+        !Replica::is_needed(config, server_.id)) {
+      replicas_.erase(config.id);
+      continue;
+    }
+    std::unique_ptr<Replica>& replica = replicas_[config.id];
+    if (!replica) {
+      // A promotion needs this thread's report, so a member in its first map has been one since the cluster started,
+      // and the range acknowledged nothing while it was.
+      auto log =
+          has_adopted_ranges_ ? nullptr : std::make_unique<RangeLog>(server_.memory, server_.limits.initial_index);
+      replica = std::make_unique<Replica>(server_, std::move(log));
+    }
+    replica->adopt_config(config);
+  }
+  has_adopted_ranges_ = !server_.map.ranges.empty();
+  return headed_ranges != list_headed_ranges();
+}
+
+void ReplicaSet::route_request(Buffer request) {
+  const auto& header = get_header<RequestHeader>(request);
+  const Replica* replica = find_replica(header.range);
+  if (replica != nullptr && replica->get_head() != nullptr && replica->get_config().arc == header.arc) {
+    replica->get_head()->handle_request(std::move(request));
+  } else {
+    server_.clients.refuse_request(request, {ReplyCode::kWrongRoute, server_.map.version});
+  }
+}
+
+void ReplicaSet::route_link_frame(Link& link, Buffer frame) {
+  static_assert(offsetof(RequestHeader, range) == offsetof(ChainHeader, range) &&
+                offsetof(RequestHeader, epoch) == offsetof(ChainHeader, epoch));
+  const bool is_entry = get_frame_type(frame) == FrameType::kRequest;
+  if (is_entry ? frame.size() < sizeof(RequestHeader) : !is_valid_chain_message(frame)) return;
+  const auto& header = get_header<ChainHeader>(frame);
+  const Replica* replica = find_replica(header.range);
+  if (replica == nullptr || replica->get_role() == nullptr || replica->get_config().epoch != header.epoch) return;
+  replica->get_role()->handle_link_frame(link, std::move(frame));
+}
+
+void ReplicaSet::notify_roles(void (LinkObserver::*handler)(Link&), Link& link) {
+  for (const auto& [id, replica] : replicas_) {
+    if (Role* role = replica->get_role()) (role->*handler)(link);
+  }
+}
+
+void ReplicaSet::handle_tick() {
+  for (const auto& [id, replica] : replicas_) {
+    if (Member* head = replica->get_head()) head->detect_stall();
+  }
+}
+
+std::vector<WorkerId> ReplicaSet::sweep_fragments() {
+  std::set<WorkerId> workers;
+  for (const auto& [id, replica] : replicas_) {
+    for (const SessionRecord& session : replica->sweep_fragments()) {
+      const bool is_abandoned = replica->get_head() != nullptr && !server_.clients.is_active(ClientId{session.owner});
+      if (is_abandoned) workers.insert(session.worker);
+    }
+  }
+  return {workers.begin(), workers.end()};
+}
+
+std::vector<ReplicaReport> ReplicaSet::build_reports() const {
+  std::vector<ReplicaReport> reports;
+  reports.reserve(replicas_.size());
+  for (const auto& [id, replica] : replicas_) reports.push_back(replica->build_report());
+  return reports;
+}
+
+}  // namespace chainps

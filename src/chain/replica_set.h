@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include <memory>
+#include <vector>
+
+#include "chain/replica.h"
+
+namespace chainps {
+
+/// The replicas of one server thread. Creates and drops them as the map changes, and routes frames to them.
+class ReplicaSet {
+ public:
+  explicit ReplicaSet(const ServerContext& server) : server_(server) {}
+
+  /// Follows the server's map. Returns whether a range that this thread heads, or headed, has changed its epoch.
+  bool adopt_map();
+
+  /// `request` holds at least a RequestHeader.
+  void route_request(Buffer request);
+  /// Drops a frame that is not of its range's current epoch.
+  void route_link_frame(Link& link, Buffer frame);
+  void notify_roles(void (LinkObserver::*handler)(Link&), Link& link);
+
+  void handle_tick();
+  /// Returns the workers that have left fragments staged on a range that this thread heads, and are no longer active.
+  std::vector<WorkerId> sweep_fragments();
+  [[nodiscard]] std::vector<ReplicaReport> build_reports() const;
+  [[nodiscard]] Replica* find_replica(RangeId range) const;
+
+ private:
+  [[nodiscard]] std::vector<std::pair<RangeId, Epoch>> list_headed_ranges() const;
+
+  const ServerContext& server_;
+  boost::container::flat_map<RangeId, std::unique_ptr<Replica>> replicas_;
+  bool has_adopted_ranges_ = false;
+};
+
+}  // namespace chainps

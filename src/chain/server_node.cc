@@ -1,0 +1,154 @@
+#include "chain/server_node.h"
+
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kSweepInterval = 250ms;
+
+Status make_malformed_status(const Buffer& frame) {
+  return make_status(StatusCode::kInvalidArgument, "frame of type {} and size {} is malformed or unexpected",
+                     to_underlying(get_frame_type(frame)), frame.size());
+}
+
+}  // namespace
+
+ServerNode::ServerNode(Transport& transport, MemorySource& memory, ServerNodeOptions options)
+    : transport_(transport),
+      options_(std::move(options)),
+      links_(transport, *this, options_.info.id, options_.thread_index),
+      clients_(transport, options_.limits.client_queue_bytes),
+      managers_(transport, options_.manager_addresses, std::bind_front(&ServerNode::handle_manager_frame, this)),
+      tick_timer_(transport, [this] { handle_tick(); }),
+      last_tick_time_(transport.get_time()),
+      context_{options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, links_, clients_,
+               tick_timer_} {
+  tick_timer_.fire_within(0s);
+}
+
+void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
+  if (links_.has_connection(connection)) {
+    links_.handle_frame(connection, std::move(frame));
+    return;
+  }
+  const Status status = clients_.record_activity(connection) ? handle_client_frame(connection, std::move(frame))
+                                                             : handle_hello(connection, frame);
+  if (status.is_ok()) return;
+  transport_.send_frame(connection, encode_message(ConnectionError{status}));
+  transport_.close_connection(connection);
+  clients_.remove_connection(connection);
+}
+
+void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
+  if (links_.has_connection(connection)) links_.handle_close(connection, reason);
+  clients_.remove_connection(connection);
+}
+
+Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
+  if (const auto hello = decode_message<LinkHello>(frame)) {
+    if (links_.accept_link(connection, *hello)) return {};
+    return {StatusCode::kUnavailable, "the link is stale, or is meant for another server incarnation"};
+  }
+  const auto hello = decode_message<ClientHello>(frame);
+  if (!hello) return make_malformed_status(frame);
+  if (map_.version == 0) return {StatusCode::kUnavailable, "the server has no cluster map yet"};
+  if (hello->cluster_id != map_.cluster_id) {
+    return make_status(StatusCode::kWrongCluster, "server '{}' has cluster id {:x}, but the client has {:x}",
+                       options_.info.name, to_underlying(map_.cluster_id), to_underlying(hello->cluster_id));
+  }
+  clients_.add_connection(connection, *hello);
+  transport_.send_frame(connection, encode_message(MapNotice{map_.version}));
+  return {};
+}
+
+Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
+  if (get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader)) {
+    replicas_.route_request(std::move(frame));
+  } else if (const auto request = decode_message<MapRequest>(frame)) {
+    answer_map_request(connection, *request);
+  } else if (!decode_message<ClientHeartbeat>(frame)) {
+    return make_malformed_status(frame);
+  }
+  return {};
+}
+
+void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& frame) {
+  if (const auto request = decode_message<MapRequest>(frame)) {
+    answer_map_request(connection, *request);
+  } else if (const auto hint = decode_message<PrefaultHint>(frame)) {
+    context_.memory.set_prefault_hint(hint->total_bytes);
+  } else if (const auto update = decode_message<RegistryUpdate>(frame)) {
+    registry_.apply_update(*update);
+  } else if (const auto query = decode_message<RegistryRequest>(frame)) {
+    transport_.send_frame(connection, encode_message(registry_.make_update(query->known)));
+  } else {
+    adopt_map(frame);
+  }
+}
+
+void ServerNode::answer_map_request(ConnectionId connection, const MapRequest& request) {
+  const bool is_congested = transport_.get_queued_bytes(connection) > options_.limits.client_queue_bytes;
+  if (map_.version > request.known_version && !is_congested) transport_.send_frame(connection, map_frame_);
+}
+
+void ServerNode::handle_link_open(Link& link) {
+  if (map_.version > 0) link.send_frame(map_frame_);
+  replicas_.notify_roles(&LinkObserver::handle_link_open, link);
+}
+
+void ServerNode::handle_link_close(Link& link) { replicas_.notify_roles(&LinkObserver::handle_link_close, link); }
+
+void ServerNode::handle_link_frame(Link& link, Buffer frame) {
+  if (get_frame_type(frame) == FrameType::kMapUpdate) {
+    adopt_map(frame);
+  } else {
+    replicas_.route_link_frame(link, std::move(frame));
+  }
+}
+
+void ServerNode::adopt_map(const Buffer& frame) {
+  auto update = decode_message<MapUpdate>(frame);
+  if (!update || update->map.version <= map_.version) return;
+  if (const Status status = validate_successor_map(map_, update->map); !status.is_ok()) {
+    if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
+      write_log("refused cluster map version {}: {}", update->map.version, status.message);
+    }
+    return;
+  }
+  map_ = std::move(update->map);
+  map_frame_ = frame.compact();
+  // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
+  links_.broadcast_frame(map_frame_);
+  if (replicas_.adopt_map()) clients_.broadcast_frame(encode_message(MapNotice{map_.version}));
+  tick_timer_.fire_within(0s);
+}
+
+void ServerNode::handle_tick() {
+  const TimePoint now = transport_.get_time();
+  const Duration pause = now - std::exchange(last_tick_time_, now) - kHeartbeatInterval;
+  tick_timer_.fire_within(kHeartbeatInterval);
+  links_.handle_tick(std::max<Duration>(pause, 0s));
+  replicas_.handle_tick();
+
+  ServerHeartbeat heartbeat = build_heartbeat();
+  if (now - last_sweep_time_ >= kSweepInterval) {
+    last_sweep_time_ = now;
+    heartbeat.abandoned_workers = replicas_.sweep_fragments();
+  }
+  managers_.send_heartbeat(encode_message(heartbeat));
+}
+
+ServerHeartbeat ServerNode::build_heartbeat() const {
+  return {.server = options_.info,
+          .thread_index = options_.thread_index,
+          .cluster_id = map_.cluster_id,
+          .map_version = map_.version,
+          .allocated_bytes = context_.memory.get_allocated_bytes(),
+          .memory_limit_bytes = context_.memory.get_limit_bytes(),
+          .replicas = replicas_.build_reports(),
+          .links = links_.build_reports(),
+          .registry = registry_.get_version()};
+}
+
+}  // namespace chainps

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "chain/manager_connections.h"
+#include "chain/replica_set.h"
+
+namespace chainps {
+
+struct ServerNodeOptions {
+  ServerInfo info;
+  uint32_t thread_index = 0;
+  std::vector<std::string> manager_addresses;
+  ServerLimits limits;
+};
+
+/// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,
+/// reports to the managers and dispatches frames. The threads of a server share only `memory`.
+class ServerNode final : public ConnectionHandler, private LinkObserver {
+ public:
+  ServerNode(Transport& transport, MemorySource& memory, ServerNodeOptions options);
+
+  void handle_frame(ConnectionId connection, Buffer frame) override;
+  void handle_close(ConnectionId connection, CloseReason reason) override;
+
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
+  [[nodiscard]] ServerHeartbeat build_heartbeat() const;
+
+ private:
+  void handle_link_open(Link& link) override;
+  void handle_link_close(Link& link) override;
+  void handle_link_frame(Link& link, Buffer frame) override;
+
+  Status handle_hello(ConnectionId connection, const Buffer& frame);
+  Status handle_client_frame(ConnectionId connection, Buffer frame);
+  void handle_manager_frame(ConnectionId connection, const Buffer& frame);
+  void answer_map_request(ConnectionId connection, const MapRequest& request);
+  void adopt_map(const Buffer& frame);
+  void handle_tick();
+
+  Transport& transport_;
+  ServerNodeOptions options_;
+  ClusterMap map_;
+  Buffer map_frame_;
+  MapVersion refused_map_version_ = 0;
+  Registry registry_;
+  LinkSet links_;
+  ClientRegistry clients_;
+  ManagerConnections managers_;
+  Timer tick_timer_;
+  TimePoint last_tick_time_;
+  TimePoint last_sweep_time_;
+  ServerContext context_;
+  ReplicaSet replicas_{context_};
+};
+
+}  // namespace chainps

@@ -1,0 +1,74 @@
+#include "range/range_state.h"
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+#include "range/digest.h"
+
+namespace chainps {
+namespace {
+
+template <class Body>
+Body decode_body(const Buffer& entry) {
+  std::optional<Body> body = decode_value<Body>(get_body<RequestHeader>(entry));
+  CHAINPS_CHECK(body.has_value());
+  return *std::move(body);
+}
+
+}  // namespace
+
+RangeState::RangeState(MemorySource& memory, const RangeSnapshot& snapshot) : tables(memory) {
+  for (const TableRecord& record : snapshot.tables) tables.create_table(record);
+  for (const TableId table : snapshot.dropped_tables) tables.drop_table(table);
+  sessions.restore_records(snapshot.sessions, snapshot.owner_floor);
+}
+
+Outcome RangeState::apply_entry(const Buffer& entry) {
+  const auto& request = get_header<RequestHeader>(entry);
+  if (is_bug_seeded("stale_pull") && request.operation == Operation::kPull && request.commit.sequence == 7) return {};
+  if (request.operation != Operation::kResolve) sessions.advance_commit(request.worker, request.commit);
+  switch (request.operation) {
+    case Operation::kStage:
+      return sessions.stage_fragment(entry);
+    case Operation::kFence:
+      return sessions.fence_session(request, decode_body<FenceRequest>(entry).owner);
+    case Operation::kResolve:
+      return sessions.resolve_session(request);
+    case Operation::kCloseSession:
+      sessions.close_session(request.worker);
+      break;
+    case Operation::kCreateTable:
+      tables.create_table(decode_body<TableRecord>(entry));
+      break;
+    case Operation::kDropTable:
+      tables.drop_table(decode_body<TableId>(entry));
+      break;
+    case Operation::kPull:
+    case Operation::kCommit:
+    case Operation::kBarrier:
+    case Operation::kDigest:
+      break;
+  }
+  return {};
+}
+
+Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, ServerId server) const {
+  switch (get_header<RequestHeader>(entry).operation) {
+    case Operation::kPull:
+      return tables.answer_pull(entry);
+    case Operation::kBarrier:
+      return encode_reply(entry, {ReplyCode::kOk, BarrierReply{sessions.find_oldest_staged_index()}});
+    case Operation::kDigest:
+      return encode_reply(entry, {ReplyCode::kOk, compute_digest(*this, decode_body<DigestCursor>(entry), server)});
+    default:
+      return encode_reply(entry, outcome);
+  }
+}
+
+RangeSnapshot RangeState::take_snapshot() const {
+  RangeSnapshot snapshot{.sessions = sessions.list_records(), .owner_floor = sessions.get_owner_floor()};
+  for (const auto& [id, table] : tables.get_tables()) snapshot.tables.push_back({id, table->get_spec()});
+  snapshot.dropped_tables.assign(tables.get_dropped_tables().begin(), tables.get_dropped_tables().end());
+  return snapshot;
+}
+
+}  // namespace chainps

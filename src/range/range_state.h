@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "range/session_table.h"
+#include "range/table_set.h"
+
+namespace chainps {
+
+/// A range's state, apart from its rows and staged fragments.
+struct RangeSnapshot {
+  std::vector<TableRecord> tables;
+  std::vector<TableId> dropped_tables;
+  std::vector<SessionRecord> sessions;
+  OwnerNumber owner_floor = 0;
+};
+
+/// The deterministic state machine of one range. Replicas that apply the same entries are bit-identical.
+class RangeState {
+ public:
+  explicit RangeState(MemorySource& memory, const RangeSnapshot& snapshot = {});
+  RangeState(const RangeState&) = delete;
+  RangeState& operator=(const RangeState&) = delete;
+
+  /// `entry` has passed validate_request().
+  Outcome apply_entry(const Buffer& entry);
+  /// Returns the reply of `server` to the entry that it has just applied. Reads happen here, so only on that replica.
+  [[nodiscard]] Buffer answer_entry(const Buffer& entry, const Outcome& outcome, ServerId server) const;
+
+  [[nodiscard]] RangeSnapshot take_snapshot() const;
+
+  TableSet tables;
+  SessionTable sessions{tables};
+};
+
+}  // namespace chainps

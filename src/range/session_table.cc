@@ -1,0 +1,164 @@
+#include "range/session_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+#include "wire/sections.h"
+
+namespace chainps {
+namespace {
+constexpr uint32_t kCompactionSweepCount = 5;
+}
+
+SessionTable::Session* SessionTable::find_session(WorkerId worker) {
+  const auto found = sessions_.find(worker);
+  return found == sessions_.end() ? nullptr : &found->second;
+}
+
+void SessionTable::insert_fragment(Session& session, Buffer fragment) {
+  const uint64_t sequence = get_header<RequestHeader>(fragment).sequence;
+  staged_bytes_ += fragment.size();
+  session.staged.insert(std::ranges::upper_bound(session.staged, sequence, {}, &StagedFragment::sequence),
+                        StagedFragment{sequence, std::move(fragment)});
+}
+
+void SessionTable::advance_commit(WorkerId worker, const Commit& commit) {
+  Session* session = find_session(worker);
+  if (session == nullptr || commit.sequence <= session->record.commit.sequence) return;
+  session->record.commit = commit;
+  auto fragment = session->staged.begin();
+  for (; fragment != session->staged.end() && fragment->sequence <= commit.sequence; ++fragment) {
+    tables_.apply_fragment(fragment->frame);
+    staged_bytes_ -= fragment->frame.size();
+  }
+  session->staged.erase(session->staged.begin(), fragment);
+}
+
+Outcome SessionTable::stage_fragment(const Buffer& fragment) {
+  const auto& request = get_header<RequestHeader>(fragment);
+  Session* session = find_session(request.worker);
+  if (session == nullptr) return {ReplyCode::kNoSession};
+  const SessionRecord& record = session->record;
+  if (!record.is_open || record.ballot != request.ballot) {
+    record_probe("fenced_worker");
+    return {ReplyCode::kStaleBallot, record.ballot};
+  }
+  if (request.sequence <= record.commit.sequence ||
+      std::ranges::binary_search(session->staged, request.sequence, {}, &StagedFragment::sequence)) {
+    record_probe("duplicate_fragment");
+    return {};
+  }
+  if (request.sequence - record.commit.sequence > kMaxPendingPushes) return {ReplyCode::kRetry};
+  if (Outcome outcome = tables_.check_sections(fragment); !outcome.is_ok()) return outcome;
+
+  if ((request.flags & kApplyOnArrival) != 0) {
+    tables_.apply_fragment(fragment);
+    insert_fragment(*session, fragment.slice(0, sizeof(RequestHeader)).compact());
+  } else if (count_rows(fragment) > 0) {
+    insert_fragment(*session, fragment);
+  }
+  return {};
+}
+
+Outcome SessionTable::fence_session(const RequestHeader& request, OwnerNumber owner) {
+  Session* session = find_session(request.worker);
+  if (session == nullptr) {
+    if (owner <= (is_anonymous(request.worker) ? owner_floor_ : 0)) return {ReplyCode::kNoSession};
+    session = &sessions_[request.worker];
+    session->record.worker = request.worker;
+  }
+  SessionRecord& record = session->record;
+  if (owner != 0 && owner < record.owner) return {ReplyCode::kSuperseded};
+  if (request.ballot < record.ballot) return {ReplyCode::kStaleBallot, record.ballot};
+  if (request.ballot > record.ballot) {
+    record.ballot = request.ballot;
+    record.owner = std::max(record.owner, owner);
+    record.is_open = false;
+  }
+  FenceReply reply{record.commit};
+  for (const StagedFragment& fragment : session->staged) {
+    const auto& header = get_header<RequestHeader>(fragment.frame);
+    // A push that any range applied on arrival counts as complete: repeating it would apply that part twice.
+    const uint64_t total_row_count = fragment.awaits_commit() ? header.total_row_count : 0;
+    reply.staged.push_back({header.sequence, header.step, count_rows(fragment.frame), total_row_count});
+  }
+  return {ReplyCode::kOk, std::move(reply)};
+}
+
+Outcome SessionTable::resolve_session(const RequestHeader& request) {
+  Session* session = find_session(request.worker);
+  if (session == nullptr) return {ReplyCode::kNoSession};
+  if (session->record.ballot != request.ballot) return {ReplyCode::kStaleBallot, session->record.ballot};
+  if (session->record.is_open) return {};
+  advance_commit(request.worker, request.commit);
+  for (const StagedFragment& fragment : session->staged) {
+    record_probe("aborted_fragment");
+    if (is_bug_seeded("partial_resolve")) tables_.apply_fragment(fragment.frame);
+    staged_bytes_ -= fragment.frame.size();
+  }
+  session->staged.clear();
+  session->record.is_open = true;
+  return {};
+}
+
+void SessionTable::close_session(WorkerId worker) {
+  const Session* session = find_session(worker);
+  if (session == nullptr || !is_anonymous(worker) || !session->staged.empty()) return;
+  owner_floor_ = std::max(owner_floor_, session->record.owner);
+  sessions_.erase(worker);
+}
+
+LogIndex SessionTable::find_oldest_staged_index() const {
+  LogIndex oldest = UINT64_MAX;
+  for (const auto& [worker, session] : sessions_) {
+    for (const StagedFragment& fragment : session.staged) {
+      if (fragment.awaits_commit()) oldest = std::min(oldest, get_header<RequestHeader>(fragment.frame).index);
+    }
+  }
+  return oldest;
+}
+
+std::vector<SessionRecord> SessionTable::sweep_fragments() {
+  std::vector<SessionRecord> waiting;
+  if (staged_bytes_ == 0) return waiting;
+  for (auto& [worker, session] : sessions_) {
+    bool is_waiting = false;
+    for (StagedFragment& fragment : session.staged) {
+      is_waiting = is_waiting || (fragment.sweep_count > 0 && fragment.awaits_commit());
+      if (++fragment.sweep_count == kCompactionSweepCount) fragment.frame = fragment.frame.compact();
+    }
+    if (is_waiting) waiting.push_back(session.record);
+  }
+  return waiting;
+}
+
+std::vector<SessionRecord> SessionTable::list_records() const {
+  std::vector<SessionRecord> records;
+  records.reserve(sessions_.size());
+  for (const auto& [worker, session] : sessions_) records.push_back(session.record);
+  std::ranges::sort(records, {}, &SessionRecord::worker);
+  return records;
+}
+
+std::vector<Buffer> SessionTable::list_fragments() const {
+  std::vector<Buffer> fragments;
+  for (const auto& [worker, session] : sessions_) {
+    for (const StagedFragment& fragment : session.staged) fragments.push_back(fragment.frame);
+  }
+  std::ranges::stable_sort(fragments, {}, [](const Buffer& frame) { return get_header<RequestHeader>(frame).worker; });
+  return fragments;
+}
+
+void SessionTable::restore_records(const std::vector<SessionRecord>& records, OwnerNumber owner_floor) {
+  for (const SessionRecord& record : records) sessions_[record.worker].record = record;
+  owner_floor_ = owner_floor;
+}
+
+void SessionTable::restore_fragment(Buffer fragment) {
+  Session* session = find_session(get_header<RequestHeader>(fragment).worker);
+  CHAINPS_CHECK(session != nullptr);
+  insert_fragment(*session, std::move(fragment));
+}
+
+}  // namespace chainps

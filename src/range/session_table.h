@@ -1,0 +1,73 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include <vector>
+
+#include "range/outcome.h"
+#include "range/table_set.h"
+
+namespace chainps {
+
+struct SessionRecord {
+  WorkerId worker{};
+  OwnerNumber owner = 0;
+  Ballot ballot;
+  Commit commit;
+  bool is_open = false;  // False between FENCE and RESOLVE.
+};
+
+/// The session records and staged fragments of one range: the part of its state that makes pushes exactly-once.
+class SessionTable {
+ public:
+  /// Committed fragments are applied to `tables`.
+  explicit SessionTable(TableSet& tables) : tables_(tables) {}
+
+  void advance_commit(WorkerId worker, const Commit& commit);
+  Outcome stage_fragment(const Buffer& fragment);
+  Outcome fence_session(const RequestHeader& request, OwnerNumber owner);
+  Outcome resolve_session(const RequestHeader& request);
+  void close_session(WorkerId worker);
+
+  /// Returns UINT64_MAX if no fragment awaits its commit.
+  [[nodiscard]] LogIndex find_oldest_staged_index() const;
+  /// Returns the sessions with a fragment that already awaited its commit at the previous call. Moves fragments that
+  /// have waited for several calls out of their shared receive blocks. Changes no replicated state.
+  std::vector<SessionRecord> sweep_fragments();
+
+  /// In worker order.
+  [[nodiscard]] std::vector<SessionRecord> list_records() const;
+  /// In worker and sequence order.
+  [[nodiscard]] std::vector<Buffer> list_fragments() const;
+  /// No record is created for an anonymous worker whose owner number is at most this.
+  [[nodiscard]] OwnerNumber get_owner_floor() const { return owner_floor_; }
+  [[nodiscard]] size_t get_staged_bytes() const { return staged_bytes_; }
+
+  void restore_records(const std::vector<SessionRecord>& records, OwnerNumber owner_floor);
+  void restore_fragment(Buffer fragment);
+
+ private:
+  struct StagedFragment {
+    uint64_t sequence = 0;
+    Buffer frame;  // Only the header, if the fragment was applied on arrival.
+    uint32_t sweep_count = 0;
+
+    [[nodiscard]] bool awaits_commit() const { return frame.size() > sizeof(RequestHeader); }
+  };
+
+  struct Session {
+    SessionRecord record;
+    boost::container::small_vector<StagedFragment, 1> staged;  // In sequence order.
+  };
+
+  Session* find_session(WorkerId worker);
+  void insert_fragment(Session& session, Buffer fragment);
+
+  TableSet& tables_;
+  boost::unordered_flat_map<WorkerId, Session> sessions_;
+  OwnerNumber owner_floor_ = 0;
+  size_t staged_bytes_ = 0;
+};
+
+}  // namespace chainps

@@ -1,0 +1,129 @@
+#include "range/table_set.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+#include "wire/sections.h"
+
+namespace chainps {
+namespace {
+
+/// Returns how often to apply a section's gradients: once, unless a bug is seeded.
+int get_apply_count(const RequestHeader& fragment, const TableSpec& spec) {
+  if (fragment.sequence % 8 != 7) return 1;
+  if (is_bug_seeded("lose_update")) return 0;
+  const bool is_adagrad = spec.optimizer.kind == OptimizerKind::kAdagrad;
+  return is_bug_seeded("double_update") || (is_adagrad && is_bug_seeded("double_adagrad_update")) ? 2 : 1;
+}
+
+}  // namespace
+
+RowTable* TableSet::find_table(TableId table) const {
+  const auto found = tables_.find(table);
+  return found == tables_.end() ? nullptr : found->second.get();
+}
+
+void TableSet::create_table(const TableRecord& record) {
+  if (tables_.contains(record.id) || dropped_tables_.contains(record.id)) return;
+  tables_.emplace(record.id, std::make_unique<RowTable>(record.spec, memory_));
+}
+
+void TableSet::drop_table(TableId table) {
+  if (const RowTable* rows = find_table(table)) {
+    row_count_ -= rows->get_row_count();
+    record_bytes_ -= rows->get_row_count() * rows->get_record_bytes();
+    tables_.erase(table);
+  }
+  dropped_tables_.insert(table);
+}
+
+uint64_t TableSet::count_new_rows(const RowTable& table, uint64_t previous_row_count) {
+  const uint64_t new_row_count = table.get_row_count() - previous_row_count;
+  const uint64_t new_bytes = new_row_count * table.get_record_bytes();
+  row_count_ += new_row_count;
+  record_bytes_ += new_bytes;
+  return new_bytes;
+}
+
+void TableSet::import_records(TableId table, std::span<const std::byte> records) {
+  RowTable* rows = find_table(table);
+  CHAINPS_CHECK(rows != nullptr && records.size() % rows->get_record_bytes() == 0);
+  const uint64_t previous_row_count = rows->get_row_count();
+  rows->import_records(records);
+  count_new_rows(*rows, previous_row_count);
+}
+
+Outcome TableSet::check_sections(const Buffer& request) const {
+  Outcome outcome;
+  for_each_section(request, [&](const Section& section) {
+    const SectionHeader& header = section.header;
+    if (!outcome.is_ok() || (header.table == kPlaceholderTable && !header.is_read())) return;
+    const RowTable* table = find_table(header.table);
+    if (table == nullptr) {
+      const bool is_dropped = dropped_tables_.contains(header.table);
+      outcome = {is_dropped ? ReplyCode::kDroppedTable : ReplyCode::kUnknownTable, header.table};
+      return;
+    }
+    const TableSpec& spec = table->get_spec();
+    const uint32_t expected_dim = header.kind == SectionKind::kReadState ? get_state_dim(spec) : spec.dim;
+    if (header.dim != expected_dim) {
+      outcome = {ReplyCode::kInvalidRequest,
+                 fmt::format("dim is {}, but table '{}' expects {}", header.dim, spec.name, expected_dim)};
+    }
+  });
+  return outcome;
+}
+
+bool TableSet::would_create_rows(const Buffer& fragment) const {
+  bool has_new_row = false;
+  for_each_section(fragment, [&](const Section& section) {
+    if (section.header.table == kPlaceholderTable) return;
+    const RowTable* table = find_table(section.header.table);
+    has_new_row = has_new_row || table == nullptr || !table->contains_rows(section.ids);
+  });
+  return has_new_row;
+}
+
+void TableSet::apply_fragment(const Buffer& fragment) {
+  for_each_section(fragment, [&](const Section& section) {
+    RowTable* table = find_table(section.header.table);
+    if (table == nullptr) return;
+    const uint64_t previous_row_count = table->get_row_count();
+    if (section.header.kind == SectionKind::kAssign) {
+      table->assign_rows(section.ids, section.values.data(), missing_rows_);
+    } else {
+      for (int count = get_apply_count(get_header<RequestHeader>(fragment), table->get_spec()); count > 0; --count) {
+        table->apply_gradients(section.ids, section.values.data(), section.header.learning_rate, missing_rows_);
+      }
+    }
+    created_bytes_ += count_new_rows(*table, previous_row_count);
+  });
+}
+
+Buffer TableSet::answer_pull(const Buffer& request) const {
+  if (const Outcome outcome = check_sections(request); !outcome.is_ok()) return encode_reply(request, outcome);
+  size_t value_count = 0;
+  for_each_section(request, [&](const Section& section) { value_count += section.ids.size() * section.header.dim; });
+
+  const ReplyHeader header = make_reply_header(get_header<RequestHeader>(request), ReplyCode::kOk);
+  Buffer reply = allocate_frame(header, value_count * sizeof(float));
+  auto* values = reinterpret_cast<float*>(get_body<ReplyHeader>(reply).data());
+  for_each_section(request, [&](const Section& section) {
+    const RowTable& table = *find_table(section.header.table);
+    if (section.header.kind == SectionKind::kReadState) {
+      table.read_states(section.ids, values);
+    } else {
+      table.read_rows(section.ids, values);
+    }
+    values += section.ids.size() * section.header.dim;
+  });
+  if (is_bug_seeded("backward_pull") && get_header<RequestHeader>(request).commit.sequence == 7) {
+    std::ranges::fill(get_body<ReplyHeader>(reply), std::byte{0});
+  }
+  return reply;
+}
+
+}  // namespace chainps

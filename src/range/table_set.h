@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+
+#include <memory>
+
+#include "range/outcome.h"
+#include "store/row_table.h"
+
+namespace chainps {
+
+/// The rows of one range. Methods that take a request expect one that has passed validate_request().
+class TableSet {
+ public:
+  using Tables = boost::container::flat_map<TableId, std::unique_ptr<RowTable>>;
+
+  explicit TableSet(MemorySource& memory) : memory_(memory) {}
+
+  /// Does nothing if the table exists or was dropped.
+  void create_table(const TableRecord& record);
+  void drop_table(TableId table);
+
+  /// While a copy fills the set, writes skip the rows that have not arrived.
+  void set_missing_rows(MissingRows missing_rows) { missing_rows_ = missing_rows; }
+  void import_records(TableId table, std::span<const std::byte> records);
+
+  /// Refuses a kStage or kPull request unless each section matches a table.
+  [[nodiscard]] Outcome check_sections(const Buffer& request) const;
+  [[nodiscard]] bool would_create_rows(const Buffer& fragment) const;
+  /// Cannot fail. Skips the tables that were dropped after the fragment was staged.
+  void apply_fragment(const Buffer& fragment);
+  /// Returns the reply to a kPull request.
+  [[nodiscard]] Buffer answer_pull(const Buffer& request) const;
+
+  [[nodiscard]] const Tables& get_tables() const { return tables_; }
+  [[nodiscard]] const boost::container::flat_set<TableId>& get_dropped_tables() const { return dropped_tables_; }
+  /// The record bytes of all rows that fragments have ever created.
+  [[nodiscard]] uint64_t get_created_bytes() const { return created_bytes_; }
+  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+  /// Values plus optimizer state.
+  [[nodiscard]] uint64_t get_state_bytes() const { return record_bytes_ - row_count_ * sizeof(uint64_t); }
+
+ private:
+  [[nodiscard]] RowTable* find_table(TableId table) const;
+  /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.
+  uint64_t count_new_rows(const RowTable& table, uint64_t previous_row_count);
+
+  MemorySource& memory_;
+  Tables tables_;
+  boost::container::flat_set<TableId> dropped_tables_;
+  MissingRows missing_rows_ = MissingRows::kCreate;
+  uint64_t row_count_ = 0;
+  uint64_t record_bytes_ = 0;
+  uint64_t created_bytes_ = 0;
+};
+
+}  // namespace chainps

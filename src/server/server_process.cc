@@ -1,0 +1,78 @@
+#include "server/server_process.h"
+
+#include <unistd.h>
+
+#include <list>
+#include <random>
+
+#include "base/log.h"
+#include "chain/server_node.h"
+#include "net/address.h"
+#include "net/listener.h"
+#include "server/page_pool.h"
+
+namespace chainps {
+namespace {
+
+size_t choose_memory_limit(const ServerOptions& options) {
+  if (options.memory_limit_bytes > 0) return options.memory_limit_bytes;
+  return static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 5 * 4;
+}
+
+ServerInfo describe_server(const ServerOptions& options, const Listener& listener) {
+  const std::string address = options.advertised_address.empty() ? listener.get_address() : options.advertised_address;
+  const std::string host = HostPort::parse(address).host;
+  if (host == "0.0.0.0" || host == "::") {
+    throw_error(StatusCode::kInvalidArgument, "advertised address '{}' is a wildcard; give one that peers can reach",
+                address);
+  }
+  std::random_device random;
+  return {.id = ServerId{std::uniform_int_distribution<uint64_t>(1)(random)},
+          .name = options.name.empty() ? address : options.name,
+          .address = address,
+          .failure_domain = options.failure_domain.empty() ? host : options.failure_domain,
+          .pid = static_cast<uint32_t>(getpid()),
+          .thread_count = options.thread_count,
+          .starts_as_spare = options.is_spare};
+}
+
+struct ServerThread {
+  ServerThread(const Credentials& credentials, MemorySource& memory, ServerNodeOptions options)
+      : loop(credentials), node(loop, memory, std::move(options)) {}
+
+  EventLoop loop;
+  ServerNode node;
+  LoopThread thread{loop};
+};
+
+}  // namespace
+
+class ServerProcess::State {
+ public:
+  State(const ServerOptions& options, const Credentials& credentials)
+      : memory_(choose_memory_limit(options)), listener_(options.listen_address, credentials) {
+    const ServerInfo info = describe_server(options, listener_);
+    std::vector<Listener::Target> targets;
+    for (uint32_t index = 0; index < info.thread_count; ++index) {
+      ServerThread& thread =
+          threads_.emplace_back(credentials, memory_, ServerNodeOptions{info, index, options.cluster.managers});
+      targets.push_back({&thread.loop, &thread.node});
+    }
+    listener_.start(std::move(targets));
+    write_log("server '{}' (id {:016x}) listens on {}", info.name, to_underlying(info.id), listener_.get_address());
+  }
+
+ private:
+  PagePool memory_;
+  std::list<ServerThread> threads_;
+  Listener listener_;
+};
+
+ServerProcess::ServerProcess(const ServerOptions& options) {
+  if (options.thread_count == 0) throw_error(StatusCode::kInvalidArgument, "thread_count is 0; it must be positive");
+  state_ = std::make_unique<State>(options, options.cluster.read_credentials());
+}
+
+ServerProcess::~ServerProcess() = default;
+
+}  // namespace chainps

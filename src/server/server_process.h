@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "net/cluster_file.h"
+
+namespace chainps {
+
+struct ServerOptions {
+  ClusterFile cluster;
+  std::string name;  // Empty: the advertised address.
+  std::string listen_address;
+  std::string advertised_address;  // Empty: the listen address, which then must not be a wildcard.
+  std::string failure_domain;      // Empty: the advertised host.
+  uint32_t thread_count = 1;
+  size_t memory_limit_bytes = 0;  // Of rows and indexes. 0: 80% of the machine's memory.
+  bool is_spare = false;
+};
+
+/// Runs a server on background threads until it is destroyed. The managers need not be up yet.
+class ServerProcess {
+ public:
+  /// Throws Error if `options` are invalid or the address cannot be bound.
+  explicit ServerProcess(const ServerOptions& options);
+  ~ServerProcess();
+  ServerProcess(const ServerProcess&) = delete;
+  ServerProcess& operator=(const ServerProcess&) = delete;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+#include "base/ids.h"
+#include "wire/frame.h"
+
+// Messages between servers. A chain link also carries MapUpdate, and log entries as kRequest frames.
+namespace chainps {
+
+/// The first frame on a link. The upstream server opens the connection.
+struct LinkHello {
+  static constexpr FrameType kType = FrameType::kLinkHello;
+  ServerId source{};
+  uint32_t source_thread_index = 0;
+  ServerId destination{};
+  uint64_t generation = 0;  // Increases with each connection, so that a delayed hello cannot replace a newer one.
+};
+
+struct LinkPing {
+  static constexpr FrameType kType = FrameType::kLinkPing;
+  bool is_answer = false;
+};
+
+/// Starts each message about one range in one epoch.
+///
+///     Type               Sent to         index                  body
+///     kLogOffer          predecessor     last entry
+///     kSync              successor       last entry
+///     kAcknowledge       predecessor     last applied entry
+///     kRelayedReply      predecessor                            a kReply frame
+///     kStreamBegin       joiner          last applied entry     RangeSnapshot
+///     kStreamFragment    joiner                                 a staged kRequest frame
+///     kStreamChunk       joiner          chunk number           records of `table`
+///     kStreamApply       joiner          last applied entry
+///     kStreamEnd         joiner
+///     kStreamEcho        tail            last entry             the last chunk number
+///     kJoinerLogRequest  rebuild source  segment number
+///     kJoinerLogBatch    rebuild target  next segment number    kRequest frames; empty after the last segment
+struct ChainHeader {
+  FrameHeader frame;
+  RangeId range{};
+  uint32_t body_bytes = 0;  // Without padding.
+  Epoch epoch = 0;
+  uint64_t index = 0;
+  TableId table{};
+  uint32_t is_memory_full = 0;  // kAcknowledge, kStreamEcho: the sender, or a participant downstream of it, is full.
+};
+
+/// Allocates a chain message. The caller fills in `header.body_bytes` bytes at get_chain_body().
+inline Buffer allocate_chain_message(FrameType type, ChainHeader header) {
+  Buffer frame = allocate_frame(type, sizeof(ChainHeader) + header.body_bytes);
+  header.frame = get_header<FrameHeader>(frame);
+  get_header<ChainHeader>(frame) = header;
+  return frame;
+}
+
+inline bool is_valid_chain_message(const Buffer& frame) {
+  return frame.size() >= sizeof(ChainHeader) &&
+         get_header<ChainHeader>(frame).body_bytes <= frame.size() - sizeof(ChainHeader);
+}
+
+inline Buffer get_chain_body(const Buffer& frame) {
+  return frame.slice(sizeof(ChainHeader), get_header<ChainHeader>(frame).body_bytes);
+}
+
+}  // namespace chainps

@@ -1,0 +1,107 @@
+#include "wire/request.h"
+
+#include "base/log.h"
+#include "base/value_check.h"
+#include "wire/codec.h"
+#include "wire/sections.h"
+
+namespace chainps {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+
+Status validate_section_header(const SectionHeader& header, Operation operation, size_t remaining_bytes) {
+  if (header.kind > SectionKind::kAssign || header.is_read() != (operation == Operation::kPull)) {
+    return make_status(kInvalid, "section kind {} is not valid in operation {}", to_underlying(header.kind),
+                       to_underlying(operation));
+  }
+  if (size_t{header.row_count} * header.dim > kMaxPayloadBytes / sizeof(float) ||
+      header.get_section_bytes() > remaining_bytes) {
+    return make_status(kInvalid, "section with row_count {} and dim {} does not fit its frame", header.row_count,
+                       header.dim);
+  }
+  if (find_invalid_value({&header.learning_rate, 1})) {
+    return make_status(kInvalid, "learning_rate {} is out of range", header.learning_rate);
+  }
+  return {};
+}
+
+Status validate_section_rows(const Section& section, const Arc& arc) {
+  const TableId table = section.header.table;
+  for (const uint64_t id : section.ids) {
+    if (!arc.contains(get_ring_position(table, id))) {
+      return make_status(kInvalid, "id {} of table {} is outside the request's arc", id, to_underlying(table));
+    }
+  }
+  if (const auto index = find_invalid_value(section.values)) {
+    return make_status(kInvalid, "value {} for id {} of table {} is not finite, or its square overflows",
+                       section.values[*index], section.ids[*index / section.header.dim], to_underlying(table));
+  }
+  return {};
+}
+
+Status validate_sections(const Buffer& frame) {
+  const auto& request = get_header<RequestHeader>(frame);
+  size_t value_bytes = 0;
+  for (std::span<std::byte> remaining = get_body<RequestHeader>(frame); !remaining.empty();) {
+    if (remaining.size() < sizeof(SectionHeader)) {
+      return make_status(kInvalid, "section header is truncated to {} bytes", remaining.size());
+    }
+    const auto& header = *reinterpret_cast<const SectionHeader*>(remaining.data());
+    Status status = validate_section_header(header, request.operation, remaining.size());
+    if (status.is_ok()) status = validate_section_rows(view_section(remaining.data()), request.arc);
+    if (!status.is_ok()) return status;
+    value_bytes += sizeof(float) * header.row_count * header.dim;
+    remaining = remaining.subspan(header.get_section_bytes());
+  }
+  if (value_bytes <= kMaxPayloadBytes) return {};
+  return make_status(kInvalid, "request covers {} bytes of values; the limit is {}", value_bytes, kMaxPayloadBytes);
+}
+
+struct EmptyBody {};
+
+template <class Body>
+Status validate_body(const Buffer& frame) {
+  const auto body = decode_value<Body>(get_body<RequestHeader>(frame));
+  if (!body) {
+    return make_status(kInvalid, "body of operation {} is malformed",
+                       to_underlying(get_header<RequestHeader>(frame).operation));
+  }
+  if constexpr (std::is_same_v<Body, TableRecord>) {
+    return body->id == kPlaceholderTable ? Status{kInvalid, "table id 0 is reserved"} : validate_table_spec(body->spec);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status validate_request(const Buffer& frame) {
+  if (frame.size() < sizeof(RequestHeader)) {
+    return make_status(kInvalid, "request header is truncated to {} bytes", frame.size());
+  }
+  if (frame.size() > kMaxRequestBytes) {
+    return make_status(kInvalid, "request has {} bytes; the limit is {}", frame.size(), kMaxRequestBytes);
+  }
+  const Operation operation = get_header<RequestHeader>(frame).operation;
+  switch (operation) {
+    case Operation::kStage:
+    case Operation::kPull:
+      return validate_sections(frame);
+    case Operation::kFence:
+      return validate_body<FenceRequest>(frame);
+    case Operation::kCreateTable:
+      return validate_body<TableRecord>(frame);
+    case Operation::kDropTable:
+      return validate_body<TableId>(frame);
+    case Operation::kDigest:
+      return validate_body<DigestCursor>(frame);
+    case Operation::kCommit:
+    case Operation::kResolve:
+    case Operation::kCloseSession:
+    case Operation::kBarrier:
+      return validate_body<EmptyBody>(frame);
+  }
+  return make_status(kInvalid, "operation {} is unknown", to_underlying(operation));
+}
+
+}  // namespace chainps

@@ -1,0 +1,108 @@
+#include "range/range_state.h"
+
+#include <gtest/gtest.h>
+
+#include "../wire/request_builder.h"
+#include "store/heap_memory.h"
+
+namespace chainps {
+namespace {
+
+constexpr Ballot kFirstBallot{1};
+constexpr Ballot kSecondBallot{2};
+
+/// One worker, and one row that each applied push increases by 1.
+class RangeStateTest : public testing::Test {
+ protected:
+  RangeStateTest() {
+    const TableRecord record{kTable, {"item", 1, Optimizer::make_sgd(1)}};
+    state_.apply_entry(encode_frame(RequestHeader{.operation = Operation::kCreateTable}, record));
+    fence_session(kFirstBallot, 5);
+    resolve_session(kFirstBallot, 0);
+  }
+
+  [[nodiscard]] RequestHeader make_header(Operation operation, Ballot ballot, uint64_t committed_sequence) const {
+    return {.operation = operation, .worker = worker_, .ballot = ballot, .commit = {committed_sequence}};
+  }
+
+  Outcome fence_session(Ballot ballot, OwnerNumber owner) {
+    return state_.apply_entry(encode_frame(make_header(Operation::kFence, ballot, 0), FenceRequest{owner}));
+  }
+
+  ReplyCode resolve_session(Ballot ballot, uint64_t committed_sequence) {
+    return state_.apply_entry(allocate_frame(make_header(Operation::kResolve, ballot, committed_sequence), 0)).code;
+  }
+
+  ReplyCode stage_push(uint64_t sequence, Ballot ballot = kFirstBallot, uint16_t flags = 0, uint32_t dim = 1) {
+    RequestHeader header = make_header(Operation::kStage, ballot, 0);
+    header.sequence = sequence;
+    header.flags = flags;
+    return state_.apply_entry(build_row_request(header, {9}, dim, -1)).code;
+  }
+
+  float pull_row(uint64_t committed_sequence) {
+    const Buffer request = build_row_request(make_header(Operation::kPull, {}, committed_sequence), {9}, 1);
+    const Buffer reply = state_.answer_entry(request, state_.apply_entry(request), {});
+    return *reinterpret_cast<const float*>(get_body<ReplyHeader>(reply).data());
+  }
+
+  HeapMemory memory_;
+  RangeState state_{memory_};
+  WorkerId worker_{kAnonymousWorkerBit | 5};
+};
+
+TEST_F(RangeStateTest, AppliesAFragmentOnlyWithItsCommit) {
+  EXPECT_EQ(stage_push(1), ReplyCode::kOk);
+  EXPECT_EQ(pull_row(0), 0);
+  EXPECT_EQ(pull_row(1), 1);
+  EXPECT_EQ(state_.sessions.get_staged_bytes(), 0);
+}
+
+TEST_F(RangeStateTest, AcknowledgesDuplicatesWithoutApplyingThem) {
+  stage_push(1);
+  EXPECT_EQ(stage_push(1), ReplyCode::kOk);
+  EXPECT_EQ(pull_row(1), 1);
+  EXPECT_EQ(stage_push(1), ReplyCode::kOk);
+  EXPECT_EQ(pull_row(2), 1);
+}
+
+TEST_F(RangeStateTest, AppliesOnArrivalExactlyOnce) {
+  stage_push(1, kFirstBallot, kApplyOnArrival);
+  stage_push(1, kFirstBallot, kApplyOnArrival);
+  EXPECT_EQ(pull_row(0), 1);
+  EXPECT_EQ(pull_row(1), 1);
+}
+
+TEST_F(RangeStateTest, RecoveryDropsTheFragmentsBeyondItsOutcome) {
+  stage_push(1);
+  stage_push(2);
+  EXPECT_EQ(std::get<FenceReply>(fence_session(kSecondBallot, 0).body).staged.size(), 2);
+  EXPECT_EQ(stage_push(3), ReplyCode::kStaleBallot);
+  EXPECT_EQ(resolve_session(kFirstBallot, 2), ReplyCode::kStaleBallot);
+  EXPECT_EQ(resolve_session(kSecondBallot, 1), ReplyCode::kOk);
+  EXPECT_EQ(pull_row(3), 1);
+}
+
+TEST_F(RangeStateTest, RepeatedRecoveryMessagesChangeNothing) {
+  stage_push(1);
+  fence_session(kFirstBallot, 5);
+  resolve_session(kFirstBallot, 0);
+  EXPECT_EQ(pull_row(1), 1);
+}
+
+TEST_F(RangeStateTest, RefusesALowerOwner) { EXPECT_EQ(fence_session(kSecondBallot, 4).code, ReplyCode::kSuperseded); }
+
+TEST_F(RangeStateTest, RefusesAWrongDimAndASequenceBeyondTheWindow) {
+  EXPECT_EQ(stage_push(1, kFirstBallot, 0, 2), ReplyCode::kInvalidRequest);
+  EXPECT_EQ(stage_push(kMaxPendingPushes + 1), ReplyCode::kRetry);
+  EXPECT_EQ(pull_row(kMaxPendingPushes + 1), 0);
+}
+
+TEST_F(RangeStateTest, ALateFenceDoesNotRecreateAClosedSession) {
+  state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 0), 0));
+  EXPECT_EQ(fence_session(kFirstBallot, 5).code, ReplyCode::kNoSession);
+  EXPECT_TRUE(state_.sessions.list_records().empty());
+}
+
+}  // namespace
+}  // namespace chainps
