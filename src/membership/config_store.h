@@ -20,8 +20,9 @@ class ConfigStore {
 
   /// The status is kOk or kUnavailable.
   virtual void read_record(const std::string& key, Callback callback) = 0;
-  /// The status is kOk if the record had `expected_value` and now has `new_value`, kConflict if it had another value,
-  /// and kUnavailable if the outcome is unknown: the swap may have happened, or may still happen.
+  /// The status is kOk if the record had `expected_value` and now has `new_value`, kConflict if it now has another
+  /// value, and kUnavailable if that is unknown. Only kOk is a definite outcome: otherwise the swap may have happened
+  /// in an attempt whose response was lost, and after kUnavailable it may still happen.
   ///
   /// It compares values rather than revisions, because a store that was rolled back reissues revisions.
   virtual void compare_and_swap(const std::string& key, std::string expected_value, std::string new_value,

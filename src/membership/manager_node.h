@@ -1,12 +1,21 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "membership/config_store.h"
+#include "membership/failure_detector.h"
+#include "membership/liveness_probe.h"
+#include "membership/manager_peers.h"
 #include "membership/manager_settings.h"
-#include "ring/cluster_map.h"
-#include "wire/transport.h"
+#include "membership/map_publisher.h"
+#include "membership/owner_allocator.h"
+#include "membership/recovery_scheduler.h"
+#include "membership/server_channels.h"
+#include "membership/table_catalog.h"
+#include "wire/admin_messages.h"
 
 namespace chainps {
 
@@ -24,7 +33,51 @@ class ManagerNode : public ConnectionHandler {
   void handle_frame(ConnectionId connection, Buffer frame) override;
   void handle_close(ConnectionId connection, CloseReason reason) override;
 
-  [[nodiscard]] const ClusterMap& get_map() const;
+  [[nodiscard]] const ClusterMap& get_map() const { return publisher_.get_map(); }
+
+ private:
+  struct OpenedSession {
+    ConnectionId connection{};
+    OpenSessionResponse response;  // Without the map.
+  };
+
+  void handle_message(ConnectionId connection, ServerHeartbeat& heartbeat);
+  void handle_message(ConnectionId connection, MapUpdate& update);
+  void handle_message(ConnectionId connection, const RegistryUpdate& update);
+  void handle_message(ConnectionId connection, const SuspectList& list);
+  void handle_message(ConnectionId connection, const MapRequest& request);
+  void handle_message(ConnectionId connection, const OpenSessionRequest& request);
+  void handle_message(ConnectionId connection, TableRequest& request);
+  void handle_message(ConnectionId connection, const StatusRequest& request);
+
+  void handle_tick();
+  void handle_new_map(bool is_proposer);
+  void update_probes();
+  void reconfigure_cluster();
+  void answer_opened_sessions();
+  /// The store may have been rolled back, so a manager acts only once it knows all that the servers know.
+  [[nodiscard]] bool is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const;
+  /// Returns kUnavailable until this manager may issue owner numbers and table ids.
+  Status check_readiness();
+
+  Transport& transport_;
+  ManagerSettings settings_;
+  TimePoint start_time_;
+  Registry registry_;
+  bool has_restored_registry_ = false;
+  MapPublisher publisher_;
+  OwnerAllocator owners_;
+  TableCatalog catalog_;
+  FailureDetector detector_;
+  ServerChannels channels_;
+  ManagerPeers peers_;
+  RecoveryScheduler recoveries_;
+  std::map<ServerId, LivenessProbe> probes_;
+  std::optional<Observations> settled_observations_;  // These need no change to the current map.
+  std::deque<OpenedSession> opened_sessions_;
+  Timer tick_timer_;
+  Timer decision_timer_;
+  Timer answer_timer_;
 };
 
 }  // namespace chainps

@@ -87,11 +87,36 @@ std::vector<ServerId> RangeConfig::list_referenced_servers() const {
     servers.push_back(rebuild->target);
     servers.insert(servers.end(), rebuild->sources.begin(), rebuild->sources.end());
   }
+  for (const EpochJoiners& entry : joiner_history) {
+    servers.insert(servers.end(), entry.joiners.begin(), entry.joiners.end());
+  }
+  std::ranges::sort(servers);
+  servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
   return servers;
 }
 
 const ServerRecord* ClusterMap::find_server(ServerId server) const {
   return find_element(servers, server, [](const ServerRecord& record) { return record.info.id; });
+}
+
+bool ClusterMap::is_available(ServerId server) const {
+  const ServerRecord* record = find_server(server);
+  return record != nullptr && record->is_available();
+}
+
+bool ClusterMap::has_crashed(ServerId server) const {
+  const ServerRecord* record = find_server(server);
+  return record != nullptr && record->state == ServerState::kCrashed;
+}
+
+std::string ClusterMap::format_names(const std::vector<ServerId>& ids) const {
+  std::string names;
+  for (const ServerId server : ids) {
+    const ServerRecord* record = find_server(server);
+    if (!names.empty()) names += ", ";
+    names += record != nullptr ? record->info.name : fmt::format("{:x}", to_underlying(server));
+  }
+  return names;
 }
 
 const RangeConfig* ClusterMap::find_range(RangeId range) const { return find_element(ranges, range, &RangeConfig::id); }

@@ -33,9 +33,15 @@ enum class ServerState : uint32_t {
   kCrashed,  // Confirmed dead.
 };
 
+constexpr bool is_available(ServerState state) {
+  return state != ServerState::kEvicted && state != ServerState::kCrashed;
+}
+
 struct ServerRecord {
   ServerInfo info;
   ServerState state = ServerState::kServing;
+
+  [[nodiscard]] bool is_available() const { return chainps::is_available(state); }
 
   bool operator==(const ServerRecord&) const = default;
 };
@@ -48,6 +54,7 @@ struct Standby {
   bool operator==(const Standby&) const = default;
 };
 
+/// The joiners of consecutive serving epochs, of which `epoch` is the last.
 struct EpochJoiners {
   Epoch epoch = 0;
   std::vector<ServerId> joiners;
@@ -83,7 +90,7 @@ struct RangeConfig {
   [[nodiscard]] const Standby* find_standby(ServerId server) const;
   /// Returns the members, then the joiners.
   [[nodiscard]] std::vector<ServerId> list_participants() const;
-  /// Returns the participants, the standbys and the servers of the rebuild, possibly with duplicates.
+  /// Returns the participants, standbys, past joiners and servers of the rebuild, sorted and without duplicates.
   [[nodiscard]] std::vector<ServerId> list_referenced_servers() const;
   [[nodiscard]] uint32_t get_thread_index(const ServerInfo& server) const { return thread_key % server.thread_count; }
 
@@ -98,8 +105,14 @@ struct ClusterMap {
   uint32_t replica_count = 3;
   std::vector<ServerRecord> servers;  // Includes every member, joiner, standby and rebuild source.
   std::vector<RangeConfig> ranges;    // In ring order, covering the ring. Empty until enough servers have started.
+  /// The servers in clockwise order. A dead one keeps its position and its tokens until another takes them over.
+  std::vector<ServerId> ring;
 
   [[nodiscard]] const ServerRecord* find_server(ServerId server) const;
+  [[nodiscard]] bool is_available(ServerId server) const;
+  [[nodiscard]] bool has_crashed(ServerId server) const;
+  /// Returns the names of `ids`, separated by commas.
+  [[nodiscard]] std::string format_names(const std::vector<ServerId>& ids) const;
   [[nodiscard]] const RangeConfig* find_range(RangeId range) const;
   /// Returns the index in `ranges` of the range that contains `position`.
   [[nodiscard]] size_t find_range_index(RingPosition position) const;

@@ -52,7 +52,7 @@ enum class FrameType : uint32_t {
   kOpenSessionResponse,
   kTableRequest,
   kTableResponse,
-  kManagerHeartbeat,
+  kSuspectList,
 
   // wire/registry.h
   kRegistryRequest = 112,

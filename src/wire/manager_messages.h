@@ -40,4 +40,11 @@ struct TableResponse {
   std::vector<TableRecord> tables;
 };
 
+/// Not a call: each manager sends this to the others every kHeartbeatInterval while it has suspects.
+struct SuspectList {
+  static constexpr FrameType kType = FrameType::kSuspectList;
+  uint32_t manager_index = 0;
+  std::vector<ServerId> suspects;  // The servers that it has not heard for the failure timeout.
+};
+
 }  // namespace chainps

@@ -1,0 +1,103 @@
+#include "manager/etcd_client.h"
+
+#include <boost/beast/core/detail/base64.hpp>
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+namespace base64 = boost::beast::detail::base64;
+using nlohmann::json;
+
+/// A request that a follower forwarded to a dead leader is never answered, so the first timeout is short. It grows
+/// while most members time out, so that an etcd on a slow disk remains usable.
+constexpr Duration kMinTimeout = 300ms;
+constexpr Duration kMaxTimeout = 3s;
+constexpr uint32_t kSwapsPerCompaction = 32;
+
+std::string encode_base64(const std::string& bytes) {
+  std::string text(base64::encoded_size(bytes.size()), '\0');
+  base64::encode(text.data(), bytes.data(), bytes.size());
+  return text;
+}
+
+std::string decode_base64(const std::string& text) {
+  std::string bytes(text.size(), '\0');
+  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
+  return bytes;
+}
+
+std::string encode_key(const std::string& key) { return encode_base64("/chainps/" + key); }
+
+// The gateway omits the fields that have their default values.
+std::string parse_range_response(const json& response) {
+  return decode_base64(response.value("/kvs/0/value"_json_pointer, ""));
+}
+
+}  // namespace
+
+EtcdClient::EtcdClient(const ClusterFile& cluster) : timeout_(kMinTimeout) {
+  if (cluster.etcd_endpoints.empty())
+    throw Error(StatusCode::kInvalidArgument, "the cluster file lists no etcd endpoint");
+  for (const std::string& endpoint : cluster.etcd_endpoints) members_.emplace_back(cluster, endpoint);
+}
+
+StoreResult EtcdClient::read_record(const std::string& key) {
+  return call_any_member("/v3/kv/range", {{"key", encode_key(key)}},
+                         [](const json& response) { return StoreResult{.value = parse_range_response(response)}; });
+}
+
+StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::string& expected_value,
+                                         const std::string& new_value) {
+  const std::string encoded_key = encode_key(key);
+  json request;
+  // A comparison of the value of an absent key always fails.
+  request["compare"][0] = expected_value.empty() ? json{{"target", "VERSION"}, {"version", 0}}
+                                                 : json{{"target", "VALUE"}, {"value", encode_base64(expected_value)}};
+  request["compare"][0]["key"] = encoded_key;
+  request["success"][0]["request_put"] = {{"key", encoded_key}, {"value", encode_base64(new_value)}};
+  request["failure"][0]["request_range"]["key"] = encoded_key;
+  return call_any_member("/v3/kv/txn", request, [&](const json& response) -> StoreResult {
+    if (!response.value("succeeded", false)) {
+      return {make_status(StatusCode::kConflict, "etcd record '{}' has changed", key),
+              parse_range_response(response.at("responses").at(0).at("response_range"))};
+    }
+    ++swap_count_;
+    latest_revision_ = response.at("header").at("revision");
+    return {.value = new_value};
+  });
+}
+
+void EtcdClient::compact_history() {
+  if (swap_count_ < kSwapsPerCompaction) return;
+  swap_count_ = 0;
+  const std::string revision = std::exchange(compactable_revision_, latest_revision_);
+  if (revision.empty()) return;
+  // This fails if another manager has compacted further, which is as good.
+  call_any_member("/v3/kv/compaction", {{"revision", revision}}, [](const json&) { return StoreResult{}; });
+}
+
+StoreResult EtcdClient::call_any_member(const std::string& path, const json& request, const ResponseParser& parse) {
+  Status failure;
+  size_t timeout_count = 0;
+  for (size_t attempt = 0; attempt < members_.size(); ++attempt) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    const auto get_elapsed = [&] { return Duration(std::chrono::steady_clock::now() - start_time); };
+    try {
+      StoreResult result = parse(members_[member_index_].post_request(path, request, timeout_));
+      timeout_ = std::clamp(std::max(2 * get_elapsed(), timeout_ * 7 / 8), kMinTimeout, kMaxTimeout);
+      return result;
+    } catch (const std::exception& error) {
+      failure = {StatusCode::kUnavailable, error.what()};
+    }
+    if (get_elapsed() >= timeout_) ++timeout_count;
+    member_index_ = (member_index_ + 1) % members_.size();
+  }
+  if (2 * timeout_count > members_.size()) timeout_ = std::min(2 * timeout_, kMaxTimeout);
+  return {failure};
+}
+
+}  // namespace chainps

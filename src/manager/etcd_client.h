@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "chainps/status.h"
+#include "manager/etcd_connection.h"
+
+namespace chainps {
+
+struct StoreResult {
+  Status status;
+  std::string value;
+};
+
+/// The operations of ConfigStore as blocking calls to any member of an etcd cluster. Not thread-safe.
+class EtcdClient {
+ public:
+  /// Throws kInvalidArgument if the etcd settings of `cluster` are invalid.
+  explicit EtcdClient(const ClusterFile& cluster);
+
+  StoreResult read_record(const std::string& key);
+  StoreResult compare_and_swap(const std::string& key, const std::string& expected_value, const std::string& new_value);
+  /// etcd keeps every old value until it is compacted. Does nothing unless enough swaps have accumulated.
+  void compact_history();
+
+ private:
+  using ResponseParser = std::function<StoreResult(const nlohmann::json&)>;
+
+  /// Tries each member once, starting with the one that answered last.
+  StoreResult call_any_member(const std::string& path, const nlohmann::json& request, const ResponseParser& parse);
+
+  std::deque<EtcdConnection> members_;
+  size_t member_index_ = 0;
+  Duration timeout_;
+  uint32_t swap_count_ = 0;           // Since the last compaction.
+  std::string latest_revision_;       // Of the last swap.
+  std::string compactable_revision_;  // What `latest_revision_` was at the last compaction.
+};
+
+}  // namespace chainps

@@ -1,0 +1,126 @@
+#include "manager/etcd_connection.h"
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/use_future.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+
+#include "base/log.h"
+#include "net/address.h"
+
+namespace chainps {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+
+HostPort parse_endpoint(std::string_view endpoint) {
+  if (!endpoint.starts_with("http://") && !endpoint.starts_with("https://")) {
+    throw_error(StatusCode::kInvalidArgument, "etcd endpoint '{}' does not start with http:// or https://", endpoint);
+  }
+  if (endpoint.ends_with('/')) endpoint.remove_suffix(1);
+  return HostPort::parse(endpoint.substr(endpoint.find("//") + 2));
+}
+
+asio::ssl::context create_tls_context(const ClusterFile& cluster) {
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  const auto load_file = [](std::string_view key, const std::string& path, const auto& load) {
+    try {
+      if (!path.empty()) load(path);
+    } catch (const boost::system::system_error& error) {
+      throw_error(StatusCode::kInvalidArgument, "cannot load {} '{}': {}", key, path, error.code().message());
+    }
+  };
+  context.set_verify_mode(asio::ssl::verify_peer);
+  if (cluster.etcd_ca_file.empty()) context.set_default_verify_paths();
+  load_file("etcd_ca_file", cluster.etcd_ca_file, [&](const auto& path) { context.load_verify_file(path); });
+  load_file("etcd_certificate_file", cluster.etcd_certificate_file,
+            [&](const auto& path) { context.use_certificate_chain_file(path); });
+  load_file("etcd_key_file", cluster.etcd_key_file,
+            [&](const auto& path) { context.use_private_key_file(path, asio::ssl::context::pem); });
+  return context;
+}
+
+}  // namespace
+
+class EtcdConnection::HttpClient {
+ public:
+  using Response = http::response<http::string_body>;
+
+  HttpClient(const ClusterFile& cluster, const std::string& endpoint) : address_(parse_endpoint(endpoint)) {
+    if (endpoint.starts_with("https")) tls_context_ = create_tls_context(cluster);
+  }
+
+  /// Throws boost::system::system_error, after which the caller must close the connection.
+  Response post_request(const std::string& path, std::string body, Duration timeout) {
+    constexpr int kHttpVersion = 11;
+    http::request<http::string_body> request(http::verb::post, path, kHttpVersion, std::move(body));
+    request.set(http::field::host, address_.to_string());
+    request.set(http::field::content_type, "application/json");
+    // A member without a leader then fails the request instead of holding it.
+    request.set("Grpc-Metadata-hasleader", "true");
+    request.prepare_payload();
+
+    tcp_.expires_after(timeout);
+    if (!tcp_.socket().is_open()) open_connection();
+    beast::flat_buffer buffer;
+    Response response;
+    const auto exchange_messages = [&](auto& stream) {
+      wait_for(http::async_write(stream, request, asio::use_future));
+      wait_for(http::async_read(stream, buffer, response, asio::use_future));
+    };
+    tls_ ? exchange_messages(*tls_) : exchange_messages(tcp_);
+    if (!response.keep_alive()) close_connection();
+    return response;
+  }
+
+  void close_connection() { tcp_.close(); }
+
+ private:
+  /// Beast applies timeouts only to asynchronous operations.
+  template <class Result>
+  void wait_for(std::future<Result> operation) {
+    io_context_.restart();
+    io_context_.run();
+    operation.get();
+  }
+
+  void open_connection() {
+    const auto endpoints = asio::ip::tcp::resolver(io_context_).resolve(address_.host, std::to_string(address_.port));
+    wait_for(tcp_.async_connect(endpoints, asio::use_future));
+    tcp_.socket().set_option(asio::ip::tcp::no_delay(true));
+    if (!tls_context_) return;
+    tls_.emplace(tcp_, *tls_context_);
+    tls_->set_verify_callback(asio::ssl::host_name_verification(address_.host));
+    if (!resolve_numeric_address(address_)) SSL_set_tlsext_host_name(tls_->native_handle(), address_.host.c_str());
+    wait_for(tls_->async_handshake(asio::ssl::stream_base::client, asio::use_future));
+  }
+
+  HostPort address_;
+  asio::io_context io_context_;
+  beast::tcp_stream tcp_{io_context_};
+  std::optional<asio::ssl::context> tls_context_;
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
+};
+
+EtcdConnection::EtcdConnection(const ClusterFile& cluster, const std::string& endpoint)
+    : endpoint_(endpoint), client_(std::make_unique<HttpClient>(cluster, endpoint)) {}
+
+EtcdConnection::~EtcdConnection() = default;
+
+nlohmann::json EtcdConnection::post_request(const std::string& path, const nlohmann::json& request, Duration timeout) {
+  try {
+    const HttpClient::Response response = client_->post_request(path, request.dump(), timeout);
+    auto body = nlohmann::json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
+    if (response.result() == http::status::ok && body.is_object()) return body;
+    throw_error(StatusCode::kUnavailable, "etcd at {} answered with HTTP status {}: {:.200}", endpoint_,
+                response.result_int(), response.body());
+  } catch (const boost::system::system_error& error) {
+    client_->close_connection();
+    throw_error(StatusCode::kUnavailable, "etcd at {}: {}", endpoint_, error.code().message());
+  }
+}
+
+}  // namespace chainps

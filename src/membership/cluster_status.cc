@@ -1,0 +1,73 @@
+#include "membership/cluster_status.h"
+
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+ServerStatus describe_server(const ServerView& server, Duration failure_timeout, TimePoint now) {
+  const ServerHeartbeat& heartbeat = server.threads.front().heartbeat;
+  ServerStatus status{.info = server.info,
+                      .is_reachable = server.is_heard_within(failure_timeout, now),
+                      .silence = server.get_silence(now),
+                      .map_version = heartbeat.map_version,
+                      .allocated_bytes = heartbeat.allocated_bytes,
+                      .memory_limit_bytes = heartbeat.memory_limit_bytes};
+  for (const ThreadView& thread : server.threads) {
+    status.replicas.insert(status.replicas.end(), thread.heartbeat.replicas.begin(), thread.heartbeat.replicas.end());
+  }
+  return status;
+}
+
+std::string describe_rebuild(const RangeConfig& range, const ServerView& target) {
+  const ReplicaReport* report = target.find_report(range);
+  const ReplicaPhase phase = report != nullptr && report->epoch == range.epoch ? report->phase : ReplicaPhase::kCopying;
+  if (phase == ReplicaPhase::kCaughtUp) return fmt::format("rebuilt on {}; waiting for more servers", target.info.name);
+  if (phase == ReplicaPhase::kRebuildFailed) {
+    return fmt::format("the rebuild on {} failed; waiting for a former member", target.info.name);
+  }
+  return fmt::format("rebuilding on the standby {}", target.info.name);
+}
+
+/// Returns why `range` cannot serve, or an empty string.
+std::string describe_stall(const ClusterMap& map, const RangeConfig& range, const ServerViews& servers,
+                           Duration failure_timeout, TimePoint now) {
+  if (range.is_lost) return "lost: every complete replica crashed";
+  if (range.rebuild) return describe_rebuild(range, servers.at(range.rebuild->target));
+  const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
+  std::vector<ServerId> failed = range.list_participants();
+  std::erase_if(failed, [&](ServerId server) {
+    return is_available(server) && servers.at(server).is_heard_within(failure_timeout, now);
+  });
+  if (failed.empty()) return {};
+  if (std::ranges::all_of(failed, is_available)) return fmt::format("no heartbeat from {}", map.format_names(failed));
+  if (std::ranges::none_of(range.members, is_available)) {
+    return fmt::format("no member is reachable; waiting for a standby or one of {}", map.format_names(range.members));
+  }
+  return fmt::format("too few reachable servers; waiting for a server to replace {}", map.format_names(failed));
+}
+
+}  // namespace
+
+StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ManagerSettings& settings,
+                                TimePoint now) {
+  StatusResponse response{
+      .is_healthy = !map.ranges.empty(), .expected_server_count = settings.server_count, .map = map};
+  for (const ServerRecord& record : map.servers) {
+    response.servers.push_back(describe_server(servers.at(record.info.id), settings.failure_timeout, now));
+  }
+  for (const auto& [id, server] : servers) {
+    if (!server.state && server.is_heard_within(settings.failure_timeout, now)) {
+      response.servers.push_back(describe_server(server, settings.failure_timeout, now));
+    }
+  }
+  for (const RangeConfig& range : map.ranges) {
+    std::string reason = describe_stall(map, range, servers, settings.failure_timeout, now);
+    if (!reason.empty() || range.members.size() < map.replica_count || !range.joiners.empty())
+      response.is_healthy = false;
+    if (!reason.empty()) response.stalled_ranges.push_back({range.id, std::move(reason)});
+  }
+  return response;
+}
+
+}  // namespace chainps

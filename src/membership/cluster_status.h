@@ -1,0 +1,13 @@
+#pragma once
+
+#include "membership/manager_settings.h"
+#include "membership/server_view.h"
+#include "wire/admin_messages.h"
+
+namespace chainps {
+
+/// Returns a StatusResponse without `call_id` and `store_status`.
+StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ManagerSettings& settings,
+                                TimePoint now);
+
+}  // namespace chainps

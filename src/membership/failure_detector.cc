@@ -1,0 +1,200 @@
+#include "membership/failure_detector.h"
+
+#include <algorithm>
+
+#include "base/containers.h"
+#include "base/log.h"
+#include "membership/link_faults.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kMinQuarantine = 1s;
+constexpr Duration kMaxQuarantine = 10min;
+/// An eviction this soon after the end of a quarantine doubles it.
+constexpr Duration kQuarantineResetPeriod = 15s;
+/// How long a silent server that the map does not list is remembered.
+constexpr Duration kViewRetention = 60s;
+/// A stream that breaks in every epoch gets a new epoch at most this often.
+constexpr Duration kStreamRestartInterval = 100ms;
+/// Multiplies the failure timeout of a server that the managers cannot hear but its chain neighbours can.
+constexpr int kWorkingServerTimeoutFactor = 10;
+
+bool needs_decision(const ReplicaReport& report) {
+  return report.phase == ReplicaPhase::kCaughtUp || report.phase == ReplicaPhase::kStreamBroken ||
+         report.phase == ReplicaPhase::kRebuildFailed;
+}
+
+}  // namespace
+
+FailureDetector::FailureDetector(Duration failure_timeout, TimePoint now)
+    : failure_timeout_(failure_timeout),
+      report_lifetime_(failure_timeout / 2),
+      tick_time_(now),
+      resume_time_(now),
+      cut_off_time_(now),
+      map_time_(now) {}
+
+ServerView& FailureDetector::find_or_add_server(const ServerInfo& info, TimePoint now) {
+  ServerView& server = servers_[info.id];
+  if (server.threads.empty()) {
+    server = {.info = info, .threads = std::vector(info.thread_count, ThreadView{now}), .last_silent_time = now};
+  }
+  return server;
+}
+
+bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, TimePoint now) {
+  ServerView& server = find_or_add_server(heartbeat.server, now);
+  if (heartbeat.thread_index >= server.threads.size()) return false;
+  if (!server.state) confirm_replaced_servers(heartbeat);
+  ThreadView& thread = server.threads[heartbeat.thread_index];
+  const bool has_new_report = std::ranges::count_if(heartbeat.replicas, needs_decision) >
+                              std::ranges::count_if(thread.heartbeat.replicas, needs_decision);
+  thread = {now, std::move(heartbeat)};
+  return has_new_report;
+}
+
+// The order of arrival does not tell which of two incarnations is the newer one, because a heartbeat may be delayed.
+// A process that has seen a map listing the other one was alive after that one started, and so must have replaced it.
+void FailureDetector::confirm_replaced_servers(const ServerHeartbeat& heartbeat) {
+  for (const auto& [id, server] : servers_) {
+    if (server.state && server.listed_version <= heartbeat.map_version &&
+        server.info.address == heartbeat.server.address) {
+      record_crash(id, "a new process has its address");
+    }
+  }
+}
+
+void FailureDetector::record_suspects(const SuspectList& list, TimePoint now) {
+  peer_suspects_[list.manager_index] = {now, list.suspects};
+}
+
+void FailureDetector::record_crash(ServerId server, std::string reason) {
+  if (const auto view = servers_.find(server); view != servers_.end()) view->second.crash_reason = std::move(reason);
+}
+
+void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
+  map_time_ = now;
+  for (const ServerRecord& record : map.servers) find_or_add_server(record.info, now);
+  for (auto& [id, server] : servers_) {
+    const ServerRecord* record = map.find_server(id);
+    const bool was_available = server.is_available();
+    if (record != nullptr && !server.state) server.listed_version = map.version;
+    server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
+    if (server.state == ServerState::kCrashed) server.crash_reason = "an earlier map confirmed it";
+    if (was_available && !server.is_available()) start_quarantine(server, now);
+  }
+  has_stalled_range_ = std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
+    const auto is_available = [&](ServerId server) { return servers_.at(server).is_available(); };
+    return !range.is_lost && (range.members.empty() || !std::ranges::all_of(range.list_participants(), is_available));
+  });
+}
+
+void FailureDetector::start_quarantine(ServerView& server, TimePoint now) const {
+  if (!server.is_heard_within(report_lifetime_, now)) return;
+  const bool is_repeated = now < server.quarantine_start + server.quarantine + kQuarantineResetPeriod;
+  server.quarantine = is_repeated ? std::clamp(2 * server.quarantine, kMinQuarantine, kMaxQuarantine) : kMinQuarantine;
+  server.quarantine_start = now;
+}
+
+void FailureDetector::handle_tick(TimePoint now) {
+  if (now - tick_time_ > report_lifetime_) resume_time_ = now;
+  tick_time_ = now;
+  std::erase_if(servers_, [&](const auto& entry) {
+    return !entry.second.state && entry.second.get_silence(now) > kViewRetention;
+  });
+  size_t available_count = 0;
+  size_t heard_count = 0;
+  for (auto& [id, server] : servers_) {
+    if (server.get_silence(now) >= failure_timeout_) server.last_silent_time = now;
+    if (!server.is_available()) continue;
+    ++available_count;
+    if (server.is_heard_within(report_lifetime_, now)) ++heard_count;
+  }
+  if (2 * heard_count < available_count) cut_off_time_ = now;
+  update_link_health(servers_, failure_timeout_, now);
+}
+
+bool FailureDetector::has_current_view(TimePoint now) const {
+  return now - tick_time_ <= report_lifetime_ && now - resume_time_ >= failure_timeout_;
+}
+
+bool FailureDetector::is_witness(TimePoint now) const {
+  return has_current_view(now) && now - cut_off_time_ >= failure_timeout_;
+}
+
+std::vector<ServerId> FailureDetector::list_suspects(TimePoint now) const {
+  std::vector<ServerId> suspects;
+  if (!is_witness(now)) return suspects;
+  for (const auto& [id, server] : servers_) {
+    if (server.state && server.state != ServerState::kCrashed && server.get_silence(now) >= failure_timeout_) {
+      suspects.push_back(id);
+    }
+  }
+  return suspects;
+}
+
+size_t FailureDetector::count_suspecting_peers(ServerId server, TimePoint now) const {
+  return std::ranges::count_if(peer_suspects_, [&](const auto& entry) {
+    return now - entry.second.receive_time < report_lifetime_ && contains_value(entry.second.servers, server);
+  });
+}
+
+std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerView& server, TimePoint now) const {
+  const Duration silence = server.get_silence(now);
+  if (!server.is_available() || silence < failure_timeout_) return std::nullopt;
+  const auto make_failure = [&](std::string_view witness) {
+    return ServerFailure{server.info.id, ServerState::kEvicted,
+                         fmt::format("silent for {} ms, also witnessed by {}", silence / 1ms, witness)};
+  };
+  Duration timeout = failure_timeout_;
+  for (const auto& [id, neighbour] : servers_) {
+    const auto link = neighbour.links.find(server.info.id);
+    if (link == neighbour.links.end() || !neighbour.is_available() || !neighbour.is_heard_within(report_lifetime_, now))
+      continue;
+    if (link->second.silence >= failure_timeout_) return make_failure(neighbour.info.name);
+    if (link->second.silence < report_lifetime_) timeout = kWorkingServerTimeoutFactor * failure_timeout_;
+  }
+  if (std::min(silence, now - cut_off_time_) < timeout || count_suspecting_peers(server.info.id, now) == 0)
+    return std::nullopt;
+  return make_failure("another manager");
+}
+
+bool FailureDetector::is_candidate(const ServerView& server, TimePoint now) const {
+  // A range that waits for a server has nothing to lose from an unreliable one.
+  const Duration quarantine = has_stalled_range_ ? std::min(server.quarantine, kMinQuarantine) : server.quarantine;
+  return !server.is_available() && server.is_heard_within(report_lifetime_, now) &&
+         now >= server.quarantine_start + quarantine && count_suspecting_peers(server.info.id, now) < 2;
+}
+
+void FailureDetector::collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const {
+  for (const ThreadView& thread : server.threads) {
+    for (const ReplicaReport& report : thread.heartbeat.replicas) {
+      if (report.phase == ReplicaPhase::kStreamBroken && now - map_time_ < kStreamRestartInterval) continue;
+      if (needs_decision(report)) reports.insert({report.range, report.epoch, server.info.id, report.phase});
+    }
+  }
+}
+
+Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint now) const {
+  Observations observations;
+  const bool is_current = has_current_view(now);
+  for (const auto& [id, server] : servers_) {
+    collect_reports(server, now, observations.reports);
+    if (!server.crash_reason.empty()) {
+      if (server.state && server.state != ServerState::kCrashed) {
+        observations.failures.push_back({id, ServerState::kCrashed, server.crash_reason});
+      }
+    } else if (is_current) {
+      if (const auto failure = find_silent_failure(server, now)) observations.failures.push_back(*failure);
+      if (is_candidate(server, now)) observations.candidates.push_back(server.info);
+    }
+  }
+  if (is_current && observations.failures.empty()) {
+    if (const auto failure = find_link_failure(map, servers_, failure_timeout_, now))
+      observations.failures.push_back(*failure);
+  }
+  return observations;
+}
+
+}  // namespace chainps

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "membership/observations.h"
+#include "membership/server_view.h"
+#include "wire/manager_messages.h"
+
+namespace chainps {
+
+/// Turns the heartbeats of servers and of other managers into Observations. It does no I/O and reads no clock.
+class FailureDetector {
+ public:
+  FailureDetector(Duration failure_timeout, TimePoint now);
+
+  /// `heartbeat` has a valid thread index and belongs to this cluster or to none.
+  /// Returns true if it may call for a new map at once.
+  bool record_heartbeat(ServerHeartbeat heartbeat, TimePoint now);
+  void record_suspects(const SuspectList& list, TimePoint now);
+  void record_crash(ServerId server, std::string reason);
+  /// Call it with each map that the manager adopts.
+  void update_map(const ClusterMap& map, TimePoint now);
+  /// Call it every kHeartbeatInterval. A longer gap means that this manager was paused.
+  void handle_tick(TimePoint now);
+
+  /// Returns the servers against which this manager is a witness.
+  [[nodiscard]] std::vector<ServerId> list_suspects(TimePoint now) const;
+  [[nodiscard]] Observations get_observations(const ClusterMap& map, TimePoint now) const;
+  [[nodiscard]] const ServerViews& get_servers() const { return servers_; }
+
+ private:
+  struct PeerSuspects {
+    TimePoint receive_time;
+    std::vector<ServerId> servers;
+  };
+
+  ServerView& find_or_add_server(const ServerInfo& info, TimePoint now);
+  void confirm_replaced_servers(const ServerHeartbeat& heartbeat);
+  void start_quarantine(ServerView& server, TimePoint now) const;
+  /// False after a start or a pause, until silence is meaningful and the queued, stale heartbeats have been read.
+  [[nodiscard]] bool has_current_view(TimePoint now) const;
+  [[nodiscard]] bool is_witness(TimePoint now) const;
+  [[nodiscard]] size_t count_suspecting_peers(ServerId server, TimePoint now) const;
+  [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ServerView& server, TimePoint now) const;
+  [[nodiscard]] bool is_candidate(const ServerView& server, TimePoint now) const;
+  void collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const;
+
+  Duration failure_timeout_;
+  Duration report_lifetime_;  // An older heartbeat is no evidence about another server.
+  TimePoint tick_time_;
+  TimePoint resume_time_;   // The start, or the end of the latest pause.
+  TimePoint cut_off_time_;  // When this manager last heard fewer than half of the available servers.
+  TimePoint map_time_;
+  bool has_stalled_range_ = false;
+  ServerViews servers_;
+  std::map<uint32_t, PeerSuspects> peer_suspects_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,141 @@
+#include "membership/link_faults.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+/// The time constant of LinkHealth::smoothed_lag. One stall of under two seconds does not make a link slow.
+constexpr Duration kLagTimeConstant = 4s;
+constexpr Duration kLinkFaultRetention = 15s;
+
+Duration get_lag_limit(Duration failure_timeout) { return failure_timeout * 2 / 5; }
+
+/// One direction of a link, as `reporter` sees it.
+struct Link {
+  const ServerView* reporter;
+  const ServerView* peer;
+  LinkHealth health;
+
+  [[nodiscard]] bool has_end(const ServerView* server) const { return reporter == server || peer == server; }
+};
+
+/// Returns the links between available servers that this manager has heard without interruption for `period`.
+std::vector<Link> list_links(const ServerViews& servers, Duration period, Duration failure_timeout, TimePoint now) {
+  const auto is_steady = [&](const ServerView& server) {
+    return server.is_available() && server.is_heard_within(failure_timeout / 2, now) &&
+           now - server.last_silent_time >= period;
+  };
+  std::vector<Link> links;
+  for (const auto& [id, server] : servers) {
+    if (!is_steady(server)) continue;
+    for (const auto& [peer_id, health] : server.links) {
+      const auto peer = servers.find(peer_id);
+      if (peer != servers.end() && is_steady(peer->second)) links.push_back({&server, &peer->second, health});
+    }
+  }
+  return links;
+}
+
+/// Of the two ends of a faulty link, the one with the higher rank is evicted.
+auto get_eviction_rank(const ClusterMap& map, const ServerView& server) {
+  bool is_replaceable = true;
+  int64_t member_count = 0;
+  for (const RangeConfig& range : map.ranges) {
+    if (!range.has_member(server.info.id)) continue;
+    ++member_count;
+    is_replaceable = is_replaceable && range.members.size() > 1;
+  }
+  return std::tuple(is_replaceable, server.link_fault_times.size(), -member_count, server.info.id);
+}
+
+/// Returns a link that satisfies `is_faulty` and has a second witness, oriented so that `peer` is the end to evict.
+/// The second witness is the other end or another neighbour of it, with a report that satisfies `is_confirming`.
+template <class Faulty, class Confirming>
+std::optional<Link> find_witnessed_fault(const ClusterMap& map, const std::vector<Link>& links, const Faulty& is_faulty,
+                                         const Confirming& is_confirming) {
+  for (Link link : links) {
+    const auto is_second_witness = [&](const Link& other) {
+      const bool is_reverse = other.reporter == link.peer && other.peer == link.reporter;
+      return (is_reverse || (other.peer == link.peer && other.reporter != link.reporter)) &&
+             is_confirming(other.health);
+    };
+    if (!is_faulty(link.health) || std::ranges::none_of(links, is_second_witness)) continue;
+    if (get_eviction_rank(map, *link.reporter) > get_eviction_rank(map, *link.peer))
+      std::swap(link.reporter, link.peer);
+    return link;
+  }
+  return std::nullopt;
+}
+
+/// An eviction adds copy traffic, so it helps only if the rest of the cluster is fast and fully replicated.
+bool can_replace_slow_server(const ClusterMap& map, std::vector<Link> links, const ServerView* server,
+                             Duration lag_limit) {
+  std::erase_if(links, [&](const Link& link) { return link.has_end(server); });
+  const size_t fast_count =
+      std::ranges::count_if(links, [&](const Link& link) { return link.health.smoothed_lag < lag_limit / 8; });
+  const auto is_stable = [&](const RangeConfig& range) {
+    return range.members.size() == map.replica_count && range.joiners.empty();
+  };
+  return 2 * fast_count > links.size() && std::ranges::all_of(map.ranges, is_stable) &&
+         std::ranges::count_if(map.servers, &ServerRecord::is_available) > map.replica_count;
+}
+
+void merge_link_reports(ServerView& server, TimePoint now) {
+  for (const ThreadView& thread : server.threads) {
+    for (const LinkReport& report : thread.heartbeat.links) {
+      LinkHealth& health = server.links[report.peer];
+      if (health.update_time != now) health = {.smoothed_lag = health.smoothed_lag, .update_time = now};
+      health.silence = std::max(health.silence, report.silence);
+      health.lag = std::max(health.lag, report.lag);
+    }
+  }
+}
+
+}  // namespace
+
+void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoint now) {
+  for (auto& [id, server] : servers) {
+    if (server.is_heard_within(failure_timeout, now)) merge_link_reports(server, now);
+    std::erase_if(server.links, [&](const auto& entry) { return entry.second.update_time != now; });
+    std::erase_if(server.link_fault_times, [&](const auto& entry) { return now - entry.second > kLinkFaultRetention; });
+    for (auto& [peer_id, health] : server.links) {
+      health.smoothed_lag +=
+          (std::min(health.lag, failure_timeout) - health.smoothed_lag) / (kLagTimeConstant / kHeartbeatInterval);
+      if (std::max(health.silence, health.lag) < get_lag_limit(failure_timeout)) continue;
+      server.link_fault_times[peer_id] = now;
+      if (const auto peer = servers.find(peer_id); peer != servers.end()) peer->second.link_fault_times[id] = now;
+    }
+  }
+}
+
+std::optional<ServerFailure> find_link_failure(const ClusterMap& map, const ServerViews& servers,
+                                               Duration failure_timeout, TimePoint now) {
+  // Both ends are alive, so the link gets the time for two TCP retransmissions or a reconnection.
+  const Duration link_timeout = 2 * failure_timeout;
+  const std::vector<Link> links = list_links(servers, link_timeout, failure_timeout, now);
+  const auto make_failure = [](const Link& link, std::string_view condition) {
+    return ServerFailure{link.peer->info.id, ServerState::kEvicted,
+                         fmt::format("its link to {} is {}", link.reporter->info.name, condition)};
+  };
+
+  // If only one direction is cut, the sending end still receives frames but gets no answer to its ping.
+  const auto is_silent = [&](const LinkHealth& health) { return health.silence >= link_timeout; };
+  const auto is_unanswered = [&](const LinkHealth& health) {
+    return std::max(health.silence, health.lag) >= failure_timeout;
+  };
+  if (const auto link = find_witnessed_fault(map, links, is_silent, is_unanswered))
+    return make_failure(*link, "broken");
+
+  const Duration lag_limit = get_lag_limit(failure_timeout);
+  const auto is_slow = [&](const LinkHealth& health) { return std::min(health.smoothed_lag, health.lag) >= lag_limit; };
+  const auto link = find_witnessed_fault(map, links, is_slow, is_slow);
+  if (link && can_replace_slow_server(map, links, link->peer, lag_limit))
+    return make_failure(*link, "persistently slow");
+  return std::nullopt;
+}
+
+}  // namespace chainps

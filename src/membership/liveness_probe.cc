@@ -1,0 +1,46 @@
+#include "membership/liveness_probe.h"
+
+#include "base/test_hooks.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kReconnectDelay = 250ms;
+/// A dying process may close its listener after the connection, so the port is tried repeatedly for a while.
+constexpr Duration kConfirmationPeriod = 2s;
+constexpr Duration kConfirmationRetryDelay = 5ms;
+
+}  // namespace
+
+LivenessProbe::LivenessProbe(Transport& transport, std::string address, std::function<void()> on_crash)
+    : transport_(transport),
+      endpoint_{std::move(address)},
+      on_crash_(std::move(on_crash)),
+      reconnect_timer_(transport, [this] { open_connection(); }) {
+  open_connection();
+}
+
+void LivenessProbe::open_connection() { connection_ = transport_.open_connection(endpoint_, *this); }
+
+void LivenessProbe::handle_open(ConnectionId /*connection*/) {
+  is_idle_ = true;
+  orderly_close_time_.reset();
+}
+
+// A server that sends an error before it closes the connection is alive.
+void LivenessProbe::handle_frame(ConnectionId /*connection*/, Buffer /*frame*/) { is_idle_ = false; }
+
+void LivenessProbe::handle_close(ConnectionId /*connection*/, CloseReason reason) {
+  const TimePoint now = transport_.get_time();
+  const bool is_confirming = orderly_close_time_ && now - *orderly_close_time_ < kConfirmationPeriod;
+  if (std::exchange(is_idle_, false) && reason == CloseReason::kOrderly) {
+    orderly_close_time_ = now;
+    open_connection();
+  } else if (reason == CloseReason::kRefused && (is_confirming || is_bug_seeded("refusal_confirms_crash"))) {
+    on_crash_();
+  } else {
+    reconnect_timer_.fire_within(is_confirming ? kConfirmationRetryDelay : kReconnectDelay);
+  }
+}
+
+}  // namespace chainps

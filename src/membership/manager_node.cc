@@ -1,0 +1,200 @@
+#include "membership/manager_node.h"
+
+#include "base/log.h"
+#include "membership/cluster_status.h"
+#include "membership/prefault_hints.h"
+#include "wire/codec.h"
+
+namespace chainps {
+namespace {
+
+constexpr uint32_t kMaxServerThreadCount = 4096;
+/// A peer that sends requests but has left this much unread is disconnected.
+constexpr size_t kMaxQueuedBytes = 32 * kMiB;
+/// How long a new manager waits for the first heartbeats of all servers before it settles for those of some.
+constexpr Duration kStartupPeriod = 1s;
+
+bool is_valid_heartbeat(const ServerHeartbeat& heartbeat) {
+  return heartbeat.server.id != ServerId{} && heartbeat.thread_index < heartbeat.server.thread_count &&
+         heartbeat.server.thread_count <= kMaxServerThreadCount;
+}
+
+}  // namespace
+
+ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const ManagerNodeOptions& options)
+    : transport_(transport),
+      settings_(options.settings),
+      start_time_(transport.get_time()),
+      publisher_(transport, store, [this](bool is_proposer) { handle_new_map(is_proposer); }),
+      owners_(store, registry_),
+      catalog_(store, registry_),
+      detector_(settings_.failure_timeout, start_time_),
+      channels_(transport, registry_),
+      peers_(transport, options.manager_addresses, options.manager_index),
+      recoveries_(transport, options.manager_index, options.manager_addresses.size()),
+      tick_timer_(transport, [this] { handle_tick(); }),
+      decision_timer_(transport, [this] { reconfigure_cluster(); }),
+      answer_timer_(transport, [this] { answer_opened_sessions(); }) {
+  tick_timer_.fire_within(kHeartbeatInterval);
+}
+
+void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
+  const auto handler = [&](auto& message) { this->handle_message(connection, message); };
+  if (transport_.get_queued_bytes(connection) > kMaxQueuedBytes ||
+      !dispatch_message<ServerHeartbeat, MapUpdate, RegistryUpdate, SuspectList, MapRequest, OpenSessionRequest,
+                        TableRequest, StatusRequest>(frame, handler)) {
+    transport_.close_connection(connection);
+    channels_.remove_connection(connection);
+  }
+}
+
+void ManagerNode::handle_close(ConnectionId connection, CloseReason /*reason*/) {
+  channels_.remove_connection(connection);
+}
+
+void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heartbeat) {
+  if (!is_valid_heartbeat(heartbeat)) return;
+  channels_.answer_heartbeat(connection, heartbeat);
+  if (channels_.is_rejected(connection)) return;
+  recoveries_.record_reports(heartbeat.abandoned_workers, get_map());
+  if (detector_.record_heartbeat(std::move(heartbeat), transport_.get_time())) decision_timer_.fire_within(0ms);
+}
+
+void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
+  if (update.map.version <= get_map().version) return;
+  const Status status = publisher_.adopt_map(std::move(update.map));
+  if (!status.is_ok()) channels_.reject_connection(connection, status.message);
+}
+
+void ManagerNode::handle_message(ConnectionId /*connection*/, const RegistryUpdate& update) {
+  registry_.apply_update(update);
+}
+
+void ManagerNode::handle_message(ConnectionId /*connection*/, const SuspectList& list) {
+  detector_.record_suspects(list, transport_.get_time());
+  decision_timer_.fire_within(0ms);
+}
+
+void ManagerNode::handle_message(ConnectionId connection, const MapRequest& request) {
+  if (get_map().version > request.known_version) transport_.send_frame(connection, channels_.get_map_frame());
+}
+
+void ManagerNode::handle_message(ConnectionId connection, const OpenSessionRequest& request) {
+  const auto answer = [this, connection, call_id = request.call_id](const Status& status, OwnerNumber owner) {
+    opened_sessions_.push_back({connection, {call_id, status, owner}});
+    answer_timer_.fire_within(0ms);
+  };
+  if (const Status status = check_readiness(); status.is_ok()) {
+    owners_.allocate_owner(answer);
+  } else {
+    answer(status, 0);
+  }
+}
+
+void ManagerNode::handle_message(ConnectionId connection, TableRequest& request) {
+  const auto answer = [this, connection](const TableResponse& response) {
+    transport_.send_frame(connection, encode_message(response));
+  };
+  if (const Status status = check_readiness(); status.is_ok()) {
+    catalog_.handle_request(std::move(request), answer);
+  } else {
+    answer({request.call_id, status});
+  }
+}
+
+void ManagerNode::handle_message(ConnectionId connection, const StatusRequest& request) {
+  StatusResponse response = describe_cluster(get_map(), detector_.get_servers(), settings_, transport_.get_time());
+  response.call_id = request.call_id;
+  response.store_status = publisher_.get_store_status();
+  transport_.send_frame(connection, encode_message(response));
+}
+
+void ManagerNode::handle_tick() {
+  tick_timer_.fire_within(kHeartbeatInterval);
+  detector_.handle_tick(transport_.get_time());
+  peers_.send_suspects(detector_.list_suspects(transport_.get_time()));
+  recoveries_.handle_tick();
+  channels_.set_prefault_hints(compute_prefault_hints(get_map(), detector_.get_servers()));
+  reconfigure_cluster();
+}
+
+void ManagerNode::handle_new_map(bool is_proposer) {
+  channels_.set_map(get_map());
+  if (is_proposer) channels_.broadcast_map();
+  detector_.update_map(get_map(), transport_.get_time());
+  recoveries_.update_map(get_map());
+  update_probes();
+  settled_observations_.reset();
+  decision_timer_.fire_within(0ms);
+}
+
+void ManagerNode::update_probes() {
+  std::erase_if(probes_, [&](const auto& entry) { return get_map().find_server(entry.first) == nullptr; });
+  for (const auto& [info, state] : get_map().servers) {
+    if (state == ServerState::kCrashed) {
+      probes_.erase(info.id);
+      continue;
+    }
+    probes_.try_emplace(info.id, transport_, info.address, [this, server = info.id] {
+      detector_.record_crash(server, "it closed its connection and its port refuses a new one");
+      decision_timer_.fire_within(0ms);
+    });
+  }
+}
+
+void ManagerNode::reconfigure_cluster() {
+  const auto has_newer_map = [&](const ServerHeartbeat& heartbeat) {
+    return heartbeat.map_version > get_map().version;
+  };
+  if (!publisher_.can_propose() || !is_up_to_date(has_newer_map)) return;
+  Observations observations = detector_.get_observations(get_map(), transport_.get_time());
+  if (observations == settled_observations_) return;
+  if (auto decision = decide_map(get_map(), observations, settings_)) {
+    publisher_.propose_map(std::move(*decision));
+  } else {
+    settled_observations_ = std::move(observations);
+  }
+}
+
+// Each response encodes the whole map, so a large batch is spread over many loop iterations.
+void ManagerNode::answer_opened_sessions() {
+  constexpr int kAnswersPerIteration = 16;
+  for (int count = 0; count < kAnswersPerIteration && !opened_sessions_.empty(); ++count) {
+    auto& [connection, response] = opened_sessions_.front();
+    if (response.status.is_ok()) response.map = get_map();
+    transport_.send_frame(connection, encode_message(response));
+    opened_sessions_.pop_front();
+  }
+  if (!opened_sessions_.empty()) answer_timer_.fire_within(0ms);
+}
+
+bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const {
+  const TimePoint now = transport_.get_time();
+  bool has_any_reported = false;
+  bool have_all_reported = true;
+  for (const auto& [id, server] : detector_.get_servers()) {
+    if (server.is_heard_within(settings_.failure_timeout, now) &&
+        std::ranges::any_of(server.threads, is_ahead, &ThreadView::heartbeat)) {
+      return false;
+    }
+    has_any_reported = has_any_reported || server.has_reported();
+    have_all_reported = have_all_reported && (server.has_reported() || !server.is_available());
+  }
+  return has_any_reported && (have_all_reported || now - start_time_ >= kStartupPeriod);
+}
+
+Status ManagerNode::check_readiness() {
+  if (get_map().ranges.empty()) {
+    const Status& store_status = publisher_.get_store_status();
+    if (!store_status.is_ok()) return {StatusCode::kUnavailable, store_status.message};
+    return make_status(StatusCode::kUnavailable, "the cluster waits for {} servers to start", settings_.server_count);
+  }
+  const auto has_newer_registry = [&](const ServerHeartbeat& heartbeat) {
+    return !registry_.get_version().includes(heartbeat.registry);
+  };
+  has_restored_registry_ = has_restored_registry_ || is_up_to_date(has_newer_registry);
+  if (!has_restored_registry_) return {StatusCode::kUnavailable, "the manager has not heard from the servers yet"};
+  return {};
+}
+
+}  // namespace chainps

@@ -1,0 +1,36 @@
+#include "membership/owner_allocator.h"
+
+#include <algorithm>
+
+#include "membership/stored_record.h"
+
+namespace chainps {
+
+void OwnerAllocator::allocate_owner(Callback callback) {
+  waiting_.push_back(std::move(callback));
+  if (waiting_.size() == 1) reserve_numbers();
+}
+
+void OwnerAllocator::reserve_numbers() {
+  store_.compare_and_swap(kOwnersKey, stored_record_,
+                          encode_record(OwnerNumber{registry_.highest_owner + waiting_.size()}),
+                          std::bind_front(&OwnerAllocator::handle_result, this, waiting_.size()));
+}
+
+void OwnerAllocator::handle_result(size_t count, const Status& status, const std::string& record) {
+  OwnerNumber stored_owner = 0;
+  const Status outcome = decode_record(kOwnersKey, status, record, stored_owner);
+  if (outcome.is_ok()) {
+    stored_record_ = record;
+    registry_.highest_owner = std::max(registry_.highest_owner, stored_owner);
+  }
+  if (status.is_ok() || !outcome.is_ok()) {
+    for (; count > 0; --count) {
+      waiting_.front()(outcome, outcome.is_ok() ? stored_owner - count + 1 : 0);
+      waiting_.pop_front();
+    }
+  }
+  if (!waiting_.empty()) reserve_numbers();
+}
+
+}  // namespace chainps

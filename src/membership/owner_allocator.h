@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+
+#include "membership/config_store.h"
+#include "wire/registry.h"
+
+namespace chainps {
+
+/// Issues owner numbers. All requests that arrive during one compare-and-swap share the next one.
+class OwnerAllocator {
+ public:
+  using Callback = std::function<void(const Status& status, OwnerNumber owner)>;
+
+  OwnerAllocator(ConfigStore& store, Registry& registry) : store_(store), registry_(registry) {}
+
+  /// On success, `owner` is higher than every number that any manager issued before this call.
+  void allocate_owner(Callback callback);
+
+ private:
+  void reserve_numbers();
+  void handle_result(size_t count, const Status& status, const std::string& record);
+
+  ConfigStore& store_;
+  Registry& registry_;
+  std::deque<Callback> waiting_;  // A swap is in flight while this is not empty.
+  std::string stored_record_;
+};
+
+}  // namespace chainps

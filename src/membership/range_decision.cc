@@ -1,0 +1,202 @@
+#include "membership/range_decision.h"
+
+#include <algorithm>
+
+#include "base/containers.h"
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "ring/placement.h"
+
+namespace chainps {
+namespace {
+
+/// Bounds the copy streams of one tail.
+constexpr size_t kMaxJoinerCount = 2;
+
+/// Returns a rebuild of `standby` from a usable joiner of each serving epoch since its eviction, if there is one.
+template <class Predicate>
+std::optional<Rebuild> plan_rebuild(const RangeConfig& range, const Standby& standby, const Predicate& is_usable) {
+  if (!is_usable(standby.server)) return std::nullopt;
+  Rebuild rebuild{.target = standby.server};
+  for (const auto& [epoch, joiners] : range.joiner_history) {
+    if (epoch < standby.eviction_epoch || std::ranges::find_first_of(joiners, rebuild.sources) != joiners.end())
+      continue;
+    const auto source = std::ranges::find_if(joiners, is_usable);
+    if (source == joiners.end()) return std::nullopt;
+    rebuild.sources.push_back(*source);
+  }
+  return rebuild;
+}
+
+class RangePlanner {
+ public:
+  RangePlanner(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports)
+      : map_(map), current_(range), reports_(reports), target_(get_target_chain(map, range.owner)) {}
+
+  [[nodiscard]] RangeDecision make_decision() const {
+    RangeConfig survivors = select_survivors();
+    const auto change = survivors.members.empty() ? plan_rebuild_epoch() : plan_serving_epoch(std::move(survivors));
+    RangeDecision decision = change.value_or(RangeDecision{current_});
+    if (change) ++decision.range.epoch;
+    prune_repair_state(decision.range);
+    decision.range.is_lost = is_lost(decision.range);
+    return decision;
+  }
+
+ private:
+  [[nodiscard]] bool has_reported(ServerId server, ReplicaPhase phase) const {
+    if (is_bug_seeded("stale_caught_up_report") &&
+        reports_.contains({current_.id, current_.epoch - 1, server, phase})) {
+      return true;
+    }
+    return reports_.contains({current_.id, current_.epoch, server, phase});
+  }
+
+  [[nodiscard]] uint32_t count_crashed_servers(const RangeConfig& range) const {
+    return std::ranges::count_if(range.list_referenced_servers(), [&](ServerId id) { return map_.has_crashed(id); });
+  }
+
+  /// Returns the available participants, with every complete replica as a member.
+  [[nodiscard]] RangeConfig select_survivors() const {
+    RangeConfig next = current_;
+    next.joiners.clear();
+    next.rebuild.reset();
+    std::erase_if(next.members, [&](ServerId member) { return !map_.is_available(member); });
+    for (const ServerId joiner : current_.joiners) {
+      if (!map_.is_available(joiner)) continue;
+      (has_reported(joiner, ReplicaPhase::kCaughtUp) ? next.members : next.joiners).push_back(joiner);
+    }
+    if (const auto& rebuild = current_.rebuild;
+        rebuild && map_.is_available(rebuild->target) && has_reported(rebuild->target, ReplicaPhase::kCaughtUp)) {
+      next.members = {rebuild->target};
+    }
+    return next;
+  }
+
+  [[nodiscard]] std::optional<RangeDecision> plan_serving_epoch(RangeConfig next) const {
+    const bool is_copying = !next.joiners.empty();
+    converge_members(next.members);
+    add_joiners(next);
+    const size_t crash_count = current_.crash_count + count_crashed_servers(current_);
+    if (next.members.size() + next.joiners.size() + crash_count < map_.replica_count) return std::nullopt;
+
+    // Every new epoch restarts the copies, so only a repair may interrupt one.
+    std::string reason = describe_repair(next);
+    if (reason.empty() && !is_copying) reason = describe_convergence(next);
+    if (reason.empty()) return std::nullopt;
+    record_standbys(next);
+    if (!next.joiner_history.empty() && next.joiner_history.back().joiners == next.joiners)
+      next.joiner_history.pop_back();
+    next.joiner_history.push_back({current_.epoch + 1, next.joiners});
+    return RangeDecision{std::move(next), std::move(reason)};
+  }
+
+  void converge_members(std::vector<ServerId>& members) const {
+    while (members.size() > map_.replica_count) {
+      members.erase(std::ranges::find_if(members, [&](ServerId member) { return !contains_value(target_, member); }));
+    }
+    if (std::ranges::is_permutation(members, target_)) members = target_;
+  }
+
+  /// A range that lacks members gets only the joiners that replace them, so that a move does not slow its repair.
+  void add_joiners(RangeConfig& next) const {
+    const size_t missing_count = map_.replica_count - next.members.size();
+    const size_t joiner_count = missing_count > 0 ? missing_count : kMaxJoinerCount;
+    for (const ServerId server : target_) {
+      if (next.joiners.size() < joiner_count && !next.has_member(server) && !next.has_joiner(server)) {
+        next.joiners.push_back(server);
+      }
+    }
+  }
+
+  [[nodiscard]] std::string describe_repair(const RangeConfig& next) const {
+    if (current_.rebuild) return "the rebuild finished";
+    std::vector<ServerId> failed = current_.list_participants();
+    const size_t participant_count = failed.size();
+    std::erase_if(failed, [&](ServerId server) { return map_.is_available(server); });
+    if (!failed.empty()) return fmt::format("{} failed", map_.format_names(failed));
+    if (has_reported(current_.members.back(), ReplicaPhase::kStreamBroken)) return "a copy stream broke";
+    if (participant_count < map_.replica_count && next.members.size() + next.joiners.size() > participant_count) {
+      return "a server became available";
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::string describe_convergence(const RangeConfig& next) const {
+    if (!current_.joiners.empty()) return fmt::format("{} caught up", map_.format_names(current_.joiners));
+    return next.joiners.empty() && next.members == current_.members ? "" : "restoring ring order";
+  }
+
+  void record_standbys(RangeConfig& next) const {
+    std::erase_if(next.standbys, [&](const Standby& standby) { return next.has_member(standby.server); });
+    for (const ServerId member : current_.members) {
+      if (!next.has_member(member)) next.standbys.push_back({member, current_.epoch + 1});
+    }
+  }
+
+  [[nodiscard]] std::optional<RangeDecision> plan_rebuild_epoch() const {
+    const auto is_available = [&](ServerId server) { return map_.is_available(server); };
+    const auto& running = current_.rebuild;
+    const bool has_failed = running && has_reported(running->target, ReplicaPhase::kRebuildFailed);
+    if (running && !has_failed && is_available(running->target) &&
+        std::ranges::all_of(running->sources, is_available)) {
+      return std::nullopt;
+    }
+    RangeConfig next = current_;
+    next.members.clear();
+    next.joiners.clear();
+    record_standbys(next);
+    // The latest standby needs the fewest entries. If the logs do not suffice for it, they suffice for no earlier one.
+    for (auto standby = next.standbys.rbegin(); standby != next.standbys.rend(); ++standby) {
+      if (has_failed && standby->server == running->target) break;
+      next.rebuild = plan_rebuild(next, *standby, is_available);
+      if (next.rebuild) {
+        record_probe("manager_plans_rebuild");
+        return RangeDecision{std::move(next), "no member is reachable"};
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// Drops the standbys and past joiners that no rebuild can use, and counts each crashed server as it is dropped.
+  void prune_repair_state(RangeConfig& next) const {
+    const bool is_repaired = next.members.size() >= map_.replica_count;
+    std::erase_if(next.standbys,
+                  [&](const Standby& standby) { return is_repaired || map_.has_crashed(standby.server); });
+    std::erase_if(next.joiner_history, [&](const EpochJoiners& entry) {
+      return next.standbys.empty() || entry.epoch < next.standbys.front().eviction_epoch;
+    });
+    for (EpochJoiners& entry : next.joiner_history) {
+      std::erase_if(entry.joiners, [&](ServerId joiner) { return map_.has_crashed(joiner); });
+    }
+    next.crash_count =
+        is_repaired ? 0 : current_.crash_count + count_crashed_servers(current_) - count_crashed_servers(next);
+  }
+
+  [[nodiscard]] bool is_lost(const RangeConfig& range) const {
+    const auto may_be_alive = [&](ServerId server) { return !map_.has_crashed(server); };
+    const auto may_be_complete = [&](ServerId server) {
+      return may_be_alive(server) && (!map_.is_available(server) || has_reported(server, ReplicaPhase::kCaughtUp));
+    };
+    const auto may_be_rebuilt = [&](const Standby& standby) {
+      return plan_rebuild(range, standby, may_be_alive).has_value();
+    };
+    if (range.is_lost && range.epoch == current_.epoch) return true;
+    return std::ranges::none_of(range.members, may_be_alive) && std::ranges::none_of(range.joiners, may_be_complete) &&
+           !(range.rebuild && may_be_complete(range.rebuild->target)) &&
+           std::ranges::none_of(range.standbys, may_be_rebuilt);
+  }
+
+  const ClusterMap& map_;
+  const RangeConfig& current_;
+  const PhaseReports& reports_;
+  std::vector<ServerId> target_;
+};
+
+}  // namespace
+
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports) {
+  return RangePlanner(map, range, reports).make_decision();
+}
+
+}  // namespace chainps

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "membership/observations.h"
+
+namespace chainps {
+
+struct RangeDecision {
+  RangeConfig range;
+  std::string reason;  // Empty unless `range` has a new epoch.
+};
+
+/// Returns the next step of `range` towards its target chain, given the server states and the ring of `map`.
+///
+///   Condition                                        New epoch
+///   a participant is unavailable                     without it, and with joiners up to replica_count participants
+///   every joiner has caught up                       with them as members, and without the surplus members
+///   a copy stream broke                              with the same participants
+///   no joiner, and the chain is not the target       with the missing servers as joiners, or else in target order
+///   no complete replica is available                 a rebuild, if a standby and enough joiner logs are available
+///   the rebuild target has caught up                 with it as the only member
+///
+/// No serving epoch has fewer participants than replica_count minus the confirmed crashes: the range waits instead.
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports);
+
+}  // namespace chainps

@@ -1,0 +1,70 @@
+#include "membership/server_channels.h"
+
+#include "base/log.h"
+#include "wire/codec.h"
+
+namespace chainps {
+
+void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat) {
+  Channel& channel = channels_[connection];
+  channel.server_name = heartbeat.server.name;
+  if (map_version_ != 0 && heartbeat.map_version != 0 && heartbeat.cluster_id != cluster_id_) {
+    reject_connection(connection, "it belongs to another cluster");
+  }
+  if (channel.is_rejected || transport_.get_queued_bytes(connection) > 0) return;
+
+  channel.map_version = std::max(channel.map_version, heartbeat.map_version);
+  send_map(connection, channel);
+  request_map(connection, channel, heartbeat.map_version);
+  if (heartbeat.thread_index != 0) return;
+  exchange_registry(connection, heartbeat.registry);
+  const auto hint = prefault_hints_.find(heartbeat.server.id);
+  const uint64_t prefault_bytes = hint == prefault_hints_.end() ? 0 : hint->second;
+  if (std::exchange(channel.prefault_bytes, prefault_bytes) != prefault_bytes) {
+    transport_.send_frame(connection, encode_message(PrefaultHint{prefault_bytes}));
+  }
+}
+
+void ServerChannels::reject_connection(ConnectionId connection, std::string_view reason) {
+  Channel& channel = channels_[connection];
+  if (!std::exchange(channel.is_rejected, true)) write_log("ignoring server {}: {}", channel.server_name, reason);
+}
+
+bool ServerChannels::is_rejected(ConnectionId connection) const {
+  const auto channel = channels_.find(connection);
+  return channel != channels_.end() && channel->second.is_rejected;
+}
+
+void ServerChannels::set_map(const ClusterMap& map) {
+  cluster_id_ = map.cluster_id;
+  map_version_ = map.version;
+  map_frame_ = encode_message(MapUpdate{map});
+}
+
+void ServerChannels::broadcast_map() {
+  for (auto& [connection, channel] : channels_) send_map(connection, channel);
+}
+
+void ServerChannels::send_map(ConnectionId connection, Channel& channel) {
+  if (channel.is_rejected || channel.map_version >= map_version_) return;
+  channel.map_version = map_version_;
+  transport_.send_frame(connection, map_frame_);
+}
+
+// Every server announces a new map within one heartbeat interval, and one copy is enough.
+void ServerChannels::request_map(ConnectionId connection, Channel& channel, MapVersion server_version) {
+  const TimePoint now = transport_.get_time();
+  if (server_version <= std::max(map_version_, channel.requested_version) || now < next_request_time_) return;
+  channel.requested_version = server_version;
+  next_request_time_ = now + kHeartbeatInterval / 5;
+  transport_.send_frame(connection, encode_message(MapRequest{map_version_}));
+}
+
+void ServerChannels::exchange_registry(ConnectionId connection, const RegistryVersion& server_version) {
+  const RegistryVersion version = registry_.get_version();
+  if (!server_version.includes(version))
+    transport_.send_frame(connection, encode_message(registry_.make_update(server_version)));
+  if (!version.includes(server_version)) transport_.send_frame(connection, encode_message(RegistryRequest{version}));
+}
+
+}  // namespace chainps

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/containers.h"
+#include "wire/control_messages.h"
+
+namespace chainps {
+
+/// One server's reports about its links to one peer: the worst over its threads.
+struct LinkHealth {
+  Duration silence{};
+  Duration lag{};
+  Duration smoothed_lag{};
+  TimePoint update_time;
+};
+
+struct ThreadView {
+  TimePoint receive_time;  // Before the first heartbeat: when the manager learned of the server.
+  ServerHeartbeat heartbeat;
+
+  [[nodiscard]] bool has_reported() const { return heartbeat.server.id != ServerId{}; }
+};
+
+/// All that one manager knows about one server apart from the map.
+struct ServerView {
+  ServerInfo info;
+  std::vector<ThreadView> threads;
+  std::optional<ServerState> state;  // In the manager's map, if it is listed there.
+  MapVersion listed_version = 0;     // The first map in which this manager saw it.
+  std::string crash_reason;          // Not empty once its crash is confirmed.
+  TimePoint last_silent_time;        // When its silence last exceeded the failure timeout.
+  std::map<ServerId, LinkHealth> links;
+  std::map<ServerId, TimePoint> link_fault_times;  // By peer, for recent faults that either end reported.
+  // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
+  TimePoint quarantine_start;
+  Duration quarantine{};
+
+  [[nodiscard]] bool is_available() const { return state && chainps::is_available(*state); }
+  [[nodiscard]] bool has_reported() const { return std::ranges::all_of(threads, &ThreadView::has_reported); }
+  /// Returns the silence of the thread that has been silent the longest.
+  [[nodiscard]] Duration get_silence(TimePoint now) const {
+    return now - std::ranges::min_element(threads, {}, &ThreadView::receive_time)->receive_time;
+  }
+  [[nodiscard]] bool is_heard_within(Duration timeout, TimePoint now) const {
+    return crash_reason.empty() && has_reported() && get_silence(now) < timeout;
+  }
+  /// Returns its latest report about `range`, which may be of another epoch, or null.
+  [[nodiscard]] const ReplicaReport* find_report(const RangeConfig& range) const {
+    return find_element(threads[range.get_thread_index(info)].heartbeat.replicas, range.id, &ReplicaReport::range);
+  }
+};
+
+using ServerViews = std::map<ServerId, ServerView>;
+
+}  // namespace chainps

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/log.h"
+#include "wire/codec.h"
+
+// A record in the ConfigStore is a 32-bit format version followed by one value in the encoding of wire/codec.h:
+//
+//   map         ClusterMap
+//   owners      The highest OwnerNumber issued.
+//   tables/N    Page N of the catalog's log: a vector of CatalogChange.
+namespace chainps {
+
+inline constexpr uint32_t kRecordFormatVersion = 1;
+inline constexpr const char* kMapKey = "map";
+inline constexpr const char* kOwnersKey = "owners";
+
+inline std::string get_catalog_page_key(size_t page_index) { return fmt::format("tables/{}", page_index); }
+
+template <class T>
+std::string encode_record(const T& value) {
+  std::string record(sizeof(kRecordFormatVersion) + get_encoded_size(value), '\0');
+  auto* bytes = reinterpret_cast<std::byte*>(record.data());
+  encode_value(kRecordFormatVersion, bytes);
+  encode_value(value, bytes + sizeof(kRecordFormatVersion));
+  return record;
+}
+
+/// Decodes the result of a ConfigStore operation on `key`. An absent record yields the default value.
+/// Returns `status` if that is kUnavailable, and kDataLoss if the record is unreadable.
+template <class T>
+Status decode_record(std::string_view key, const Status& status, std::string_view record, T& value) {
+  if (status.code == StatusCode::kUnavailable) return status;
+  value = {};
+  if (record.empty()) return {};
+  const auto bytes = std::as_bytes(std::span(record));
+  const auto version = decode_value<uint32_t>(bytes.first(std::min(bytes.size(), sizeof(kRecordFormatVersion))));
+  if (version != kRecordFormatVersion) {
+    return make_status(StatusCode::kDataLoss, "etcd record '{}' has format version {}, expected {}", key,
+                       version.value_or(0), kRecordFormatVersion);
+  }
+  auto decoded = decode_value<T>(bytes.subspan(sizeof(kRecordFormatVersion)));
+  if (!decoded) return make_status(StatusCode::kDataLoss, "etcd record '{}' is corrupt", key);
+  value = std::move(*decoded);
+  return {};
+}
+
+}  // namespace chainps

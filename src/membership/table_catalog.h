@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "membership/config_store.h"
+#include "wire/manager_messages.h"
+#include "wire/registry.h"
+
+namespace chainps {
+
+/// Serves linearizable table requests from an append-only log of changes.
+///
+/// The store holds the log in pages, so a request costs the same whatever the number of tables. A table's id is the
+/// position of its creation in the log, counted from 1. Pages that the store has lost are rewritten from the registry.
+class TableCatalog {
+ public:
+  using Callback = std::function<void(const TableResponse& response)>;
+
+  TableCatalog(ConfigStore& store, Registry& registry) : store_(store), registry_(registry) {}
+
+  void handle_request(TableRequest request, Callback callback);
+
+ private:
+  struct Call {
+    TableRequest request;
+    Callback callback;
+  };
+
+  void start_batch();
+  void read_page(size_t page_index);
+  void write_page(size_t page_index, const std::string& expected_record, const std::vector<CatalogChange>& page);
+  void handle_page(size_t page_index, const Status& status, const std::string& record);
+  /// Answers the calls of the batch, up to the first that needs a change. Returns that change.
+  std::optional<CatalogChange> answer_calls();
+  void finish_call(TableResponse response);
+  [[nodiscard]] const CatalogChange* find_latest_change(const std::string& name) const;
+  [[nodiscard]] std::optional<CatalogChange> plan_change(const TableRequest& request) const;
+  [[nodiscard]] TableResponse make_response(const TableRequest& request) const;
+
+  ConfigStore& store_;
+  Registry& registry_;
+  std::deque<Call> calls_;
+  size_t batch_size_ = 0;     // The leading calls, which arrived before the current read of the log began.
+  size_t stored_count_ = 0;   // The changes that this manager has seen in the store.
+  size_t indexed_count_ = 0;  // The changes that `latest_indexes_` reflects.
+  std::map<std::string, size_t> latest_indexes_;
+};
+
+}  // namespace chainps

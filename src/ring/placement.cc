@@ -1,0 +1,93 @@
+#include "ring/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <string_view>
+#include <tuple>
+
+#include "base/containers.h"
+
+namespace chainps {
+namespace {
+
+/// Spreads the servers of each failure domain evenly around the ring.
+std::vector<ServerId> interleave_domains(const std::vector<ServerInfo>& servers) {
+  std::map<std::string_view, std::vector<ServerId>> domains;
+  for (const ServerInfo& server : servers) {
+    if (!server.starts_as_spare) domains[server.failure_domain].push_back(server.id);
+  }
+  std::vector<std::vector<ServerId>> groups;
+  groups.reserve(domains.size());
+  for (auto& [domain, ids] : domains) groups.push_back(std::move(ids));
+  std::ranges::stable_sort(groups, std::greater{}, [](const auto& group) { return group.size(); });
+
+  // The ring has one segment per server of the largest domain, and no segment has two servers of one domain.
+  std::vector<std::vector<ServerId>> segments(groups.front().size());
+  size_t count = 0;
+  for (const auto& group : groups) {
+    for (const ServerId server : group) segments[count++ % segments.size()].push_back(server);
+  }
+  std::vector<ServerId> ring;
+  for (const auto& segment : segments) ring.insert(ring.end(), segment.begin(), segment.end());
+  return ring;
+}
+
+/// Assigns tokens round-robin. The last, partial round is spaced out, so that its chains overlap as little as possible.
+size_t get_owner_index(size_t range_index, size_t range_count, size_t server_count) {
+  const size_t remainder = range_count % server_count;
+  const size_t index = range_index % server_count;
+  return range_index < range_count - remainder ? index : index * server_count / remainder;
+}
+
+Arc get_even_arc(uint32_t index, uint32_t count) {
+  const auto get_boundary = [count](__uint128_t arc_index) { return static_cast<uint64_t>((arc_index << 64) / count); };
+  return {get_boundary(index), get_boundary(index + 1) - 1};
+}
+
+}  // namespace
+
+ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_count, uint32_t replica_count) {
+  // Shorter names first, so that server-10 follows server-9.
+  std::ranges::sort(servers, {},
+                    [](const ServerInfo& info) { return std::tuple(info.name.size(), info.name, info.id); });
+  ClusterMap map{.replica_count = replica_count, .ring = interleave_domains(servers)};
+  for (const ServerInfo& server : servers) {
+    map.servers.push_back({server, server.starts_as_spare ? ServerState::kSpare : ServerState::kServing});
+  }
+  for (uint32_t index = 0; index < range_count; ++index) {
+    const size_t owner_index = get_owner_index(index, range_count, map.ring.size());
+    const ServerId owner = map.ring[owner_index];
+    map.ranges.push_back({.id = RangeId{index},
+                          .arc = get_even_arc(index, range_count),
+                          .epoch = 1,
+                          .owner = owner,
+                          .members = get_target_chain(map, owner)});
+  }
+  // A server holds the ranges of consecutive owners, so its thread keys are consecutive and fill its threads evenly.
+  uint32_t thread_key = 0;
+  for (const ServerId owner : map.ring) {
+    for (RangeConfig& range : map.ranges) {
+      if (range.owner == owner) range.thread_key = thread_key++;
+    }
+  }
+  return map;
+}
+
+std::vector<ServerId> get_target_chain(const ClusterMap& map, ServerId owner) {
+  const size_t owner_index = std::ranges::find(map.ring, owner) - map.ring.begin();
+  std::vector<ServerId> chain;
+  std::vector<std::string_view> domains;
+  for (const bool allows_shared_domain : {false, true}) {
+    for (size_t offset = 0; offset < map.ring.size() && chain.size() < map.replica_count; ++offset) {
+      const ServerRecord* server = map.find_server(map.ring[(owner_index + offset) % map.ring.size()]);
+      if (server == nullptr || !server->is_available() || contains_value(chain, server->info.id)) continue;
+      const std::string_view domain = server->info.failure_domain;
+      if (!allows_shared_domain && !domain.empty() && contains_value(domains, domain)) continue;
+      chain.push_back(server->info.id);
+      domains.push_back(domain);
+    }
+  }
+  return chain;
+}
+
+}  // namespace chainps

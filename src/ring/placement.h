@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "ring/cluster_map.h"
+
+namespace chainps {
+
+/// Returns the first map of a cluster, without id, version or lineage. At least one of `servers` is not a spare.
+///
+/// The arcs are even. Unless failure domains differ in size, the servers' numbers of heads, of tails and of replicas
+/// each differ by at most one, and all chains through a server have the same successor there.
+ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_count, uint32_t replica_count);
+
+/// Returns the chain that a range of `owner` converges to: up to replica_count available servers, clockwise from
+/// `owner`, in distinct failure domains where there are enough. An empty failure domain is distinct from all.
+std::vector<ServerId> get_target_chain(const ClusterMap& map, ServerId owner);
+
+}  // namespace chainps
