@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 // A kernel is a plain loop, which the compiler vectorizes once per instruction set. The variants agree bit for bit
 // because the build forbids contraction and reassociation, and IEEE 754 defines +, -, *, / and sqrt exactly.
@@ -9,9 +10,9 @@ namespace chainps {
 /// kBaseline is SSE2 on x86-64 and NEON on AArch64.
 enum class SimdLevel : uint8_t { kBaseline, kAvx2, kAvx512 };
 
-/// Returns the highest level that this CPU supports.
-SimdLevel detect_simd_level() noexcept;
-/// Overrides the detected level, to compare variants. Not thread-safe.
+/// Returns the levels that this CPU supports. The last is the highest, and the default.
+std::vector<SimdLevel> list_simd_levels();
+/// Selects a supported level, to compare variants. Not thread-safe.
 void set_simd_level(SimdLevel level);
 
 namespace simd_detail {

@@ -84,9 +84,8 @@ void PagePool::deallocate(std::byte* memory, size_t byte_count) {
   const size_t size = get_extent_size(byte_count);
   const Lock lock(mutex_);
   freed_.push_back({static_cast<size_t>(memory - base_), size});
-  freed_bytes_ += size;
   allocated_bytes_ -= size;
-  if (freed_bytes_ >= kHugePageBytes) work_available_.notify_one();
+  work_available_.notify_one();
 }
 
 void PagePool::set_prefault_hint(size_t total_bytes) {
@@ -97,13 +96,13 @@ void PagePool::set_prefault_hint(size_t total_bytes) {
 
 size_t PagePool::get_target_free_page_count() const {
   const size_t reserve_bytes = std::min(2 * allocated_bytes_, kMaxReserveBytes);  // No page while nearly empty.
-  const size_t hinted_bytes = round_up(subtract_saturating(hint_bytes_, allocated_bytes_), kHugePageBytes);
-  return std::max(reserve_bytes, hinted_bytes) / kHugePageBytes;
+  // The gaps in partly used pages count toward the hint, or prefaulting could take the pool past its limit.
+  const size_t used_page_bytes = resident_bytes_ - free_.get_whole_page_count() * kHugePageBytes;
+  return std::max(reserve_bytes, subtract_saturating(hint_bytes_, used_page_bytes)) / kHugePageBytes;
 }
 
 size_t PagePool::get_missing_page_count() const {
-  return subtract_saturating(get_target_free_page_count(),
-                             free_.get_whole_page_count() + freed_bytes_ / kHugePageBytes);
+  return subtract_saturating(get_target_free_page_count(), free_.get_whole_page_count());
 }
 
 bool PagePool::has_surplus_pages() const {
@@ -124,7 +123,6 @@ void PagePool::add_resident_pages(Extent pages) {
 void PagePool::coalesce_freed_extents() {
   for (size_t count = 0; count < kCoalesceBatchSize && !freed_.empty(); ++count) {
     free_.add_extent(freed_.front());
-    freed_bytes_ -= freed_.front().size;
     freed_.pop_front();
   }
 }

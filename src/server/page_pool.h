@@ -60,7 +60,6 @@ class PagePool final : public MemorySource {
   ExtentSet free_;            // Resident and ready for allocation.
   ExtentSet unbacked_;        // Whole pages without physical memory.
   std::deque<Extent> freed_;  // Deallocated, but not yet in free_.
-  size_t freed_bytes_ = 0;
   size_t hint_bytes_ = 0;
   bool is_stopping_ = false;
 

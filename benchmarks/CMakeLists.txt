@@ -1,0 +1,2 @@
+add_executable(store_benchmark store_benchmark.cc)
+target_link_libraries(store_benchmark PRIVATE chainps_server)

@@ -1,0 +1,188 @@
+// Measures the row store on one thread, with the servers' PagePool.
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <CLI/CLI.hpp>
+
+#include <algorithm>
+#include <cstring>
+#include <deque>
+#include <map>
+#include <memory>
+#include <numeric>
+
+#include "base/simd.h"
+#include "base/time.h"
+#include "base/value_check.h"
+#include "server/page_pool.h"
+#include "store/row_table.h"
+
+namespace chainps {
+namespace {
+
+constexpr uint32_t kDim = 64;
+constexpr size_t kRowBytes = kDim * sizeof(float);
+constexpr float kLearningRate = 0.01F;
+
+template <class Function>
+double measure_ns(Function function, size_t repeat_count = 1) {
+  const TimePoint start = std::chrono::steady_clock::now();
+  for (size_t count = 0; count < repeat_count; ++count) function();
+  return (std::chrono::steady_clock::now() - start) / 1.0ns / repeat_count;
+}
+
+std::vector<uint64_t> make_sequential_ids(size_t count, uint64_t first = 0) {
+  std::vector<uint64_t> ids(count);
+  std::iota(ids.begin(), ids.end(), first);
+  return ids;
+}
+
+void append_rows(RowTable& table, size_t row_count) {
+  const std::vector<float> values(row_count * table.get_spec().dim);
+  table.assign_rows(make_sequential_ids(row_count, table.get_row_count()), values.data(), MissingRows::kCreate);
+}
+
+rusage get_thread_usage() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage;
+}
+
+/// Arithmetic alone: calls of 32 cached rows.
+void benchmark_kernels() {
+  const std::vector<uint64_t> ids = make_sequential_ids(32);
+  PagePool pool(SIZE_MAX);
+  const auto print_times = [&](std::string_view name, Optimizer optimizer, Initializer initializer, auto call) {
+    fmt::print("{:16} ns per row:", name);
+    for (const uint32_t dim : {1, 7, 16, 63, 64, 1024}) {
+      RowTable table({"item", dim, optimizer, initializer}, pool);
+      std::vector<float> values(ids.size() * dim, 0.5F);
+      fmt::print("  dim {} {:5.1f}", dim, measure_ns([&] { call(table, values); }, 5000) / ids.size());
+    }
+    fmt::print("\n");
+  };
+  for (const Optimizer& optimizer :
+       {Optimizer::make_sgd(1), Optimizer::make_adagrad(1), Optimizer::make_rowwise_adagrad(1), Optimizer::make_adam(1),
+        Optimizer::make_ftrl(1)}) {
+    print_times(get_optimizer_name(optimizer.kind), optimizer, {}, [&](RowTable& table, std::span<float> values) {
+      table.apply_gradients(ids, values.data(), kLearningRate, MissingRows::kCreate);
+    });
+  }
+  const auto read_rows = [&](RowTable& table, std::span<float> values) { table.read_rows(ids, values.data()); };
+  print_times("constant", {}, Initializer::make_constant(1), read_rows);
+  print_times("uniform", {}, Initializer::make_uniform(0, 1), read_rows);
+  print_times("normal", {}, Initializer::make_normal(0, 1), read_rows);
+  print_times("value check", {}, {}, [](RowTable&, std::span<float> values) { find_invalid_value(values); });
+}
+
+/// Uniformly random ids in 24 tables with 1.5 GB of values, so that every lookup misses the caches.
+void benchmark_lookups() {
+  constexpr size_t kTableCount = 24;
+  constexpr size_t kRowCount = 250'000;
+  for (const Optimizer& optimizer : {Optimizer::make_sgd(1), Optimizer::make_adagrad(1)}) {
+    PagePool pool(SIZE_MAX);
+    std::deque<RowTable> tables;
+    while (tables.size() < kTableCount)
+      append_rows(tables.emplace_back(TableSpec{"item", kDim, optimizer}, pool), kRowCount);
+    uint64_t counter = 0;
+    for (const size_t id_count : {8, 32, 1'000'000}) {
+      std::vector<uint64_t> ids(id_count);
+      std::vector<float> values(id_count * kDim, 0.5F);
+      const auto measure_row_ns = [&](auto call) {
+        const auto call_with_random_ids = [&] {
+          for (uint64_t& id : ids) id = mix_bits(++counter) % kRowCount;
+          call(tables[mix_bits(++counter) % kTableCount]);
+        };
+        return measure_ns(call_with_random_ids, 3'000'000 / id_count) / id_count;
+      };
+      const double apply_ns = measure_row_ns(
+          [&](RowTable& table) { table.apply_gradients(ids, values.data(), kLearningRate, MissingRows::kCreate); });
+      const double read_ns = measure_row_ns([&](RowTable& table) { table.read_rows(ids, values.data()); });
+      fmt::print("{:8}{:8} ids per call: apply {:5.1f}, read {:5.1f} ns per row\n", get_optimizer_name(optimizer.kind),
+                 id_count, apply_ns, read_ns);
+    }
+  }
+}
+
+/// Copies a 1.5 GB table to a prefaulted pool, as a repair does, and frees it.
+void benchmark_copy() {
+  constexpr size_t kChunkRowCount = 1000;
+  constexpr size_t kRowCount = 6'000'000;
+  PagePool source_pool(SIZE_MAX);
+  RowTable source({"item", kDim}, source_pool);
+  double max_memory_ratio = 0;
+  while (source.get_row_count() < kRowCount) {
+    append_rows(source, kChunkRowCount);
+    if (source.get_row_count() < 1'000'000) continue;
+    const auto resident_bytes = static_cast<double>(get_thread_usage().ru_maxrss * kKiB);
+    max_memory_ratio = std::max(max_memory_ratio, resident_bytes / (source.get_row_count() * kRowBytes));
+  }
+  fmt::print("process memory over values, from 1M to 6M rows: at most {:.3f}\n", max_memory_ratio);
+
+  PagePool pool(SIZE_MAX);
+  const size_t hint_bytes = round_up(source_pool.get_allocated_bytes(), kHugePageBytes);
+  const double prefault_ns = measure_ns([&] {
+    pool.set_prefault_hint(hint_bytes);
+    while (pool.get_resident_bytes() < hint_bytes) std::this_thread::sleep_for(1ms);
+  });
+  auto target = std::make_unique<RowTable>(source.get_spec(), pool);
+  std::vector<std::byte> records(kChunkRowCount * source.get_record_bytes());
+  std::vector<double> import_ns(kRowCount / kChunkRowCount);
+  double export_ns = 0;
+  const auto initial_fault_count = get_thread_usage().ru_minflt;
+  for (double& chunk_ns : import_ns) {
+    export_ns += measure_ns([&] { source.export_records(target->get_row_count(), kChunkRowCount, records.data()); });
+    chunk_ns = measure_ns([&] { target->import_records(records); });
+  }
+  const auto fault_count = get_thread_usage().ru_minflt - initial_fault_count;
+  const size_t byte_count = kRowCount * source.get_record_bytes();
+  std::ranges::sort(import_ns);
+  fmt::print("prefault {:.1f} GB/s, export {:.1f} GB/s, import {:.1f} GB/s with {} page faults\n",
+             hint_bytes / prefault_ns, byte_count / export_ns,
+             byte_count / std::reduce(import_ns.begin(), import_ns.end()), fault_count);
+  fmt::print("import of {} rows: p99 {:.0f} us, max {:.0f} us; freeing the table: {:.0f} us\n", kChunkRowCount,
+             import_ns[import_ns.size() * 99 / 100] / 1000, import_ns.back() / 1000,
+             measure_ns([&] { target.reset(); }) / 1000);
+}
+
+/// Replaces random tables, three at a time, by tables of other widths, as range moves do.
+void benchmark_moves() {
+  constexpr size_t kTableBytes = 16 * kMiB;
+  constexpr size_t kChunkBytes = 256 * kKiB;
+  PagePool pool(SIZE_MAX);
+  std::vector<std::unique_ptr<RowTable>> tables(24);
+  uint64_t counter = 0;
+  for (size_t move_count = 0; move_count <= 1200; move_count += 3) {
+    const size_t first_index = move_count < tables.size() ? move_count : mix_bits(++counter) % (tables.size() - 2);
+    const auto replaced = std::span(tables).subspan(first_index, 3);
+    for (auto& table : replaced) {
+      table =
+          std::make_unique<RowTable>(TableSpec{"item", static_cast<uint32_t>(32 + mix_bits(++counter) % 200)}, pool);
+    }
+    for (size_t offset = 0; offset < kTableBytes; offset += kChunkBytes) {
+      for (auto& table : replaced) append_rows(*table, kChunkBytes / table->get_record_bytes());
+    }
+    if (move_count % 240 == 0 && move_count > 0) {
+      fmt::print("{:4} moves: {} MiB allocated, {} MiB resident\n", move_count, pool.get_allocated_bytes() / kMiB,
+                 pool.get_resident_bytes() / kMiB);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace chainps
+
+int main(int argc, char** argv) {
+  const std::map<std::string, void (*)()> benchmarks{{"kernels", chainps::benchmark_kernels},
+                                                     {"lookups", chainps::benchmark_lookups},
+                                                     {"copy", chainps::benchmark_copy},
+                                                     {"moves", chainps::benchmark_moves}};
+  const std::vector<chainps::SimdLevel> levels = chainps::list_simd_levels();
+  std::string name;
+  size_t level_index = levels.size() - 1;
+  CLI::App app("Row store microbenchmarks");
+  app.add_option("benchmark", name)->required()->check(CLI::IsMember(benchmarks));
+  app.add_option("--simd-level", level_index, "0: baseline, 1: AVX2, 2: AVX-512")->check(CLI::Range(level_index));
+  CLI11_PARSE(app, argc, argv);
+  chainps::set_simd_level(levels[level_index]);
+  benchmarks.at(name)();
+}

@@ -1,0 +1,101 @@
+#include "server/page_pool.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <functional>
+#include <random>
+#include <vector>
+
+#include "base/time.h"
+
+namespace chainps {
+namespace {
+
+/// The free memory that a pool may keep without a hint.
+constexpr size_t kIdleBytes = 32 * kMiB;
+
+bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
+}
+
+bool is_resident(std::byte* address) {
+  unsigned char flags = 0;
+  EXPECT_EQ(mincore(address - reinterpret_cast<uintptr_t>(address) % getpagesize(), 1, &flags), 0);
+  return (flags & 1) != 0;
+}
+
+TEST(PagePoolTest, NearlyEmptyPoolHoldsOnePage) {
+  PagePool pool(kGiB);
+  EXPECT_EQ(pool.get_resident_bytes(), 0U);
+  for (int count = 0; count < 100; ++count) pool.allocate(300);
+  EXPECT_EQ(pool.get_resident_bytes(), kHugePageBytes);
+}
+
+TEST(PagePoolTest, AllocatesPastTheLimitAndReportsIt) {
+  PagePool pool(kMiB);
+  std::byte* memory = pool.allocate(5 * kMiB);
+  std::fill_n(memory, 5 * kMiB, std::byte{1});
+  EXPECT_TRUE(pool.is_full());
+  pool.deallocate(memory, 5 * kMiB);
+  EXPECT_FALSE(pool.is_full());
+}
+
+TEST(PagePoolTest, PrefaultsAheadOfDemand) {
+  PagePool pool(kGiB);
+  pool.allocate(8 * kMiB);
+  ASSERT_TRUE(wait_until([&] { return pool.get_resident_bytes() >= 16 * kMiB; }));
+  EXPECT_TRUE(is_resident(pool.allocate(kMiB)));
+}
+
+TEST(PagePoolTest, PrefaultsAHintUpToTheLimitAndReleasesTheSurplus) {
+  constexpr size_t kLimitBytes = 256 * kMiB;
+  PagePool pool(kLimitBytes);
+  pool.set_prefault_hint(SIZE_MAX);
+  ASSERT_TRUE(wait_until([&] { return pool.get_resident_bytes() >= kLimitBytes; }));
+  std::vector<std::byte*> blocks(kLimitBytes / kMiB);
+  for (std::byte*& block : blocks) block = pool.allocate(kMiB);
+  EXPECT_TRUE(std::ranges::all_of(blocks, is_resident));
+  EXPECT_LE(pool.get_resident_bytes(), kLimitBytes + kIdleBytes);
+
+  pool.set_prefault_hint(0);
+  for (std::byte* block : blocks) pool.deallocate(block, kMiB);
+  ASSERT_TRUE(wait_until([&] { return pool.get_resident_bytes() <= kIdleBytes; }));
+  EXPECT_LE(std::ranges::count_if(blocks, is_resident) * kMiB, kIdleBytes);
+}
+
+TEST(PagePoolTest, ConcurrentBlocksOfMixedSizesKeepTheirContent) {
+  PagePool pool(kGiB);
+  const auto reallocate_blocks = [&](uint32_t seed) {
+    std::mt19937 random(seed);
+    for (int round = 0; round < 10; ++round) {
+      std::vector<std::span<std::byte>> blocks(200);
+      for (auto& block : blocks) {
+        const size_t size = 1 + random() % (512 * kKiB >> random() % 12);
+        block = {pool.allocate(size), size};
+        ASSERT_EQ(reinterpret_cast<uintptr_t>(block.data()) % kCacheLineBytes, 0U);
+        std::ranges::fill(block, static_cast<std::byte>(size));
+      }
+      std::ranges::shuffle(blocks, random);
+      for (const auto& block : blocks) {
+        ASSERT_EQ(std::ranges::count(block, static_cast<std::byte>(block.size())), std::ssize(block));
+        pool.deallocate(block.data(), block.size());
+      }
+    }
+  };
+  std::vector<std::jthread> threads(4);
+  for (size_t index = 0; index < threads.size(); ++index) threads[index] = std::jthread(reallocate_blocks, index);
+  threads.clear();
+  EXPECT_EQ(pool.get_allocated_bytes(), 0U);
+  EXPECT_TRUE(wait_until([&] { return pool.get_resident_bytes() <= kIdleBytes; }));
+}
+
+}  // namespace
+}  // namespace chainps
