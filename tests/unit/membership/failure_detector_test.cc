@@ -1,0 +1,164 @@
+#include "membership/failure_detector.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "unit/ring/test_maps.h"
+
+namespace chainps {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Numbers = std::set<uint64_t>;
+
+/// Servers 1 to 6 are neighbours in a ring, and server 7 is a spare.
+class FailureDetectorTest : public testing::Test {
+ public:
+  FailureDetectorTest() {
+    map.version = 1;
+    detector.update_map(map, now);
+    EXPECT_THAT(run_for(2s), IsEmpty());
+  }
+
+  /// Returns the servers that the detector reported as failed at any time.
+  Numbers run_for(Duration duration) {
+    Numbers failed;
+    for (const TimePoint end = now + duration; now < end;) {
+      now += kHeartbeatInterval;
+      for (uint64_t server = 1; server <= 7; ++server) {
+        if (!unheard.contains(server)) detector.record_heartbeat(make_heartbeat(server), now);
+      }
+      if (!peer_suspects.empty()) detector.record_suspects({1, peer_suspects}, now);
+      detector.handle_tick(now);
+      for (const ServerFailure& failure : get_observations().failures) failed.insert(to_underlying(failure.server));
+    }
+    return failed;
+  }
+
+  ServerHeartbeat make_heartbeat(uint64_t server) {
+    ServerHeartbeat heartbeat{.server = make_server(server), .map_version = map.version};
+    if (server == 7) return heartbeat;
+    for (const uint64_t peer : list_neighbours(server)) {
+      const Duration silence = get_cut_duration(peer, server);
+      const Duration delay = slow.contains(server) || slow.contains(peer) ? 400ms : 1ms;
+      heartbeat.links.push_back({ServerId{peer}, silence, std::max({silence, get_cut_duration(server, peer), delay})});
+    }
+    return heartbeat;
+  }
+
+  static Numbers list_neighbours(uint64_t server) { return {server % 6 + 1, (server + 4) % 6 + 1}; }
+  Duration get_cut_duration(uint64_t from, uint64_t to) {
+    return cut_times.contains({from, to}) ? now - cut_times[{from, to}] : 0ms;
+  }
+  void cut_link(uint64_t from, uint64_t to) { cut_times[{from, to}] = now; }
+  void isolate_server(uint64_t server) {
+    unheard.insert(server);
+    for (const uint64_t peer : list_neighbours(server)) cut_link(server, peer);
+  }
+  void set_state(uint64_t server, ServerState state) {
+    map.servers[server - 1].state = state;
+    detector.update_map(map, now);
+  }
+  [[nodiscard]] Observations get_observations() const { return detector.get_observations(map, now); }
+
+  TimePoint now{1h};
+  ClusterMap map = create_initial_map(make_servers(6, 1), 6, 3);
+  FailureDetector detector{500ms, now};
+  Numbers unheard;
+  Numbers slow;
+  std::map<std::pair<uint64_t, uint64_t>, TimePoint> cut_times;
+  std::vector<ServerId> peer_suspects;
+};
+
+TEST_F(FailureDetectorTest, EvictsAdjacentSilentServersWithoutAnotherManager) {
+  isolate_server(2);
+  isolate_server(3);
+  EXPECT_THAT(run_for(450ms), IsEmpty());
+  EXPECT_THAT(run_for(50ms), ElementsAre(2, 3));
+}
+
+TEST_F(FailureDetectorTest, ServerWithoutNeighboursNeedsASecondManager) {
+  unheard = {7};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  EXPECT_EQ(detector.list_suspects(now), make_ids({7}));
+  peer_suspects = make_ids({7});
+  EXPECT_THAT(run_for(50ms), ElementsAre(7));
+}
+
+TEST_F(FailureDetectorTest, ServerThatItsNeighboursHearGetsALongerTimeout) {
+  unheard = {2};
+  peer_suspects = make_ids({2});
+  EXPECT_THAT(run_for(4s), IsEmpty());
+  EXPECT_THAT(run_for(2s), ElementsAre(2));
+}
+
+TEST_F(FailureDetectorTest, CutOffManagerEvictsNobody) {
+  unheard = {1, 2, 3, 4, 5, 6, 7};
+  peer_suspects = make_ids({1, 2, 3, 4, 5, 6, 7});
+  EXPECT_THAT(run_for(20s), IsEmpty());
+  EXPECT_THAT(detector.list_suspects(now), IsEmpty());
+  for (uint64_t server = 1; server <= 7; ++server) {
+    unheard.erase(server);
+    EXPECT_THAT(run_for(100ms), IsEmpty());
+  }
+}
+
+TEST_F(FailureDetectorTest, PausedManagerWaitsForAFullTimeout) {
+  isolate_server(2);
+  now += 5s;
+  EXPECT_THAT(get_observations().failures, IsEmpty());
+  EXPECT_THAT(run_for(500ms), IsEmpty());
+  EXPECT_THAT(run_for(50ms), ElementsAre(2));
+}
+
+TEST_F(FailureDetectorTest, EvictsOneEndOfALinkThatIsCutOneWay) {
+  cut_link(2, 3);
+  EXPECT_THAT(run_for(900ms), IsEmpty());
+  EXPECT_THAT(run_for(200ms), ElementsAre(testing::AnyOf(2, 3)));
+}
+
+TEST_F(FailureDetectorTest, EvictsTheEndWithMoreBrokenLinks) {
+  cut_link(1, 2);
+  cut_link(3, 2);
+  EXPECT_THAT(run_for(2s), ElementsAre(2));
+}
+
+TEST_F(FailureDetectorTest, EvictsAPersistentlySlowServer) {
+  slow = {4};
+  EXPECT_THAT(run_for(2s), IsEmpty());
+  EXPECT_THAT(run_for(2s), ElementsAre(4));
+}
+
+TEST_F(FailureDetectorTest, GeneralOverloadEvictsNobody) {
+  slow = {1, 2, 4, 5};
+  EXPECT_THAT(run_for(60s), IsEmpty());
+  slow.clear();
+  EXPECT_THAT(run_for(60s), IsEmpty());
+}
+
+TEST_F(FailureDetectorTest, RepeatedEvictionsOfAReachableServerDoubleItsQuarantine) {
+  for (const Duration quarantine : {1s, 2s, 4s}) {
+    set_state(7, ServerState::kEvicted);
+    run_for(quarantine - 50ms);
+    EXPECT_THAT(get_observations().candidates, IsEmpty());
+    run_for(50ms);
+    EXPECT_THAT(get_observations().candidates, testing::SizeIs(1));
+    set_state(7, ServerState::kSpare);
+  }
+}
+
+TEST_F(FailureDetectorTest, OnlyAProvablyNewerIncarnationConfirmsACrash) {
+  ServerHeartbeat heartbeat{.server = make_server(2)};
+  heartbeat.server.id = ServerId{99};
+  detector.record_heartbeat(heartbeat, now);
+  EXPECT_THAT(get_observations().failures, IsEmpty());
+  heartbeat.map_version = map.version;
+  detector.record_heartbeat(heartbeat, now);
+  EXPECT_THAT(get_observations().failures,
+              ElementsAre(testing::FieldsAre(ServerId{2}, ServerState::kCrashed, testing::_)));
+}
+
+}  // namespace
+}  // namespace chainps

@@ -1,0 +1,195 @@
+#include "membership/map_decision.h"
+
+#include <gmock/gmock.h>
+
+#include "base/log.h"
+#include "unit/ring/test_maps.h"
+
+namespace chainps {
+namespace {
+
+using Numbers = std::initializer_list<uint64_t>;
+
+/// Follows range 0, whose chain starts as s1, s2, s3. Each event returns a description of the range afterwards.
+class MapDecisionTest : public testing::Test {
+ protected:
+  void start_cluster(uint32_t server_count, uint32_t spare_count = 0, uint32_t replica_count = 3) {
+    map_ = create_initial_map(make_servers(server_count, spare_count), 1, replica_count);
+  }
+
+  std::string apply_observations(const Observations& observations) {
+    if (auto decision = decide_map(map_, observations, {})) {
+      ++decision->map.version;
+      EXPECT_EQ(validate_successor_map(map_, decision->map).message, "");
+      map_ = decision->map;
+    }
+    EXPECT_FALSE(decide_map(map_, observations, {})) << "the same observations changed the map twice";
+    const RangeConfig& range = get_range();
+    std::string text = fmt::format("{}: [{}]", range.epoch, map_.format_names(range.members));
+    if (!range.joiners.empty()) text += fmt::format(" joiners [{}]", map_.format_names(range.joiners));
+    for (const auto& [server, epoch] : range.standbys)
+      text += fmt::format(" {}@{}", map_.format_names({server}), epoch);
+    if (range.rebuild) {
+      text += fmt::format(" rebuild {} from [{}]", map_.format_names({range.rebuild->target}),
+                          map_.format_names(range.rebuild->sources));
+    }
+    return range.is_lost ? text + " lost" : text;
+  }
+
+  std::string fail_servers(Numbers servers, ServerState state) {
+    Observations observations;
+    for (const ServerId server : make_ids(servers)) observations.failures.push_back({server, state});
+    return apply_observations(observations);
+  }
+  std::string crash_servers(Numbers servers) { return fail_servers(servers, ServerState::kCrashed); }
+  std::string evict_servers(Numbers servers) { return fail_servers(servers, ServerState::kEvicted); }
+  std::string admit_server(uint64_t server) { return apply_observations({.candidates = {make_server(server)}}); }
+  std::string report_phase(Numbers servers, ReplicaPhase phase) {
+    Observations observations;
+    for (const ServerId server : make_ids(servers))
+      observations.reports.insert({RangeId{0}, get_range().epoch, server, phase});
+    return apply_observations(observations);
+  }
+  std::string report_caught_up(Numbers servers) { return report_phase(servers, ReplicaPhase::kCaughtUp); }
+
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] const RangeConfig& get_range() const { return map_.ranges[0]; }
+
+ private:
+  ClusterMap map_;
+};
+
+TEST(Bootstrap, WaitsForEnoughServersAtDistinctAddresses) {
+  const ManagerSettings settings{.server_count = 3};
+  EXPECT_FALSE(decide_map({}, {.candidates = make_servers(2, 5)}, settings));
+  std::vector<ServerInfo> servers = make_servers(3, 1);
+  EXPECT_EQ(decide_map({}, {.candidates = servers}, settings).value_or(MapDecision{}).map.ranges.size(), 64);
+  servers[1].address = servers[0].address;
+  EXPECT_FALSE(decide_map({}, {.candidates = servers}, settings));
+}
+
+TEST_F(MapDecisionTest, LogsEachChangeWithItsReason) {
+  start_cluster(3, 1);
+  const auto decision = decide_map(get_map(), {.failures = {{ServerId{2}, ServerState::kEvicted, "silent"}}}, {});
+  EXPECT_THAT(decision.value_or(MapDecision{}).reasons,
+              testing::ElementsAre("server s2 evicted: silent", "server s4 takes over the tokens of s2",
+                                   "range 0 epoch 2 has members [s1, s3] and joiners [s4]: s2 failed"));
+}
+
+TEST_F(MapDecisionTest, SpareTakesTheRoleOfACrashedHead) {
+  start_cluster(4, 1);
+  EXPECT_EQ(crash_servers({1}), "2: [s2, s3] joiners [s5]");
+  EXPECT_EQ(report_caught_up({5}), "3: [s5, s2, s3]");
+  EXPECT_EQ(get_range().owner, ServerId{5});
+}
+
+TEST_F(MapDecisionTest, NextServerFillsInUntilTheEvictedOneReturns) {
+  start_cluster(4);
+  EXPECT_EQ(evict_servers({2}), "2: [s1, s3] joiners [s4] s2@2");
+  EXPECT_EQ(admit_server(2), "2: [s1, s3] joiners [s4] s2@2");
+  EXPECT_EQ(report_caught_up({4}), "3: [s1, s3, s4] joiners [s2]");
+  EXPECT_EQ(report_caught_up({2}), "4: [s1, s2, s3]");
+}
+
+TEST_F(MapDecisionTest, TwoJoinersArePromotedTogether) {
+  start_cluster(3, 2);
+  EXPECT_EQ(crash_servers({1, 3}), "2: [s2] joiners [s4, s5]");
+  EXPECT_EQ(report_caught_up({4}), "2: [s2] joiners [s4, s5]");
+  EXPECT_EQ(report_caught_up({4, 5}), "3: [s4, s2, s5]");
+}
+
+TEST_F(MapDecisionTest, CaughtUpJoinerSurvivesTheLastMember) {
+  start_cluster(3, 2);
+  crash_servers({1, 3});
+  EXPECT_EQ(apply_observations({.failures = {{ServerId{2}, ServerState::kCrashed}},
+                                .reports = {{RangeId{0}, 2, ServerId{4}, ReplicaPhase::kCaughtUp}}}),
+            "3: [s4] joiners [s5]");
+}
+
+TEST_F(MapDecisionTest, BrokenStreamStartsAnEpochThatIgnoresEarlierReports) {
+  start_cluster(4);
+  crash_servers({1});
+  EXPECT_EQ(report_phase({3}, ReplicaPhase::kStreamBroken), "3: [s2, s3] joiners [s4]");
+  EXPECT_EQ(apply_observations({.reports = {{RangeId{0}, 2, ServerId{4}, ReplicaPhase::kCaughtUp}}}),
+            "3: [s2, s3] joiners [s4]");
+}
+
+TEST_F(MapDecisionTest, OnlyAConfirmedCrashLowersTheParticipantCount) {
+  start_cluster(3);
+  EXPECT_EQ(evict_servers({1}), "1: [s1, s2, s3]");
+  EXPECT_EQ(crash_servers({1}), "2: [s2, s3]");
+  EXPECT_EQ(evict_servers({2}), "2: [s2, s3]");
+  EXPECT_EQ(admit_server(4), "3: [s3] joiners [s4] s2@3");
+  EXPECT_EQ(admit_server(2), "4: [s3] joiners [s4, s2] s2@3");
+  EXPECT_EQ(report_caught_up({2, 4}), "5: [s4, s2, s3]");
+  EXPECT_EQ(evict_servers({3}), "5: [s4, s2, s3]");
+}
+
+TEST_F(MapDecisionTest, CrashedStandbyIsDroppedWithoutAnEpoch) {
+  start_cluster(4);
+  evict_servers({1});
+  EXPECT_EQ(crash_servers({1}), "2: [s2, s3] joiners [s4]");
+  EXPECT_TRUE(get_range().joiner_history.empty());
+}
+
+TEST_F(MapDecisionTest, RebuildNeedsAJoinerOfEveryEpoch) {
+  start_cluster(6);
+  evict_servers({1});
+  EXPECT_EQ(evict_servers({4}), "3: [s2, s3] joiners [s5] s1@2");
+  crash_servers({2, 3});
+  EXPECT_EQ(admit_server(1), "3: [s2, s3] joiners [s5] s1@2");
+  EXPECT_EQ(admit_server(4), "4: [] s1@2 rebuild s1 from [s4, s5]");
+  EXPECT_EQ(report_caught_up({1}), "5: [s1] joiners [s4, s5]");
+}
+
+TEST_F(MapDecisionTest, FailedRebuildWaitsForALaterStandby) {
+  start_cluster(6);
+  evict_servers({1});
+  evict_servers({2, 3});
+  EXPECT_EQ(admit_server(1), "3: [] s1@2 s2@3 s3@3 rebuild s1 from [s4]");
+  EXPECT_EQ(report_phase({1}, ReplicaPhase::kRebuildFailed), "3: [] s1@2 s2@3 s3@3 rebuild s1 from [s4]");
+  admit_server(2);
+  EXPECT_EQ(report_phase({1}, ReplicaPhase::kRebuildFailed), "4: [] s1@2 s2@3 s3@3 rebuild s2 from []");
+}
+
+TEST_F(MapDecisionTest, RangeIsLostOnlyWhenNoReplicaCanReturn) {
+  start_cluster(6);
+  evict_servers({1, 2, 3});
+  EXPECT_EQ(crash_servers({1, 2}), "1: [s1, s2, s3]");
+  EXPECT_EQ(crash_servers({3}), "1: [s1, s2, s3] lost");
+  EXPECT_EQ(admit_server(7), "1: [s1, s2, s3] lost");
+}
+
+TEST_F(MapDecisionTest, RangeIsLostWithTheOnlyJoinerLog) {
+  start_cluster(6);
+  evict_servers({1});
+  EXPECT_EQ(crash_servers({2, 3, 4}), "2: [s2, s3] joiners [s4] s1@2 lost");
+  EXPECT_EQ(admit_server(1), "2: [s2, s3] joiners [s4] s1@2 lost");
+}
+
+TEST_F(MapDecisionTest, SupportsFewerReplicas) {
+  start_cluster(3, 0, 2);
+  EXPECT_EQ(evict_servers({1}), "2: [s2] joiners [s3] s1@2");
+  EXPECT_EQ(report_caught_up({3}), "3: [s2, s3]");
+  start_cluster(3, 0, 1);
+  EXPECT_EQ(evict_servers({1}), "1: [s1]");
+  EXPECT_EQ(crash_servers({1}), "1: [s1] lost");
+}
+
+TEST_F(MapDecisionTest, MapDoesNotGrowWithFailures) {
+  start_cluster(4);
+  evict_servers({1});
+  for (int count = 0; count < 100; ++count) report_phase({3}, ReplicaPhase::kStreamBroken);
+  EXPECT_EQ(get_range().joiner_history.size(), 1);
+  start_cluster(3);
+  for (uint64_t server = 4; server < 100; ++server) {
+    evict_servers({server - 1});
+    admit_server(server);
+    report_caught_up({server});
+  }
+  EXPECT_EQ(get_range().members, make_ids({1, 2, 99}));
+  EXPECT_EQ(get_map().servers.size(), 3 + kMaxRetainedDeadServers);
+}
+
+}  // namespace
+}  // namespace chainps
