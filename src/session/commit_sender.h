@@ -10,21 +10,18 @@ namespace chainps {
 /// it is sent alone only to the ranges for which no request follows shortly.
 class CommitSender final : public RequestGroup {
  public:
-  CommitSender(Router& router, WorkerId worker);
+  explicit CommitSender(Router& router);
 
   /// Records that the ranges in `arc` need the router's current commit.
   void require_commit(const Arc& arc);
   void schedule_commits();
   /// Returns a kCommit request for each range that has not confirmed the commit that it needs.
   [[nodiscard]] std::vector<Buffer> build_flush_requests() const;
-  void stop() { timer_.cancel(); }
 
  private:
   void handle_reply(const Reply& /*reply*/) override {}
   void send_commits();
-  [[nodiscard]] Buffer build_request(const Arc& arc) const;
 
-  WorkerId worker_;
   Timer timer_;
 };
 

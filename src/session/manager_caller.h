@@ -64,6 +64,7 @@ class ManagerCaller final : private ConnectionHandler {
   void send_frame(Manager& manager, Buffer frame);
   void send_call(Call& call);
   void schedule_retry(Call& call, std::string_view cause);
+  void set_deadline(Call& call, Duration delay);
 
   Transport& transport_;
   MapHandler map_handler_;

@@ -28,25 +28,25 @@ class PushPipeline {
     void handle_reply(const Reply& reply) override { pipeline.handle_stage_reply(*this, reply); }
 
     PushPipeline& pipeline;
-    std::vector<Buffer> fragments;  // Empty if the entry only waits for its turn to report `refusal`.
+    std::vector<Buffer> fragments;  // Empty if the entry only waits for its turn to report `outcome`.
     uint64_t step;
     Completion completion;
     uint64_t sequence = 0;  // 0 until the push is sent under the current ballot.
-    Status refusal;
+    Status outcome;         // While there are fragments, a refusal that recovery may still overrule.
   };
 
   void handle_stage_reply(Push& push, const Reply& reply);
+  [[nodiscard]] bool is_active() const { return is_open_ && stop_reason_.is_ok() && !recovery_.has_pending_requests(); }
   void advance_window();
   void send_push(Push& push);
   void commit_push(const Push& push);
-  void complete_first_push(const Status& status);
+  void complete_first_push();
   void start_recovery();
   void handle_recovery(const Status& status);
   void apply_recovery(Push& push);
   void send_heartbeats();
 
   Router& router_;
-  WorkerId worker_;
   Atomicity atomicity_;
   Completion handle_state_;
   Recovery recovery_;
@@ -56,6 +56,7 @@ class PushPipeline {
   uint64_t last_sequence_ = 0;
   uint64_t heartbeat_sequence_ = 0;  // The value of last_sequence_ one heartbeat interval ago.
   bool is_open_ = false;
+  bool is_advancing_ = false;
   Status stop_reason_;
   Timer heartbeat_timer_;
 };

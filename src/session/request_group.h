@@ -18,8 +18,11 @@ struct Reply {
   Arc arc;  // Of the range that answered.
   uint64_t tag = 0;
   LogIndex index = 0;
-  std::span<const std::byte> body;  // Well formed for the operation and the status.
+  std::span<const std::byte> body;  // Well formed for the operation and the status. A pull's has no padding.
 };
+
+/// Returns a request without a body. The default arc is the whole ring.
+inline Buffer make_request(const RequestHeader& header) { return allocate_frame(header, 0); }
 
 /// Requests that are awaited and cancelled together. The router must outlive it.
 class RequestGroup {
@@ -30,7 +33,7 @@ class RequestGroup {
   RequestGroup& operator=(const RequestGroup&) = delete;
 
   /// Sends `request` after `delay` to every range in its arc (if it has rows, to those that hold one), each of which
-  /// produces a reply with `tag`. The router fills in the addressing, and the commit unless the operation is kResolve.
+  /// produces a reply with `tag`. The router fills in the addressing.
   void send_request(Buffer request, uint64_t tag = 0, Duration delay = {});
   /// Stops the retries, and discards the replies that still arrive.
   void cancel_requests();

@@ -17,6 +17,7 @@ struct PendingRequest {
   Operation operation{};
   bool was_sent = false;
   uint32_t range_index = 0;
+  Epoch epoch = 0;
   uint32_t refusal_count = 0;  // Both counts restart with each epoch.
   uint32_t timeout_count = 0;
   size_t value_bytes = 0;        // That the reply to a kPull must have.
@@ -24,6 +25,8 @@ struct PendingRequest {
   uint64_t commit_sequence = 0;  // Every transmission carried at least this commit.
   TimePoint send_time;           // Of the transmission that awaits a reply; TimePoint::max() during a backoff.
   TimePoint deadline;            // Of the next transmission.
+
+  [[nodiscard]] bool is_in_flight() const { return send_time != TimePoint::max(); }
 };
 
 /// The unanswered requests of a router, in reused slots. References stay valid while requests are inserted.

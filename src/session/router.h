@@ -12,6 +12,7 @@ namespace chainps {
 
 struct RouterOptions {
   ClientId client{};  // 0: a random id with kToolClientBit.
+  WorkerId worker{};  // Of kStage, kPull and kCommit requests.
   bool coalesce = true;
   ManagerCaller* managers = nullptr;  // The fallback source of maps. Its owner passes them to update_map().
   /// Called when the servers turn out to belong to another cluster. It must not destroy the router.
@@ -32,8 +33,9 @@ class Router final : private ConnectionHandler {
   [[nodiscard]] RouteTable& get_routes() { return routes_; }
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
   [[nodiscard]] const Commit& get_commit() const { return commit_; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
-  /// Every later transmission carries `commit`.
+  /// Every later transmission of a kStage, kPull or kCommit request carries `commit`.
   void set_commit(const Commit& commit) { commit_ = commit; }
   /// Lets the router create `table` on the ranges that lack it. Call it before a request names the table.
   void add_table(const TableRecord& table) { tables_.try_emplace(table.id, table); }
@@ -53,6 +55,8 @@ class Router final : private ConnectionHandler {
 
   // router.cc: sending and resending.
   void submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay);
+  void insert_request(PendingRequest request, Duration delay);
+  void reroute_request(PendingRequest& request);
   void cancel_requests(const RequestGroup& group);
   void abandon_request(PendingRequest& request);
   void transmit_request(PendingRequest& request);
@@ -68,12 +72,15 @@ class Router final : private ConnectionHandler {
   void handle_close(ConnectionId connection, CloseReason reason) override;
   /// Returns false if `frame` is malformed.
   bool handle_reply(ConnectionId connection, const Buffer& frame);
+  bool handle_refusal(ConnectionId connection, PendingRequest& request, const Buffer& frame);
   void complete_request(PendingRequest& request, LogIndex index, std::span<const std::byte> body);
   void fail_request(PendingRequest& request, Status status, std::span<const std::byte> body = {});
-  void create_table(PendingRequest& request, const TableRecord& table);
+  void handle_missing_table(PendingRequest& request, TableId table, bool is_dropped);
 
   Transport& transport_;
   std::function<void(const Status&)> handle_failure_;
+  WorkerId worker_;
+  bool is_stopped_ = false;
   RouteTable routes_;
   MapFetcher map_fetcher_;
   RequestTable requests_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -36,6 +37,10 @@ class RowPartition {
   [[nodiscard]] std::span<const Row> get_rows() const { return rows_; }
   [[nodiscard]] std::span<const Fragment> get_fragments() const { return fragments_; }
   [[nodiscard]] const SectionHeader& get_section(const Row& row) const { return parts_[row.part_index].section; }
+  /// Returns the size of the row's id and values.
+  [[nodiscard]] size_t get_row_bytes(const Row& row) const {
+    return sizeof(row.id) + get_section(row).dim * sizeof(float);
+  }
 
   /// Calls `visitor` with the index in the part's ids of each later occurrence of `row`, in increasing order.
   template <class Visitor>

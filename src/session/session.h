@@ -82,12 +82,12 @@ class Session {
   template <class CallType, class... Arguments>
   void call_ranges(CallId call, Continuation next, Arguments&&... arguments);
   template <class Response, class Request, class Handler>
-  void call_manager(CallId call, const Request& request, Handler handle_success);
+  void call_manager(CallId call, const Request& request, Handler handler);
 
   Transport& transport_;
   SessionOptions options_;
   WorkerId worker_{};
-  Status stop_reason_;
+  Status stop_reason_;  // Refuses new calls.
   ManagerCaller managers_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<PushPipeline> pipeline_;

@@ -1,0 +1,40 @@
+#include "session/map_fetcher.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr uint64_t kPollsPerManagerPoll = 8;
+
+}  // namespace
+
+MapFetcher::MapFetcher(Transport& transport, RouteTable& routes, ManagerCaller* managers)
+    : transport_(transport), routes_(routes), managers_(managers), timer_(transport, [this] { poll_map(); }) {}
+
+void MapFetcher::handle_announcement(ConnectionId sender, MapVersion version) {
+  const MapVersion known_version = routes_.get_map().version;
+  if (version <= std::max(known_version, announced_version_)) return;
+  announced_version_ = version;
+  transport_.send_frame(sender, encode_message(MapRequest{known_version}));
+  timer_.fire_within(kPollInterval);
+}
+
+void MapFetcher::schedule_poll() {
+  is_poll_scheduled_ = true;
+  timer_.fire_within(kPollInterval);
+}
+
+void MapFetcher::poll_map() {
+  const MapVersion known_version = routes_.get_map().version;
+  const bool is_outdated = known_version < announced_version_;
+  if (!std::exchange(is_poll_scheduled_, false) && !is_outdated) return;
+  if (is_outdated) timer_.fire_within(kPollInterval);
+
+  if (++poll_count_ % kPollsPerManagerPoll == 0 && managers_ != nullptr) {
+    managers_->request_map(known_version);
+  } else {
+    routes_.send_to_random_peer(encode_message(MapRequest{known_version}));
+  }
+}
+
+}  // namespace chainps

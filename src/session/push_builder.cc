@@ -1,0 +1,99 @@
+#include "session/push_builder.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/log.h"
+#include "base/value_check.h"
+#include "session/row_partition.h"
+
+namespace chainps {
+namespace {
+
+using Row = RowPartition::Row;
+
+RowPartition partition_rows(const RangeIndex& ranges, std::span<const PushPart> parts) {
+  std::vector<RowPartition::Part> id_parts;
+  id_parts.reserve(parts.size());
+  for (const PushPart& part : parts) {
+    const TableSpec& spec = part.table->spec;
+    const float learning_rate = part.learning_rate.value_or(spec.optimizer.learning_rate);
+    id_parts.push_back(
+        {{.table = part.table->id, .kind = part.kind, .dim = spec.dim, .learning_rate = learning_rate}, part.ids});
+  }
+  return {ranges, id_parts};
+}
+
+void check_push_size(const RowPartition& partition) {
+  size_t byte_count = 0;
+  for (const Row& row : partition.get_rows()) byte_count += partition.get_row_bytes(row);
+  if (byte_count > kMaxPayloadBytes) {
+    throw_error(StatusCode::kInvalidArgument, "the push has {} bytes of distinct ids and values, and the limit is {}",
+                byte_count, kMaxPayloadBytes);
+  }
+}
+
+void merge_row(const RowPartition& partition, const Row& row, const PushPart& part, std::span<float> output) {
+  const auto first = get_matrix_row(part.values, row.id_index, output.size());
+  std::fill(std::copy(first.begin(), first.end(), output.begin()), output.end(), 0.0F);
+  partition.for_each_duplicate(row, [&](uint32_t id_index) {
+    const auto duplicate = get_matrix_row(part.values, id_index, output.size());
+    if (part.kind == SectionKind::kAssign) {
+      std::copy(duplicate.begin(), duplicate.end(), output.begin());
+    } else {
+      std::transform(duplicate.begin(), duplicate.end(), output.begin(), output.begin(), std::plus());
+    }
+  });
+}
+
+// `rows` are those of `section`.
+void check_values(const Section& section, std::span<const Row> rows, const PushPart& part) {
+  const std::optional<size_t> index = find_invalid_value(section.values);
+  if (!index) return;
+  const size_t dim = section.header.dim;
+  const Row& row = rows[*index / dim];
+  const std::string location =
+      part.table->spec.tensor_shape.empty()
+          ? fmt::format("id {}, column {} (after duplicate ids are merged)", row.id, *index % dim)
+          : fmt::format("element {}", row.id_index * dim + *index % dim);
+  throw_error(StatusCode::kInvalidArgument,
+              "table {:?}: the value of {} is {}; NaN, infinity and values whose square overflows float32 are invalid",
+              part.table->spec.name, location, section.values[*index]);
+}
+
+Buffer build_placeholder(const RangeIndex& ranges) {
+  const uint64_t id = 0;
+  const RowPartition::Part part{{.table = kPlaceholderTable, .kind = SectionKind::kGradients}, {&id, 1}};
+  const RowPartition partition(ranges, {&part, 1});
+  return partition.build_request(
+      {.operation = Operation::kStage, .arc = partition.get_fragments()[0].arc, .total_row_count = 1},
+      partition.get_rows());
+}
+
+}  // namespace
+
+std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts) {
+  const RowPartition partition = partition_rows(ranges, parts);
+  if (partition.get_rows().empty()) return {build_placeholder(ranges)};
+  check_push_size(partition);
+
+  std::vector<Buffer> requests;
+  requests.reserve(partition.get_fragments().size());
+  for (const RowPartition::Fragment& fragment : partition.get_fragments()) {
+    std::span<const Row> rows = partition.get_rows().subspan(fragment.first_row, fragment.row_count);
+    requests.push_back(partition.build_request(
+        {.operation = Operation::kStage, .arc = fragment.arc, .total_row_count = partition.get_rows().size()}, rows));
+    for_each_section(requests.back(), [&](const Section& section) {
+      const PushPart& part = parts[rows.front().part_index];
+      const size_t dim = section.header.dim;
+      for (size_t index = 0; index < section.ids.size(); ++index) {
+        merge_row(partition, rows[index], part, section.values.subspan(index * dim, dim));
+      }
+      check_values(section, rows, part);
+      rows = rows.subspan(section.ids.size());
+    });
+  }
+  return requests;
+}
+
+}  // namespace chainps

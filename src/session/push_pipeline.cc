@@ -1,0 +1,160 @@
+#include "session/push_pipeline.h"
+
+#include "base/test_hooks.h"
+#include "session/backoff.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kClientHeartbeatInterval = kOwnerSilenceTimeout / 5;
+constexpr Backoff kPreemptionBackoff{1ms, 20ms};
+
+}  // namespace
+
+PushPipeline::Push::Push(PushPipeline& pipeline, std::vector<Buffer> fragments, uint64_t step, Completion completion)
+    : RequestGroup(pipeline.router_),
+      pipeline(pipeline),
+      fragments(std::move(fragments)),
+      step(step),
+      completion(std::move(completion)) {}
+
+PushPipeline::PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, Atomicity atomicity,
+                           Completion handle_state)
+    : router_(router),
+      atomicity_(atomicity),
+      handle_state_(std::move(handle_state)),
+      recovery_(router, worker, owner, [this](const Status& status) { handle_recovery(status); }),
+      commit_sender_(router),
+      heartbeat_timer_(router.get_transport(), [this] { send_heartbeats(); }) {
+  recovery_.start_attempt();
+}
+
+void PushPipeline::submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion) {
+  if (!stop_reason_.is_ok()) return completion(stop_reason_);
+  pushes_.emplace_back(*this, std::move(fragments), step, std::move(completion));
+  advance_window();
+}
+
+void PushPipeline::await_pushes(Completion completion) { submit_push({}, 0, std::move(completion)); }
+
+void PushPipeline::stop(const Status& reason) {
+  if (stop_reason_.is_ok()) stop_reason_ = reason;
+  recovery_.cancel_requests();
+  while (!pushes_.empty()) {
+    pushes_.front().outcome = stop_reason_;
+    complete_first_push();
+  }
+}
+
+void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {
+  if (reply.status.code == StatusCode::kDataLoss) return handle_state_(reply.status);
+  if (reply.status.code == StatusCode::kConflict) {
+    record_probe("worker_fenced");
+    return start_recovery();
+  }
+  if (!reply.status.is_ok()) {
+    record_probe("push_refused");
+    push.outcome = reply.status;
+    // Another transmission of the refused fragment may be staged, so only recovery can declare the push failed.
+    if (atomicity_ == Atomicity::kPush) return start_recovery();
+  }
+  if (!push.has_pending_requests()) advance_window();
+}
+
+void PushPipeline::advance_window() {
+  // The outer call also handles the pushes that a completion submits.
+  if (std::exchange(is_advancing_, true)) return;
+  while (is_active() && !pushes_.empty()) {
+    const Push& push = pushes_.front();
+    if (!push.fragments.empty()) {
+      if (push.sequence == 0 || push.has_pending_requests()) break;
+      commit_push(push);
+    }
+    complete_first_push();
+  }
+  is_advancing_ = false;
+
+  const uint64_t max_sequence = router_.get_commit().sequence + kMaxPendingPushes;
+  while (is_active() && sent_count_ < pushes_.size() && last_sequence_ < max_sequence) {
+    send_push(pushes_[sent_count_++]);
+  }
+}
+
+void PushPipeline::send_push(Push& push) {
+  if (push.fragments.empty()) return;
+  push.sequence = ++last_sequence_;
+  for (const Buffer& fragment : push.fragments) {
+    auto& header = get_header<RequestHeader>(fragment);
+    header.flags = atomicity_ == Atomicity::kRange ? kApplyOnArrival : 0;
+    header.ballot = recovery_.get_ballot();
+    header.sequence = push.sequence;
+    header.step = push.step;
+    push.send_request(fragment);
+  }
+  heartbeat_timer_.fire_within(kClientHeartbeatInterval);
+}
+
+void PushPipeline::commit_push(const Push& push) {
+  router_.set_commit({push.sequence, push.step});
+  if (atomicity_ == Atomicity::kRange) return;
+  for (const Buffer& fragment : push.fragments) commit_sender_.require_commit(get_header<RequestHeader>(fragment).arc);
+  commit_sender_.schedule_commits();
+}
+
+void PushPipeline::complete_first_push() {
+  const Completion completion = std::move(pushes_.front().completion);
+  const Status outcome = std::move(pushes_.front().outcome);
+  pushes_.pop_front();
+  if (sent_count_ > 0) --sent_count_;
+  completion(outcome);
+}
+
+void PushPipeline::start_recovery() {
+  for (Push& push : pushes_) push.cancel_requests();
+  recovery_.start_attempt();
+}
+
+void PushPipeline::handle_recovery(const Status& status) {
+  if (status.code == StatusCode::kConflict) {
+    return recovery_.start_attempt(
+        kPreemptionBackoff.draw_delay(router_.get_transport(), recovery_.get_attempt_count()));
+  }
+  if (!status.is_ok()) return handle_state_(status);
+
+  router_.set_commit(recovery_.get_commit());
+  last_sequence_ = recovery_.get_commit().sequence;
+  sent_count_ = 0;
+  for (Push& push : pushes_) {
+    if (push.sequence != 0) apply_recovery(push);
+  }
+  if (!std::exchange(is_open_, true)) handle_state_({});
+  advance_window();
+}
+
+// Decides a push that was sent under the previous ballot, or prepares to send it again.
+void PushPipeline::apply_recovery(Push& push) {
+  if (std::exchange(push.sequence, 0) <= recovery_.get_commit().sequence) {
+    push.outcome = {};
+  } else if (atomicity_ == Atomicity::kRange) {
+    // Recovery has erased the record of which ranges applied it, so a retry could apply it twice.
+    push.outcome = {StatusCode::kConflict,
+                    "a recovery interrupted the push; with atomicity \"range\" it may be partly applied"};
+  } else if (push.outcome.is_ok()) {
+    record_probe("push_resent_after_recovery");
+    // The transport may still hold the earlier transmission.
+    for (Buffer& fragment : push.fragments) fragment = Buffer::copy_from(fragment.get_bytes());
+    return;
+  }
+  push.fragments.clear();
+}
+
+// While a push waits for one range, the other ranges must not report its fragments as abandoned.
+void PushPipeline::send_heartbeats() {
+  if (pushes_.empty()) return;
+  if (router_.get_commit().sequence < std::exchange(heartbeat_sequence_, last_sequence_)) {
+    router_.get_routes().send_to_all_peers(encode_message(ClientHeartbeat{}));
+  }
+  heartbeat_timer_.fire_within(kClientHeartbeatInterval);
+}
+
+}  // namespace chainps

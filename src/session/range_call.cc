@@ -1,0 +1,43 @@
+#include "session/range_call.h"
+
+#include "wire/codec.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kBarrierPollInterval = 5ms;
+
+}  // namespace
+
+void RangeCall::start() {
+  send_requests();
+  finish_if_idle({});
+}
+
+void RangeCall::handle_reply(const Reply& reply) {
+  if (reply.status.is_ok()) {
+    handle_success(reply);
+  } else {
+    cancel_requests();
+  }
+  finish_if_idle(reply.status);
+}
+
+void RangeCall::finish_if_idle(const Status& status) {
+  if (!has_pending_requests()) std::exchange(completion_, nullptr)(status);
+}
+
+void BatchCall::send_requests() {
+  for (Buffer& request : requests_) send_request(std::move(request));
+}
+
+void BarrierCall::send_requests() { send_request(make_request({.operation = Operation::kBarrier})); }
+
+// A poll's tag is the index of the range's first barrier.
+void BarrierCall::handle_success(const Reply& reply) {
+  const LogIndex first_index = reply.tag != 0 ? reply.tag : reply.index;
+  if (decode_value<BarrierReply>(reply.body)->oldest_staged_index > first_index) return;
+  send_request(make_request({.operation = Operation::kBarrier, .arc = reply.arc}), first_index, kBarrierPollInterval);
+}
+
+}  // namespace chainps

@@ -1,0 +1,70 @@
+#include "session/recovery.h"
+
+#include "base/test_hooks.h"
+#include "session/router.h"
+
+namespace chainps {
+
+void Recovery::start_attempt(Duration delay) {
+  ++attempt_count_;
+  ballot_ = {++highest_round_, get_router().get_routes().get_hello().client};
+  phase_ = Phase::kFencing;
+  commit_ = {};
+  staged_.clear();
+  const RequestHeader header{.operation = Operation::kFence, .worker = worker_, .ballot = ballot_};
+  send_request(encode_frame(header, FenceRequest{owner_}), 0, delay);
+}
+
+void Recovery::handle_reply(const Reply& reply) {
+  if (reply.status.code == StatusCode::kConflict) {
+    // The remaining replies are awaited, so that the next ballot exceeds those of all ranges.
+    highest_round_ = std::max(highest_round_, decode_value<Ballot>(reply.body)->round);
+    phase_ = Phase::kPreempted;
+  } else if (!reply.status.is_ok()) {
+    return finish_attempt(reply.status);
+  } else if (phase_ == Phase::kFencing) {
+    add_fence_reply(*decode_value<FenceReply>(reply.body));
+  }
+  if (has_pending_requests()) return;
+
+  switch (phase_) {
+    case Phase::kFencing:
+      return resolve_pushes();
+    case Phase::kPreempted:
+      record_probe("recovery_preempted");
+      return finish_attempt({StatusCode::kConflict, "a higher ballot preempted the recovery"});
+    case Phase::kResolving:
+      return finish_attempt({});
+  }
+}
+
+// The router delivers replies whose arcs cover the ring exactly once, so no row is counted twice.
+void Recovery::add_fence_reply(const FenceReply& reply) {
+  if (reply.commit.sequence >= commit_.sequence) commit_ = reply.commit;
+  for (StagedSummary fragment : reply.staged) {
+    StagedSummary& push = staged_[fragment.sequence];
+    fragment.row_count += push.row_count;
+    push = fragment;
+  }
+}
+
+void Recovery::resolve_pushes() {
+  for (const auto& [sequence, push] : staged_) {
+    if (sequence == commit_.sequence + 1 && push.row_count == push.total_row_count) {
+      record_probe("recovery_completed_push");
+      commit_ = {sequence, push.step};
+    } else if (sequence > commit_.sequence) {
+      record_probe("recovery_dropped_push");
+    }
+  }
+  phase_ = Phase::kResolving;
+  send_request(
+      make_request({.operation = Operation::kResolve, .worker = worker_, .ballot = ballot_, .commit = commit_}));
+}
+
+void Recovery::finish_attempt(const Status& status) {
+  cancel_requests();
+  Completion{handler_}(status);  // A copy, because the handler may destroy this object.
+}
+
+}  // namespace chainps

@@ -1,0 +1,113 @@
+#include "session/route_table.h"
+
+#include <iterator>
+
+#include "base/containers.h"
+#include "wire/codec.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kReconnectDelay = 100ms;
+
+}  // namespace
+
+RouteTable::RouteTable(Transport& transport, ConnectionHandler& handler, const ClientHello& hello,
+                       const ClusterMap& map)
+    : transport_(transport), handler_(handler), hello_(hello) {
+  adopt_map(map);
+}
+
+void RouteTable::adopt_map(const ClusterMap& map) {
+  const bool has_split = map.ranges.size() != routes_.size();  // Ranges never merge.
+  std::map<PeerKey, Peer> unused_peers = std::exchange(peers_, {});
+  std::vector<Route> routes;
+  routes.reserve(map.ranges.size());
+  for (const RangeConfig& range : map.ranges) {
+    Route& route = routes.emplace_back();
+    for (const ServerId member : range.members) {
+      const ServerInfo& server = map.find_server(member)->info;
+      const PeerKey key{member, range.get_thread_index(server)};
+      peers_.insert(unused_peers.extract(key));  // Pointers to the peer stay valid.
+      const auto [position, is_new] = peers_.try_emplace(key);
+      if (is_new) position->second.endpoint = {server.address, key.second};
+      route.members.push_back(&position->second);
+    }
+    if (routes_.empty()) continue;
+
+    Route& previous = routes_[range_index_->find_range_index(range.arc.first)];
+    route.progress = previous.progress;
+    // After a split, the request that carries the commit may have no row in this half.
+    if (has_split) route.progress.sent_commit = route.progress.confirmed_commit;
+    if (!route.members.empty() && contains_value(route.members.front()->connections, previous.head_connection)) {
+      route.head_connection = std::exchange(previous.head_connection, {});
+    }
+  }
+
+  for (auto& [key, peer] : unused_peers) close_peer(peer);
+  if (has_split) range_index_ = std::make_shared<RangeIndex>(map);
+  routes_ = std::move(routes);
+  map_ = map;
+}
+
+ConnectionId RouteTable::connect_route(Route& route) {
+  for (size_t index = route.members.size() - 1; index > 0; --index) {
+    Peer& peer = *route.members[index];
+    if (peer.connections.empty() && peer.reconnect_time <= transport_.get_time()) open_connection(peer);
+  }
+  if (route.head_connection == ConnectionId{}) route.head_connection = select_head_connection(*route.members.front());
+  return route.head_connection;
+}
+
+bool RouteTable::remove_connection(ConnectionId connection) {
+  const auto [peer, was_open] = connections_.extract(connection).mapped();
+  std::erase(peer->connections, connection);
+  if (!was_open) peer->reconnect_time = transport_.get_time() + kReconnectDelay;
+  for (Route& route : routes_) {
+    if (route.head_connection == connection) route.head_connection = {};
+  }
+  return was_open;
+}
+
+void RouteTable::close_connections() {
+  for (auto& [key, peer] : peers_) close_peer(peer);
+  for (Route& route : routes_) route.head_connection = {};
+}
+
+void RouteTable::send_to_random_peer(const Buffer& frame) {
+  if (peers_.empty()) return;
+  const Peer& peer = std::next(peers_.begin(), transport_.generate_random() % peers_.size())->second;
+  if (!peer.connections.empty()) transport_.send_frame(peer.connections.front(), frame);
+}
+
+void RouteTable::send_to_all_peers(const Buffer& frame) {
+  for (const auto& [key, peer] : peers_) {
+    if (!peer.connections.empty()) transport_.send_frame(peer.connections.front(), frame);
+  }
+}
+
+ConnectionId RouteTable::open_connection(Peer& peer) {
+  const ConnectionId connection = transport_.open_connection(peer.endpoint, handler_);
+  if (!hello_.coalesce) transport_.set_send_mode(connection, SendMode::kImmediate);
+  transport_.send_frame(connection, encode_message(hello_));
+  peer.connections.push_back(connection);
+  connections_[connection] = {&peer};
+  return connection;
+}
+
+// Without coalescing, a connection carries the requests of at most one range.
+ConnectionId RouteTable::select_head_connection(Peer& head) {
+  for (const ConnectionId connection : head.connections) {
+    if (hello_.coalesce || find_element(routes_, connection, &Route::head_connection) == nullptr) return connection;
+  }
+  return open_connection(head);
+}
+
+void RouteTable::close_peer(Peer& peer) {
+  for (const ConnectionId connection : std::exchange(peer.connections, {})) {
+    transport_.close_connection(connection);
+    connections_.erase(connection);
+  }
+}
+
+}  // namespace chainps

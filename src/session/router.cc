@@ -1,0 +1,204 @@
+#include "session/router.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "session/backoff.h"
+#include "wire/sections.h"
+
+namespace chainps {
+namespace {
+
+constexpr Backoff kRefusalBackoff{2ms, 200ms};
+constexpr Duration kMinTimeout = 300ms;
+constexpr Duration kMaxTimeout = 5s;
+/// A timeout causes no duplicate while the connection to the head has more than this queued.
+constexpr size_t kMaxQueuedBytes = 256 * kKiB;
+/// After a timeout, replies return through the head for this long, or until the tail is heard.
+constexpr Duration kRelayDuration = 10s;
+/// A request that is unanswered for this long makes the client poll for a newer map.
+constexpr Duration kStallThreshold = 100ms;
+/// One timer serves all requests. It scans them at least this often, and at most once per kMinScanInterval.
+constexpr Duration kMaxScanInterval = 50ms;
+constexpr Duration kMinScanInterval = 1ms;
+
+ClientId select_client_id(Transport& transport, ClientId client) {
+  return client != ClientId{} ? client : ClientId{transport.generate_random() | kToolClientBit};
+}
+
+bool has_sections(Operation operation) { return operation == Operation::kStage || operation == Operation::kPull; }
+
+bool carries_commit(Operation operation) { return has_sections(operation) || operation == Operation::kCommit; }
+
+size_t count_pulled_bytes(const Buffer& request) {
+  size_t value_count = 0;
+  for_each_section(request, [&](const Section& section) { value_count += section.ids.size() * section.header.dim; });
+  return value_count * sizeof(float);
+}
+
+void count_transmission(const PendingRequest& request, ClientCounters& counters) {
+  if (request.was_sent) {
+    ++counters.retry_count;
+  } else if (request.operation == Operation::kStage) {
+    ++counters.update_message_count;
+  } else if (request.operation == Operation::kPull) {
+    ++counters.pull_message_count;
+  } else if (request.operation == Operation::kCommit) {
+    ++counters.commit_message_count;
+  }
+}
+
+}  // namespace
+
+Router::Router(Transport& transport, const ClusterMap& map, RouterOptions options)
+    : transport_(transport),
+      handle_failure_(std::move(options.handle_failure)),
+      worker_(options.worker),
+      routes_(transport, *this, {map.cluster_id, select_client_id(transport, options.client), options.coalesce}, map),
+      map_fetcher_(transport, routes_, options.managers),
+      timer_(transport, [this] { handle_timer(); }) {}
+
+void Router::update_map(const ClusterMap& map) {
+  const ClusterMap& current = routes_.get_map();
+  if (map.cluster_id != current.cluster_id) {
+    return handle_failure_(make_status(StatusCode::kWrongCluster, "the cluster id has changed from {:016x} to {:016x}",
+                                       to_underlying(current.cluster_id), to_underlying(map.cluster_id)));
+  }
+  if (map.version <= current.version || !validate_successor_map(current, map).is_ok()) return;
+  routes_.adopt_map(map);
+  requests_.for_each_request([this](PendingRequest& request) { reroute_request(request); });
+}
+
+void Router::stop() {
+  is_stopped_ = true;
+  requests_.for_each_request([this](PendingRequest& request) { requests_.erase_request(request); });
+  routes_.close_connections();
+  map_fetcher_.stop();
+}
+
+void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay) {
+  if (is_stopped_) return;
+  const RequestHeader header = get_header<RequestHeader>(frame);
+  routes_.for_each_range(header.arc, [&](uint32_t range_index) {
+    const RangeConfig& range = routes_.get_map().ranges[range_index];
+    Buffer part = range.arc == header.arc ? std::exchange(frame, {}) : restrict_request(frame, range.id, range.arc);
+    if (has_sections(header.operation) && get_body<RequestHeader>(part).empty()) return;
+    insert_request({.group = &group,
+                    .frame = std::move(part),
+                    .tag = tag,
+                    .arc = range.arc,
+                    .operation = header.operation,
+                    .range_index = range_index,
+                    .epoch = range.epoch},
+                   delay);
+  });
+}
+
+void Router::insert_request(PendingRequest request, Duration delay) {
+  RangeProgress& progress = routes_.get_route(request.range_index).progress;
+  if (request.operation == Operation::kPull) {
+    request.value_bytes = count_pulled_bytes(request.frame);
+    request.minimum_index = progress.highest_index;
+  }
+  if (carries_commit(request.operation)) request.commit_sequence = progress.sent_commit = commit_.sequence;
+
+  PendingRequest& inserted = requests_.insert_request(std::move(request));
+  if (delay > Duration{}) return delay_request(inserted, delay);
+  transmit_request(inserted);
+}
+
+void Router::reroute_request(PendingRequest& request) {
+  request.range_index = routes_.get_range_index()->find_range_index(request.arc.first);
+  const RangeConfig& range = routes_.get_map().ranges[request.range_index];
+  if (range.arc != request.arc) {
+    record_probe("request_divided_after_split");
+    const PendingRequest original = request;
+    requests_.erase_request(request);
+    submit_request(*original.group, original.frame, original.tag, {});
+  } else if (range.epoch != request.epoch) {
+    request.epoch = range.epoch;
+    request.refusal_count = request.timeout_count = 0;
+    transmit_request(request);
+  }
+}
+
+void Router::cancel_requests(const RequestGroup& group) {
+  requests_.for_each_request([&](PendingRequest& request) {
+    if (request.group == &group) abandon_request(request);
+  });
+}
+
+void Router::abandon_request(PendingRequest& request) {
+  RangeProgress& progress = routes_.get_route(request.range_index).progress;
+  progress.sent_commit = progress.confirmed_commit;
+  requests_.erase_request(request);
+}
+
+void Router::transmit_request(PendingRequest& request) {
+  const RangeConfig& range = routes_.get_map().ranges[request.range_index];
+  RouteTable::Route& route = routes_.get_route(request.range_index);
+  if (range.is_lost || route.members.empty()) return schedule_retry(request);
+
+  count_transmission(request, counters_);
+  // The transport may still hold the earlier transmission.
+  if (std::exchange(request.was_sent, true)) request.frame = Buffer::copy_from(request.frame.get_bytes());
+  request.send_time = transport_.get_time();
+  restart_timeout(request);
+
+  auto& header = get_header<RequestHeader>(request.frame);
+  header.range = range.id;
+  header.epoch = range.epoch;
+  header.client = routes_.get_hello().client;
+  header.request_id = request.id;
+  header.flags &= ~kReplyThroughHead;
+  const bool is_tail_silent = request.timeout_count > 0 || route.members.back()->relay_end_time > request.send_time;
+  if (is_tail_silent || request.operation == Operation::kDigest) header.flags |= kReplyThroughHead;
+  if (carries_commit(request.operation)) {
+    header.worker = worker_;
+    header.commit = commit_;
+  }
+  transport_.send_frame(routes_.connect_route(route), request.frame);
+}
+
+void Router::delay_request(PendingRequest& request, Duration delay) {
+  request.send_time = TimePoint::max();
+  request.deadline = transport_.get_time() + delay;
+  timer_.fire_within(delay);
+}
+
+void Router::schedule_retry(PendingRequest& request) {
+  delay_request(request, kRefusalBackoff.draw_delay(transport_, request.refusal_count++));
+  map_fetcher_.schedule_poll();
+}
+
+void Router::restart_timeout(PendingRequest& request) {
+  const Backoff timeout{kMinTimeout + 2 * smoothed_latency_, kMaxTimeout};
+  request.deadline = transport_.get_time() + timeout.draw_delay(transport_, request.timeout_count);
+  timer_.fire_within(kMaxScanInterval);
+}
+
+void Router::handle_deadline(PendingRequest& request) {
+  const RangeConfig& range = routes_.get_map().ranges[request.range_index];
+  if (range.is_lost) {
+    return fail_request(request, make_status(StatusCode::kDataLoss, "range {} is lost: all its replicas have failed",
+                                             to_underlying(range.id)));
+  }
+  if (request.is_in_flight()) {
+    const RouteTable::Route& route = routes_.get_route(request.range_index);
+    if (transport_.get_queued_bytes(route.head_connection) > kMaxQueuedBytes) return restart_timeout(request);
+    record_probe("request_timed_out");
+    ++request.timeout_count;
+    route.members.back()->relay_end_time = transport_.get_time() + kRelayDuration;
+  }
+  transmit_request(request);
+}
+
+void Router::handle_timer() {
+  const TimePoint now = transport_.get_time();
+  requests_.for_each_request([&](PendingRequest& request) {
+    if (request.send_time <= now - kStallThreshold) map_fetcher_.schedule_poll();
+    if (request.deadline <= now) return handle_deadline(request);
+    timer_.fire_within(std::clamp(request.deadline - now, kMinScanInterval, kMaxScanInterval));
+  });
+}
+
+}  // namespace chainps

@@ -1,0 +1,157 @@
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "session/router.h"
+
+namespace chainps {
+namespace {
+
+bool is_valid_result(const PendingRequest& request, std::span<const std::byte> body) {
+  switch (request.operation) {
+    case Operation::kPull:
+      return body.size() == round_up(request.value_bytes, kFrameAlignment);
+    case Operation::kFence:
+      return decode_value<FenceReply>(body).has_value();
+    case Operation::kBarrier:
+      return decode_value<BarrierReply>(body).has_value();
+    case Operation::kDigest:
+      return decode_value<DigestReply>(body).has_value();
+    default:
+      return true;
+  }
+}
+
+/// Passes the decoded `body` to `handler`. Returns false if it is malformed.
+template <class Body, class Handler>
+bool dispatch_body(std::span<const std::byte> body, const Handler& handler) {
+  const std::optional<Body> value = decode_value<Body>(body);
+  if (value) handler(*value);
+  return value.has_value();
+}
+
+}  // namespace
+
+void Router::handle_frame(ConnectionId connection, Buffer frame) {
+  routes_.get_peer(connection).relay_end_time = {};
+  if (get_frame_type(frame) == FrameType::kReply) {
+    if (handle_reply(connection, frame)) return;
+  } else if (const auto notice = decode_message<MapNotice>(frame)) {
+    return map_fetcher_.handle_announcement(connection, notice->version);
+  } else if (const auto update = decode_message<MapUpdate>(frame)) {
+    return update_map(update->map);
+  } else if (const auto error = decode_message<ConnectionError>(frame)) {
+    if (error->status.code == StatusCode::kWrongCluster) return handle_failure_(error->status);
+  }
+  transport_.close_connection(connection);
+  handle_close(connection, CloseReason::kMalformed);
+}
+
+void Router::handle_close(ConnectionId connection, CloseReason /*reason*/) {
+  const RouteTable::Peer* peer = &routes_.get_peer(connection);
+  const bool was_open = routes_.remove_connection(connection);
+  requests_.for_each_request([&](PendingRequest& request) {
+    if (!request.is_in_flight()) return;
+    const RouteTable::Route& route = routes_.get_route(request.range_index);
+    const bool may_have_lost_reply = was_open && route.members.back() == peer;
+    if (route.head_connection == ConnectionId{} || may_have_lost_reply) schedule_retry(request);
+  });
+}
+
+bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
+  if (frame.size() < sizeof(ReplyHeader)) return false;
+  const auto& header = get_header<ReplyHeader>(frame);
+  PendingRequest* request = requests_.find_request(header.request_id);
+  // Request ids are not reused, so this also discards the replies to requests of earlier ballots.
+  if (request == nullptr) return true;
+  if (header.client != routes_.get_hello().client || header.operation != request->operation) return false;
+  if (header.code != ReplyCode::kOk) return handle_refusal(connection, *request, frame);
+
+  const std::span<const std::byte> body = get_body<ReplyHeader>(frame);
+  if (!is_valid_result(*request, body)) return false;
+  if (header.index < request->minimum_index) {
+    schedule_retry(*request);
+  } else {
+    complete_request(*request, header.index, body);
+  }
+  return true;
+}
+
+bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, const Buffer& frame) {
+  const ReplyCode code = get_header<ReplyHeader>(frame).code;
+  const std::span<const std::byte> body = get_body<ReplyHeader>(frame);
+  switch (code) {
+    case ReplyCode::kRetry:
+      if (request.is_in_flight()) schedule_retry(request);
+      return true;
+    case ReplyCode::kWrongRoute:
+      return dispatch_body<MapVersion>(body, [&](MapVersion version) {
+        map_fetcher_.handle_announcement(connection, version);
+        const bool is_from_head = connection == routes_.get_route(request.range_index).head_connection;
+        if (request.is_in_flight() && is_from_head) schedule_retry(request);
+      });
+    case ReplyCode::kStaleBallot:
+      return dispatch_body<Ballot>(body, [&](const Ballot&) {
+        fail_request(request, {StatusCode::kConflict, "the session has another ballot"}, body);
+      });
+    case ReplyCode::kSuperseded:
+      fail_request(request, {StatusCode::kSuperseded, "a newer client has connected with the same worker_id"});
+      return true;
+    case ReplyCode::kNoSession:
+      fail_request(request, {StatusCode::kNotFound, "a range has no record of the session"});
+      return true;
+    case ReplyCode::kUnknownTable:
+    case ReplyCode::kDroppedTable:
+      return dispatch_body<TableId>(
+          body, [&](TableId table) { handle_missing_table(request, table, code == ReplyCode::kDroppedTable); });
+    case ReplyCode::kInvalidRequest:
+    case ReplyCode::kMemoryLimit:
+      return dispatch_body<std::string>(body, [&](const std::string& cause) {
+        const bool is_full = code == ReplyCode::kMemoryLimit;
+        fail_request(request, {is_full ? StatusCode::kResourceExhausted : StatusCode::kInvalidArgument, cause});
+      });
+    default:
+      return false;
+  }
+}
+
+void Router::complete_request(PendingRequest& request, LogIndex index, std::span<const std::byte> body) {
+  RangeProgress& progress = routes_.get_route(request.range_index).progress;
+  progress.highest_index = std::max(progress.highest_index, index);
+  progress.confirmed_commit = std::max(progress.confirmed_commit, request.commit_sequence);
+  if (request.is_in_flight()) smoothed_latency_ += (transport_.get_time() - request.send_time - smoothed_latency_) / 8;
+
+  if (request.operation == Operation::kPull) body = body.first(request.value_bytes);
+  const Reply reply{{}, request.arc, request.tag, index, body};
+  RequestGroup& group = *request.group;
+  if (request.operation != Operation::kDigest) requests_.erase_request(request);
+  group.handle_reply(reply);
+}
+
+void Router::fail_request(PendingRequest& request, Status status, std::span<const std::byte> body) {
+  const Reply reply{std::move(status), request.arc, request.tag, 0, body};
+  RequestGroup& group = *request.group;
+  abandon_request(request);
+  group.handle_reply(reply);
+}
+
+void Router::handle_missing_table(PendingRequest& request, TableId table, bool is_dropped) {
+  const auto position = tables_.find(table);
+  if (position == tables_.end()) {
+    fail_request(request, make_status(StatusCode::kNotFound, "table id {} is unknown", to_underlying(table)));
+  } else if (is_dropped) {
+    fail_request(request, make_status(StatusCode::kNotFound, "table {:?} was dropped", position->second.spec.name));
+  } else {
+    request.send_time = request.deadline = TimePoint::max();
+    const RequestHeader header{.operation = Operation::kCreateTable, .arc = request.arc};
+    table_creator_.send_request(encode_frame(header, position->second), request.id);
+  }
+}
+
+void Router::TableCreator::handle_reply(const Reply& reply) {
+  Router& router = get_router();
+  PendingRequest* request = router.requests_.find_request(reply.tag);
+  if (request == nullptr || request->is_in_flight()) return;
+  if (!reply.status.is_ok()) return router.fail_request(*request, reply.status);
+  router.transmit_request(*request);
+}
+
+}  // namespace chainps

@@ -1,0 +1,180 @@
+#include "session/session.h"
+
+#include "base/test_hooks.h"
+
+namespace chainps {
+
+Session::Session(Transport& transport, SessionOptions options, Completion open_completion)
+    : transport_(transport),
+      options_(std::move(options)),
+      managers_(transport, options_.manager_addresses, [this](const ClusterMap& map) {
+        if (router_) router_->update_map(map);
+      }) {
+  start_call(std::move(open_completion), [this](CallId call) { request_owner(call); });
+}
+
+CallId Session::request_tables(TableAction action, const TableSpec& spec, TablesCompletion completion) {
+  const auto tables = std::make_shared<std::vector<TableRecord>>();
+  const auto complete = [tables, completion = std::move(completion)](const Status& status) {
+    completion(status, *tables);
+  };
+  const bool is_drop = action == TableAction::kDrop;
+  return start_call(complete, [&](CallId call) {
+    const TableRequest request{.action = is_drop ? TableAction::kGet : action, .spec = spec};
+    call_manager<TableResponse>(call, request, [this, call, tables, is_drop](const TableResponse& response) {
+      *tables = response.tables;
+      for (const TableRecord& table : *tables) add_table(table);
+      if (is_drop && !tables->empty()) return drop_table(call, tables->front());
+      finish_call(call, response.status);
+    });
+  });
+}
+
+void Session::push(std::vector<Buffer> fragments, uint64_t step, Completion completion) {
+  if (!stop_reason_.is_ok()) return completion(stop_reason_);
+  pipeline_->submit_push(std::move(fragments), step, std::move(completion));
+}
+
+CallId Session::pull(PullPlan plan, Completion completion) {
+  return start_call(std::move(completion), [&](CallId call) { call_ranges<PullCall>(call, {}, std::move(plan)); });
+}
+
+CallId Session::flush(Completion completion) {
+  return start_call(std::move(completion), [this](CallId call) { flush_pushes(call, {}); });
+}
+
+CallId Session::sync(Completion completion) {
+  const auto await_barrier = [this](CallId call) { call_ranges<BarrierCall>(call, {}); };
+  return start_call(std::move(completion), [&](CallId call) { flush_pushes(call, await_barrier); });
+}
+
+CallId Session::close(Completion completion) {
+  const Status closed{StatusCode::kClosed, "the client is closed"};
+  const auto stop_session = [this, closed, completion = std::move(completion)](const Status& status) {
+    stop(closed);
+    completion(status);
+  };
+  const auto end_session = [this](CallId call) {
+    if (!is_anonymous(worker_)) return finish_call(call, {});
+    delete_records(call, {});
+  };
+  return start_call(stop_session, [&](CallId call) {
+    stop_reason_ = closed;  // A push behind the flush could be staged while its record is deleted.
+    flush_pushes(call, end_session);
+  });
+}
+
+void Session::finish_call(CallId call, const Status& status) {
+  const auto position = calls_.find(call);
+  if (position == calls_.end()) return;
+  const Completion completion = std::move(position->second.completion);
+  managers_.cancel_call(position->second.manager_call_id);
+  calls_.erase(position);
+  completion(status);
+}
+
+void Session::stop(const Status& reason) {
+  if (stop_reason_.is_ok()) stop_reason_ = reason;
+  managers_.close_connections();
+  if (router_) {
+    router_->stop();
+    pipeline_->stop(reason);
+  }
+  while (!calls_.empty()) finish_call(calls_.begin()->first, reason);
+}
+
+void Session::request_owner(CallId call) {
+  call_manager<OpenSessionResponse>(call, OpenSessionRequest{}, [this, call](const OpenSessionResponse& response) {
+    const Status status = response.status.is_ok() ? validate_successor_map({}, response.map) : response.status;
+    if (!status.is_ok()) return stop(status);
+    open_pipeline(call, response);
+  });
+}
+
+void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
+  worker_ = options_.worker_name.empty() ? WorkerId{response.owner | kAnonymousWorkerBit}
+                                         : hash_worker_name(options_.worker_name);
+  calls_.at(call).range_call.reset();
+  pipeline_.reset();
+  router_ = std::make_unique<Router>(transport_, response.map,
+                                     RouterOptions{.client = ClientId{response.owner},
+                                                   .worker = worker_,
+                                                   .coalesce = options_.coalesce,
+                                                   .managers = &managers_,
+                                                   .handle_failure = [this](const Status& status) { stop(status); }});
+  pipeline_ =
+      std::make_unique<PushPipeline>(*router_, worker_, response.owner, options_.atomicity,
+                                     [this, call](const Status& status) { handle_pipeline_state(call, status); });
+}
+
+void Session::handle_pipeline_state(CallId open_call, const Status& status) {
+  const bool is_opening = calls_.contains(open_call);
+  if (status.is_ok()) {
+    finish_call(open_call, status);
+  } else if (is_opening && status.code == StatusCode::kNotFound) {
+    // An anonymous worker with a higher owner number has closed meanwhile, so a range refuses this number.
+    record_probe("owner_number_replaced");
+    delete_records(open_call, [this](CallId call) { request_owner(call); });
+  } else if (!is_opening && status.code == StatusCode::kDataLoss) {
+    pipeline_->stop(status);  // The other ranges can still be read.
+  } else {
+    stop(status);
+  }
+}
+
+void Session::flush_pushes(CallId call, const Continuation& next) {
+  pipeline_->await_pushes(continue_call(
+      call, [this, next](CallId call) { call_ranges<BatchCall>(call, next, pipeline_->build_flush_requests()); }));
+}
+
+void Session::delete_records(CallId call, const Continuation& next) {
+  const Buffer request =
+      make_request({.operation = Operation::kCloseSession, .worker = worker_, .commit = get_commit()});
+  call_ranges<BatchCall>(call, next, std::vector{request});
+}
+
+// The name is released last, so that an interrupted drop can be repeated and leaks no rows.
+void Session::drop_table(CallId call, const TableRecord& table) {
+  const auto release_name = [this, spec = table.spec](CallId call) {
+    const TableRequest request{.action = TableAction::kDrop, .spec = spec};
+    call_manager<TableResponse>(call, request, [this, call](const TableResponse& response) {
+      const bool was_released_earlier = response.status.code == StatusCode::kNotFound;
+      finish_call(call, was_released_earlier ? Status{} : response.status);
+    });
+  };
+  const Buffer request = encode_frame(RequestHeader{.operation = Operation::kDropTable}, table.id);
+  call_ranges<BatchCall>(call, release_name, std::vector{request});
+}
+
+CallId Session::start_call(Completion completion, const Continuation& first_step) {
+  const CallId call{++last_call_id_};
+  calls_[call].completion = std::move(completion);
+  if (stop_reason_.is_ok()) {
+    first_step(call);
+  } else {
+    finish_call(call, stop_reason_);
+  }
+  return call;
+}
+
+Completion Session::continue_call(CallId call, Continuation next) {
+  return [this, call, next = std::move(next)](const Status& status) {
+    if (status.is_ok() && next && calls_.contains(call)) return next(call);
+    finish_call(call, status);
+  };
+}
+
+template <class CallType, class... Arguments>
+void Session::call_ranges(CallId call, Continuation next, Arguments&&... arguments) {
+  std::unique_ptr<RangeCall>& range_call = calls_.at(call).range_call;
+  range_call =
+      std::make_unique<CallType>(*router_, continue_call(call, std::move(next)), std::forward<Arguments>(arguments)...);
+  range_call->start();
+}
+
+template <class Response, class Request, class Handler>
+void Session::call_manager(CallId call, const Request& request, Handler handler) {
+  calls_.at(call).manager_call_id = managers_.start_call<Response>(request, std::move(handler));
+}
+
+}  // namespace chainps
