@@ -18,6 +18,7 @@ class ClientCore;
 struct TableHandle;
 
 /// A sparse table or a dense tensor. Immutable, cheap to copy, and valid for every client of its cluster.
+/// A tensor is a table of blocks of dim elements: empty `ids` select all its elements, and other `ids` whole blocks.
 class Table {
  public:
   explicit Table(std::shared_ptr<const TableHandle> handle) : handle_(std::move(handle)) {}
@@ -29,14 +30,14 @@ class Table {
   std::shared_ptr<const TableHandle> handle_;
 };
 
-/// One table's part of a pull. For a tensor, `ids` is empty and `output` holds all its elements.
+/// One table's part of a pull.
 struct TablePull {
   Table table;
   std::span<const uint64_t> ids;  // May contain duplicates.
   std::span<float> output;        // ids.size() rows of dim values.
 };
 
-/// One table's part of a push. For a tensor, `ids` is empty and `values` holds all its elements.
+/// One table's part of a push.
 struct TablePush {
   Table table;
   std::span<const uint64_t> ids;       // The gradients of duplicates are summed, in this order.
@@ -64,7 +65,7 @@ class Client {
 
   Client(Client&&) noexcept = default;
   Client& operator=(Client&& other) noexcept;
-  /// Calls close() and ignores its errors.
+  /// Calls close() with a timeout of at most 5 s, and logs its error.
   ~Client();
 
   /// Idempotent. A different definition under the same name is kConflict.
@@ -81,7 +82,7 @@ class Client {
   void pull(const std::vector<TablePull>& pulls, Timeout timeout = {});
   /// The outputs must stay valid until the call completes or Future::cancel() returns.
   Future pull_async(const std::vector<TablePull>& pulls, Completion completion = {});
-  /// Like pull(), with get_state_dim(spec) words of optimizer state per row. A tensor's `ids` are block indexes.
+  /// Like pull(), with get_state_dim(spec) words of optimizer state per row. A tensor needs explicit `ids`.
   void pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout timeout = {});
 
   /// Applies one optimizer step to each row, exactly once and atomically across tables and ranges. Returns when the
@@ -95,6 +96,7 @@ class Client {
                       Completion completion = {});
 
   /// Waits until every push submitted so far has completed, and the acknowledged ones are visible to all workers.
+  /// Fails with the error of an asynchronous push that was neither awaited nor given a completion.
   void flush(Timeout timeout = {});
   Future flush_async(Completion completion = {});
   /// Flushes, then waits until every push that was acknowledged to any worker before the call is visible.
@@ -107,6 +109,7 @@ class Client {
 
   /// Returns the last acknowledged step, and 0 for a new worker id.
   [[nodiscard]] uint64_t get_last_step() const;
+  /// Returns the counters as of the last completed call.
   [[nodiscard]] ClientCounters get_counters() const;
   [[nodiscard]] std::shared_ptr<EventLoopThread> get_io_thread() const;
 

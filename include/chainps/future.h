@@ -12,20 +12,22 @@
 
 namespace chainps {
 
-class CallState;
+struct CallState;
+class ClientCore;
 
 /// The limit on the time for which one call blocks. nullopt selects ClientOptions::timeout.
 using Timeout = std::optional<std::chrono::nanoseconds>;
 
-/// Receives the final outcome of an asynchronous call, exactly once, on the I/O thread. It may start asynchronous
-/// calls, and must neither block nor throw.
+/// Receives the final outcome of an asynchronous call, exactly once, on the I/O thread, before its future is ready.
+/// It may start asynchronous calls, and must neither block nor throw.
 using Completion = std::function<void(const Status&)>;
 
 /// The outcome of an asynchronous call. Copies refer to the same call, are thread-safe and may outlive the client.
 /// Destroying a future does not cancel its call.
 class Future {
  public:
-  explicit Future(std::shared_ptr<CallState> state) : state_(std::move(state)) {}
+  Future(std::shared_ptr<ClientCore> core, std::shared_ptr<CallState> call)
+      : core_(std::move(core)), call_(std::move(call)) {}
 
   [[nodiscard]] bool is_ready() const;
   /// Returns the step of a push, and 0 for any other call.
@@ -39,7 +41,8 @@ class Future {
   void cancel() const;
 
  private:
-  std::shared_ptr<CallState> state_;
+  std::shared_ptr<ClientCore> core_;
+  std::shared_ptr<CallState> call_;
 };
 
 /// A push was not acknowledged in time. It is still in flight, and is applied once or not at all. Until its future is

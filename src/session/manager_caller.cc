@@ -55,8 +55,9 @@ void ManagerCaller::close_connections() {
   }
 }
 
-std::string ManagerCaller::get_last_failure() const {
-  return calls_.empty() ? "" : calls_.begin()->second.last_failure;
+std::string ManagerCaller::describe_last_failure() const {
+  if (calls_.empty() || calls_.begin()->second.last_failure.empty()) return {};
+  return fmt::format(" ({})", calls_.begin()->second.last_failure);
 }
 
 void ManagerCaller::handle_frame(ConnectionId connection, Buffer frame) {

@@ -37,8 +37,8 @@ class ManagerCaller final : private ConnectionHandler {
   void request_map(MapVersion known_version);
   void close_connections();
 
-  /// Describes the latest failed attempt of a pending call, for timeout messages. Empty if there is none.
-  [[nodiscard]] std::string get_last_failure() const;
+  /// Returns a suffix for timeout messages that names the last failed attempt of a pending call, if there is one.
+  [[nodiscard]] std::string describe_last_failure() const;
 
  private:
   struct Manager {

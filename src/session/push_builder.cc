@@ -46,16 +46,14 @@ void merge_row(const RowPartition& partition, const Row& row, const PushPart& pa
   });
 }
 
-// `rows` are those of `section`.
-void check_values(const Section& section, std::span<const Row> rows, const PushPart& part) {
+void check_values(const Section& section, const PushPart& part) {
   const std::optional<size_t> index = find_invalid_value(section.values);
   if (!index) return;
   const size_t dim = section.header.dim;
-  const Row& row = rows[*index / dim];
-  const std::string location =
-      part.table->spec.tensor_shape.empty()
-          ? fmt::format("id {}, column {} (after duplicate ids are merged)", row.id, *index % dim)
-          : fmt::format("element {}", row.id_index * dim + *index % dim);
+  const uint64_t id = section.ids[*index / dim];
+  const std::string location = part.table->spec.tensor_shape.empty()
+                                   ? fmt::format("id {}, column {} (after duplicate ids are merged)", id, *index % dim)
+                                   : fmt::format("element {}", id * dim + *index % dim);
   throw_error(StatusCode::kInvalidArgument,
               "table {:?}: the value of {} is {}; NaN, infinity and values whose square overflows float32 are invalid",
               part.table->spec.name, location, section.values[*index]);
@@ -89,7 +87,7 @@ std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPar
       for (size_t index = 0; index < section.ids.size(); ++index) {
         merge_row(partition, rows[index], part, section.values.subspan(index * dim, dim));
       }
-      check_values(section, rows, part);
+      check_values(section, part);
       rows = rows.subspan(section.ids.size());
     });
   }

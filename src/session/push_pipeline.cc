@@ -133,12 +133,13 @@ void PushPipeline::handle_recovery(const Status& status) {
 
 // Decides a push that was sent under the previous ballot, or prepares to send it again.
 void PushPipeline::apply_recovery(Push& push) {
-  if (std::exchange(push.sequence, 0) <= recovery_.get_commit().sequence) {
-    push.outcome = {};
-  } else if (atomicity_ == Atomicity::kRange) {
+  const uint64_t sequence = std::exchange(push.sequence, 0);
+  if (atomicity_ == Atomicity::kRange) {
     // Recovery has erased the record of which ranges applied it, so a retry could apply it twice.
     push.outcome = {StatusCode::kConflict,
                     "a recovery interrupted the push; with atomicity \"range\" it may be partly applied"};
+  } else if (sequence <= recovery_.get_commit().sequence) {
+    push.outcome = {};
   } else if (push.outcome.is_ok()) {
     record_probe("push_resent_after_recovery");
     // The transport may still hold the earlier transmission.

@@ -81,7 +81,7 @@ void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Dur
   routes_.for_each_range(header.arc, [&](uint32_t range_index) {
     const RangeConfig& range = routes_.get_map().ranges[range_index];
     Buffer part = range.arc == header.arc ? std::exchange(frame, {}) : restrict_request(frame, range.id, range.arc);
-    if (has_sections(header.operation) && get_body<RequestHeader>(part).empty()) return;
+    if (has_sections(header.operation) && count_rows(part) == 0) return;
     insert_request({.group = &group,
                     .frame = std::move(part),
                     .tag = tag,

@@ -41,6 +41,9 @@ class RowPartition {
   [[nodiscard]] size_t get_row_bytes(const Row& row) const {
     return sizeof(row.id) + get_section(row).dim * sizeof(float);
   }
+  [[nodiscard]] size_t get_allocated_bytes() const {
+    return rows_.size() * sizeof(Row) + next_duplicates_.size() * sizeof(uint32_t);
+  }
 
   /// Calls `visitor` with the index in the part's ids of each later occurrence of `row`, in increasing order.
   template <class Visitor>

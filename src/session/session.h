@@ -30,13 +30,17 @@ class Session {
  public:
   using TablesCompletion = std::function<void(const Status&, const std::vector<TableRecord>&)>;
 
+  /// The call that the constructor starts.
+  static constexpr CallId kOpenCall{1};
+
   Session(Transport& transport, SessionOptions options, Completion open_completion);
 
   /// The last acknowledged push, of this process or an earlier one.
   [[nodiscard]] const Commit& get_commit() const { return router_->get_commit(); }
   [[nodiscard]] WorkerId get_worker() const { return worker_; }
+  [[nodiscard]] ClusterId get_cluster_id() const { return router_->get_routes().get_map().cluster_id; }
   /// The argument of build_push() and plan_pull().
-  [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() {
+  [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() const {
     return router_->get_routes().get_range_index();
   }
   [[nodiscard]] const ClientCounters& get_counters() const { return router_->get_counters(); }

@@ -1,0 +1,118 @@
+#include "client/arguments.h"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <numeric>
+
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+
+/// Small enough that the hashed blocks of a large tensor load the ranges evenly; ids add less than 1%.
+constexpr uint64_t kMaxBlockSize = 256;
+
+uint64_t count_elements(const std::vector<uint64_t>& shape) {
+  return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
+}
+
+uint64_t count_blocks(const TableSpec& spec) {
+  return round_up(count_elements(spec.tensor_shape), spec.dim) / spec.dim;
+}
+
+const TableHandle& get_handle(ClusterId cluster_id, const Table& table) {
+  if (!table.get_handle()) throw_error(kInvalid, "the table handle is empty");
+  if (table.get_handle()->cluster_id != cluster_id) {
+    throw_error(kInvalid, "table {:?} belongs to another cluster", table.get_spec().name);
+  }
+  return *table.get_handle();
+}
+
+std::span<const uint64_t> get_block_ids(const TableHandle& tensor) {
+  std::call_once(tensor.block_ids_flag, [&] {
+    tensor.block_ids.resize(count_blocks(tensor.record.spec));
+    std::iota(tensor.block_ids.begin(), tensor.block_ids.end(), uint64_t{0});
+  });
+  return tensor.block_ids;
+}
+
+/// Returns the ids of the rows that the array `parameter` holds, after checking its size.
+std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind, std::span<const uint64_t> ids,
+                                     std::string_view parameter, size_t element_count) {
+  const TableSpec& spec = table.record.spec;
+  const bool is_tensor = !spec.tensor_shape.empty();
+  if (is_tensor && ids.empty() && kind != SectionKind::kReadState) {
+    if (element_count == count_elements(spec.tensor_shape)) return get_block_ids(table);
+    throw_error(kInvalid, "tensor {:?}: {} has {} elements, expected {}", spec.name, parameter, element_count,
+                count_elements(spec.tensor_shape));
+  }
+  if (is_tensor && !ids.empty() && std::ranges::max(ids) >= count_blocks(spec)) {
+    throw_error(kInvalid, "tensor {:?} has {} blocks, got block id {}", spec.name, count_blocks(spec),
+                std::ranges::max(ids));
+  }
+  const size_t dim = kind == SectionKind::kReadState ? get_state_dim(spec) : spec.dim;
+  if (element_count == ids.size() * dim) return ids;
+  throw_error(kInvalid, "table {:?}: {} has {} elements, expected {} ({} ids times dim {})", spec.name, parameter,
+              element_count, ids.size() * dim, ids.size(), dim);
+}
+
+}  // namespace
+
+Table make_table(ClusterId cluster_id, const TableRecord& record) {
+  const auto handle = std::make_shared<TableHandle>();
+  handle->cluster_id = cluster_id;
+  handle->record = record;
+  return Table(handle);
+}
+
+uint32_t select_block_size(const std::vector<uint64_t>& shape) {
+  return std::clamp(count_elements(shape), uint64_t{1}, kMaxBlockSize);
+}
+
+std::vector<PullPart> make_pull_parts(ClusterId cluster_id, const std::vector<TablePull>& pulls, SectionKind kind) {
+  std::vector<PullPart> parts;
+  parts.reserve(pulls.size());
+  for (const TablePull& pull : pulls) {
+    const TableHandle& table = get_handle(cluster_id, pull.table);
+    parts.push_back(
+        {&table.record, select_ids(table, kind, pull.ids, "output", pull.output.size()), pull.output, kind});
+  }
+  return parts;
+}
+
+std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<TablePush>& pushes, SectionKind kind) {
+  std::vector<PushPart> parts;
+  parts.reserve(pushes.size());
+  for (const TablePush& push : pushes) {
+    const TableHandle& table = get_handle(cluster_id, push.table);
+    const float learning_rate = push.learning_rate.value_or(table.record.spec.optimizer.learning_rate);
+    throw_if_error(validate_learning_rate(learning_rate));
+    const auto ids = select_ids(table, kind, push.ids, "values", push.values.size());
+    parts.push_back({&table.record, ids, push.values, kind, learning_rate});
+  }
+
+  const auto get_table_id = [](const PushPart& part) { return part.table->id; };
+  std::ranges::sort(parts, {}, get_table_id);
+  if (const auto repeated = std::ranges::adjacent_find(parts, {}, get_table_id); repeated != parts.end()) {
+    throw_error(kInvalid, "table {:?} appears more than once in the push", repeated->table->spec.name);
+  }
+  return parts;
+}
+
+uint64_t compute_fingerprint(std::span<const PushPart> parts) {
+  uint64_t hash = 0;
+  for (const PushPart& part : parts) {
+    const uint32_t fields[] = {to_underlying(part.table->id), to_underlying(part.kind),
+                               std::bit_cast<uint32_t>(part.learning_rate.value_or(0))};
+    for (const auto bytes :
+         {std::as_bytes(std::span<const uint32_t>(fields)), std::as_bytes(part.ids), std::as_bytes(part.values)}) {
+      hash = hash_bytes(bytes, hash);
+    }
+  }
+  return hash;
+}
+
+}  // namespace chainps

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "chainps/future.h"
+
+namespace chainps {
+
+enum class CallId : uint64_t;
+
+/// What the threads of a client share about one call.
+struct CallState {
+  // Constant once the call is submitted.
+  uint64_t step = 0;                    // Nonzero only for a push.
+  std::optional<uint64_t> fingerprint;  // Of a push's arguments. Unknown for the push of an earlier process.
+  size_t byte_count = 0;                // Counts against ClientOptions::max_pending_bytes.
+  bool is_flush = false;
+
+  // Written by the I/O thread, under the client's mutex.
+  Status status;
+  bool is_ready = false;
+
+  // Used only by the I/O thread.
+  CallId id{};
+  std::vector<Completion> completions;
+};
+
+}  // namespace chainps

@@ -1,0 +1,186 @@
+#include "chainps/client.h"
+
+#include "base/log.h"
+#include "client/arguments.h"
+#include "client/client_core.h"
+
+namespace chainps {
+namespace {
+
+using Call = ClientCore::Call;
+
+constexpr Duration kMaxDestructorTimeout = 5s;
+/// An estimate of the memory that a call holds for each of its requests, beside ids and values.
+constexpr size_t kRequestOverheadBytes = 1 * kKiB;
+
+Call make_call(CallState state, Completion completion) {
+  if (completion) state.completions.push_back(std::move(completion));
+  return std::make_shared<CallState>(std::move(state));
+}
+
+/// Returns a starter that first registers the tables of `arguments`, which may come from another client.
+template <class Argument, class Starter>
+ClientCore::CallStarter add_tables_first(const std::vector<Argument>& arguments, Starter starter) {
+  return [arguments, starter = std::move(starter)](Session& session, Completion completion) mutable {
+    for (const Argument& argument : arguments) session.add_table(argument.table.get_handle()->record);
+    return starter(session, std::move(completion));
+  };
+}
+
+std::vector<Table> request_tables(ClientCore& core, std::string_view call_name, TableAction action,
+                                  const TableSpec& spec, Timeout timeout) {
+  const Deadline deadline = core.begin_blocking_call(timeout);
+  std::vector<Table> tables;
+  // The references stay valid, because the call has completed when await_or_cancel_call() returns or throws.
+  const auto starter = [&](Session& session, const Completion& completion) {
+    return session.request_tables(action, spec, [&, completion](const Status& status, const auto& records) {
+      for (const TableRecord& record : records) tables.push_back(make_table(core.get_cluster_id(), record));
+      completion(status);
+    });
+  };
+  const Call call = make_call({}, {});
+  core.submit_call(call, starter, deadline);
+  core.await_or_cancel_call(call, call_name, deadline);
+  return tables;
+}
+
+Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind, const Deadline& deadline,
+                Completion completion = {}) {
+  PullPlan plan = plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, kind));
+  const size_t byte_count =
+      plan.partition.get_allocated_bytes() + plan.partition.get_fragments().size() * kRequestOverheadBytes;
+  Call call = make_call({.byte_count = byte_count}, std::move(completion));
+  auto starter = [plan = std::move(plan)](Session& session, Completion completion) mutable {
+    return session.pull(std::move(plan), std::move(completion));
+  };
+  core.submit_call(call, add_tables_first(pulls, std::move(starter)), deadline);
+  return call;
+}
+
+Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind, std::optional<uint64_t> step,
+                const Deadline& deadline, Completion completion = {}) {
+  const std::vector<PushPart> parts = make_push_parts(core.get_cluster_id(), pushes, kind);
+  // Hashing first reads the values sequentially, so that the scattered reads of build_push() hit the cache.
+  const Call call = make_call({.fingerprint = compute_fingerprint(parts)}, std::move(completion));
+  std::vector<Buffer> fragments = build_push(*core.get_range_index(), parts);
+  for (const Buffer& fragment : fragments) call->byte_count += fragment.size() + kRequestOverheadBytes;
+  auto starter = [call, fragments = std::move(fragments)](Session& session, Completion completion) mutable {
+    session.push(std::move(fragments), call->step, std::move(completion));
+    return CallId{};
+  };
+  return core.submit_push(call, step, add_tables_first(pushes, std::move(starter)), deadline);
+}
+
+Call start_flush(ClientCore& core, ClientCore::CallStarter starter, const Deadline& deadline,
+                 Completion completion = {}) {
+  Call call = make_call({.byte_count = kRequestOverheadBytes, .is_flush = true}, std::move(completion));
+  core.submit_call(call, std::move(starter), deadline);
+  return call;
+}
+
+}  // namespace
+
+const TableSpec& Table::get_spec() const { return handle_->record.spec; }
+
+Client Client::connect(const std::filesystem::path& cluster_file, const ClientOptions& options) {
+  return Client(ClientCore::connect(ClusterFile::read(cluster_file), options));
+}
+
+Client& Client::operator=(Client&& other) noexcept {
+  const Client previous(std::exchange(core_, std::exchange(other.core_, nullptr)));
+  return *this;
+}
+
+Client::~Client() {
+  try {
+    if (core_) core_->close(std::min(core_->get_options().timeout, kMaxDestructorTimeout));
+  } catch (const std::exception& error) {
+    write_log("closing a client failed: {}", error.what());
+  }
+}
+
+Table Client::create_table(const TableSpec& spec, Timeout timeout) {
+  throw_if_error(validate_table_spec(spec));
+  return request_tables(*core_, "create_table", TableAction::kCreate, spec, timeout).at(0);
+}
+
+Table Client::create_tensor(const std::string& name, const std::vector<uint64_t>& shape, const Optimizer& optimizer,
+                            const Initializer& initializer, Timeout timeout) {
+  const std::vector<uint64_t> tensor_shape = shape.empty() ? std::vector<uint64_t>{1} : shape;
+  return create_table({name, select_block_size(tensor_shape), optimizer, initializer, tensor_shape}, timeout);
+}
+
+Table Client::get_table(const std::string& name, Timeout timeout) {
+  return request_tables(*core_, "get_table", TableAction::kGet, {.name = name}, timeout).at(0);
+}
+
+std::vector<Table> Client::list_tables(Timeout timeout) {
+  return request_tables(*core_, "list_tables", TableAction::kList, {}, timeout);
+}
+
+void Client::drop_table(const std::string& name, Timeout timeout) {
+  request_tables(*core_, "drop_table", TableAction::kDrop, {.name = name}, timeout);
+}
+
+void Client::pull(const std::vector<TablePull>& pulls, Timeout timeout) {
+  const Deadline deadline = core_->begin_blocking_call(timeout);
+  core_->await_or_cancel_call(start_pull(*core_, pulls, SectionKind::kRead, deadline), "pull", deadline);
+}
+
+Future Client::pull_async(const std::vector<TablePull>& pulls, Completion completion) {
+  return {core_, start_pull(*core_, pulls, SectionKind::kRead, core_->make_deadline({}), std::move(completion))};
+}
+
+void Client::pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout timeout) {
+  const Deadline deadline = core_->begin_blocking_call(timeout);
+  core_->await_or_cancel_call(start_pull(*core_, pulls, SectionKind::kReadState, deadline), "pull_optimizer_state",
+                              deadline);
+}
+
+void Client::push(const std::vector<TablePush>& pushes, const PushOptions& options) {
+  const Deadline deadline = core_->begin_blocking_call(options.timeout);
+  core_->await_call(start_push(*core_, pushes, SectionKind::kGradients, options.step, deadline), deadline);
+}
+
+Future Client::push_async(const std::vector<TablePush>& pushes, const PushOptions& options, Completion completion) {
+  const Deadline deadline = core_->make_deadline(options.timeout);
+  return {core_, start_push(*core_, pushes, SectionKind::kGradients, options.step, deadline, std::move(completion))};
+}
+
+void Client::assign(const std::vector<TablePush>& pushes, const PushOptions& options) {
+  const Deadline deadline = core_->begin_blocking_call(options.timeout);
+  core_->await_call(start_push(*core_, pushes, SectionKind::kAssign, options.step, deadline), deadline);
+}
+
+Future Client::assign_async(const std::vector<TablePush>& pushes, const PushOptions& options, Completion completion) {
+  const Deadline deadline = core_->make_deadline(options.timeout);
+  return {core_, start_push(*core_, pushes, SectionKind::kAssign, options.step, deadline, std::move(completion))};
+}
+
+void Client::flush(Timeout timeout) {
+  const Deadline deadline = core_->begin_blocking_call(timeout);
+  core_->await_or_cancel_call(start_flush(*core_, &Session::flush, deadline), "flush", deadline);
+}
+
+Future Client::flush_async(Completion completion) {
+  return {core_, start_flush(*core_, &Session::flush, core_->make_deadline({}), std::move(completion))};
+}
+
+void Client::sync(Timeout timeout) {
+  const Deadline deadline = core_->begin_blocking_call(timeout);
+  core_->await_or_cancel_call(start_flush(*core_, &Session::sync, deadline), "sync", deadline);
+}
+
+Future Client::sync_async(Completion completion) {
+  return {core_, start_flush(*core_, &Session::sync, core_->make_deadline({}), std::move(completion))};
+}
+
+void Client::close(Timeout timeout) { core_->close(timeout); }
+
+uint64_t Client::get_last_step() const { return core_->get_last_step(); }
+
+ClientCounters Client::get_counters() const { return core_->get_counters(); }
+
+std::shared_ptr<EventLoopThread> Client::get_io_thread() const { return core_->get_options().io_thread; }
+
+}  // namespace chainps

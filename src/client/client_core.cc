@@ -1,0 +1,254 @@
+#include "client/client_core.h"
+
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kInterruptCheckInterval = 50ms;
+/// Keeps deadlines from overflowing.
+constexpr Duration kMaxTimeout = std::chrono::years(100);
+
+/// Calls `cleanup` if `action` throws, and rethrows.
+template <class Action, class Cleanup>
+void clean_up_on_exception(const Action& action, const Cleanup& cleanup) {
+  try {
+    action();
+  } catch (...) {
+    cleanup();
+    throw;
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, ClientOptions options) {
+  if (!options.io_thread) options.io_thread = std::make_shared<EventLoopThread>(cluster.read_credentials());
+  const SessionOptions session_options{cluster.managers, options.worker_id, options.coalesce, options.atomicity};
+  std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
+    if (!core->io_thread_.is_inherited()) delete core;
+  });
+
+  const auto open_session = [core = core.get(), session_options](const Call& call) {
+    core->session_ = std::make_unique<Session>(core->io_thread_.get_loop(), session_options, [=](const Status& status) {
+      if (status.is_ok()) {
+        const Lock lock(core->mutex_);
+        core->cluster_id_ = core->session_->get_cluster_id();
+        core->range_index_ = core->session_->get_range_index();
+        core->steps_ = StepTracker(core->session_->get_commit().step);
+      }
+      core->complete_call(call, status);
+    });
+  };
+  const Deadline deadline = core->begin_blocking_call({});
+  const Call call = std::make_shared<CallState>(CallState{.id = Session::kOpenCall});
+  Lock lock = core->lock_state();
+  core->enqueue_task(lock, [=] { open_session(call); });
+  clean_up_on_exception([&] { core->await_or_cancel_call(call, "connect", deadline); },
+                        [&] { core->release_session(); });
+  return core;
+}
+
+std::shared_ptr<const RangeIndex> ClientCore::get_range_index() const {
+  const Lock lock = lock_state();
+  return range_index_;
+}
+
+uint64_t ClientCore::get_last_step() const {
+  const Lock lock = lock_state();
+  return steps_.get_last_step();
+}
+
+ClientCounters ClientCore::get_counters() const {
+  const Lock lock = lock_state();
+  return counters_;
+}
+
+bool ClientCore::is_ready(const Call& call) const {
+  const Lock lock = lock_state();
+  return call->is_ready;
+}
+
+Deadline ClientCore::make_deadline(Timeout timeout) const {
+  const Duration duration = std::min(timeout.value_or(options_.timeout), kMaxTimeout);
+  if (duration < Duration{}) {
+    throw_error(StatusCode::kInvalidArgument, "timeout must not be negative, got {} s", to_seconds(duration));
+  }
+  return {duration, std::chrono::steady_clock::now() + duration};
+}
+
+Deadline ClientCore::begin_blocking_call(Timeout timeout) const {
+  check_may_block();
+  return make_deadline(timeout);
+}
+
+void ClientCore::submit_call(const Call& call, CallStarter starter, const Deadline& deadline) {
+  Lock lock = lock_state();
+  await_capacity(lock, deadline);
+  enqueue_call(lock, call, std::move(starter));
+}
+
+ClientCore::Call ClientCore::submit_push(const Call& push, std::optional<uint64_t> step, CallStarter starter,
+                                         const Deadline& deadline) {
+  Lock lock = lock_state();
+  if (is_closed_ || !step || *step > steps_.get_highest_step()) await_capacity(lock, deadline);
+  Call original = steps_.submit_push(push, step);
+  if (original == push) {
+    enqueue_call(lock, push, std::move(starter));
+  } else if (!push->completions.empty()) {
+    enqueue_task(lock, [original, completion = push->completions.front()] {
+      if (original->is_ready) return completion(original->status);
+      original->completions.push_back(completion);
+    });
+  }
+  return original;
+}
+
+void ClientCore::await_call(const Call& call, const Deadline& deadline) {
+  Lock lock = lock_state();
+  const auto await_outcome = [&] {
+    if (wait_until(lock, deadline, [&] { return call->is_ready; })) return;
+    const double seconds = to_seconds(deadline.timeout);
+    if (call->step == 0) throw_error(StatusCode::kTimeout, "the call is still pending after {} s", seconds);
+    throw PushTimeoutError(fmt::format("the push with step {0} timed out after {1} s and may still be applied: wait "
+                                       "for its future, or retry it with step={0}",
+                                       call->step, seconds),
+                           {shared_from_this(), call});
+  };
+  clean_up_on_exception(await_outcome, [&] {
+    if (!lock) lock.lock();
+    if (call->step != 0) steps_.mark_timed_out(call);
+  });
+  steps_.mark_reported(call);
+  throw_if_error(call->status);
+}
+
+void ClientCore::await_or_cancel_call(const Call& call, std::string_view name, const Deadline& deadline) {
+  const auto await_outcome = [&] {
+    if (Lock lock = lock_state(); wait_until(lock, deadline, [&] { return call->is_ready; })) return;
+    cancel_call(call, make_status(StatusCode::kTimeout, "{} timed out after {} s", name, to_seconds(deadline.timeout)));
+  };
+  clean_up_on_exception(await_outcome, [&] { cancel_call(call, {StatusCode::kCancelled, "interrupted"}); });
+  throw_if_error(call->status);
+}
+
+void ClientCore::cancel_call(const Call& call, const Status& reason) {
+  // The copy of a call in a forked child never runs.
+  if (call->step != 0 || io_thread_.is_inherited()) return;
+  Lock lock(mutex_);
+  if (call->is_ready) return;
+  enqueue_task(lock, [this, call, status = reason]() mutable {
+    if (!session_) return;
+    status.message += session_->get_managers().describe_last_failure();
+    session_->finish_call(call->id, status);
+  });
+  if (io_thread_.is_current_thread()) return;
+  lock.lock();
+  state_changed_.wait(lock, [&] { return call->is_ready; });
+}
+
+void ClientCore::close(Timeout timeout) {
+  if (io_thread_.is_inherited()) return;
+  const Deadline deadline = make_deadline(timeout);
+  Lock lock(mutex_);
+  if (std::exchange(is_closed_, true)) return;
+  const Call call = std::make_shared<CallState>(CallState{.is_flush = true});
+  enqueue_call(lock, call, &Session::close);
+  clean_up_on_exception([&] { await_or_cancel_call(call, "close", deadline); }, [this] { release_session(); });
+  release_session();
+}
+
+ClientCore::Lock ClientCore::lock_state() const {
+  if (io_thread_.is_inherited()) {
+    throw_error(StatusCode::kClosed, "the client belongs to the parent process: connect again after fork()");
+  }
+  return Lock(mutex_);
+}
+
+void ClientCore::check_may_block() const {
+  if (io_thread_.is_current_thread()) throw_error(StatusCode::kUnavailable, "the call would block the I/O thread");
+}
+
+bool ClientCore::wait_until(Lock& lock, const Deadline& deadline, const std::function<bool()>& condition) {
+  if (condition()) return true;
+  check_may_block();
+  while (options_.check_interrupt && std::chrono::steady_clock::now() + kInterruptCheckInterval < deadline.time) {
+    if (state_changed_.wait_for(lock, kInterruptCheckInterval, condition)) return true;
+    lock.unlock();
+    options_.check_interrupt();
+    lock.lock();
+  }
+  return state_changed_.wait_until(lock, deadline.time, condition);
+}
+
+void ClientCore::await_capacity(Lock& lock, const Deadline& deadline) {
+  if (!wait_until(lock, deadline, [this] { return is_closed_ || pending_bytes_ <= options_.max_pending_bytes; })) {
+    throw_error(StatusCode::kTimeout,
+                "the call was not submitted: after {} s, incomplete calls still hold more than max_pending_bytes ({})",
+                to_seconds(deadline.timeout), options_.max_pending_bytes);
+  }
+  if (is_closed_) throw_error(StatusCode::kClosed, "the client is closed");
+}
+
+void ClientCore::enqueue_call(Lock& lock, const Call& call, CallStarter starter) {
+  pending_bytes_ += call->byte_count;
+  enqueue_task(lock, [this, call, starter = std::move(starter)] {
+    call->id = starter(*session_, [this, call](const Status& status) { complete_call(call, status); });
+  });
+}
+
+// The I/O thread's own calls pass through the queue too, which keeps pushes in step order.
+void ClientCore::enqueue_task(Lock& lock, Task task) {
+  tasks_.push_back(std::move(task));
+  const bool was_idle = tasks_.size() == 1;
+  lock.unlock();
+  if (io_thread_.is_current_thread()) return run_tasks();
+  if (!was_idle) return;
+  io_thread_.get_loop().post([weak_core = weak_from_this()] {
+    if (const auto core = weak_core.lock()) core->run_tasks();
+  });
+}
+
+void ClientCore::run_tasks() {
+  for (Lock lock(mutex_); !tasks_.empty(); lock.lock()) {
+    const Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    task();
+  }
+}
+
+void ClientCore::complete_call(const Call& call, const Status& status) {
+  Lock lock(mutex_);
+  call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failure() : status;
+  pending_bytes_ -= call->byte_count;
+  if (call->step != 0) steps_.complete_push(call, session_->get_commit().step >= call->step);
+  if (range_index_) {
+    range_index_ = session_->get_range_index();
+    counters_ = session_->get_counters();
+  }
+  lock.unlock();
+
+  while (!call->completions.empty()) {
+    for (const Completion& completion : std::exchange(call->completions, {})) completion(call->status);
+  }
+  lock.lock();
+  call->is_ready = true;
+  lock.unlock();
+  state_changed_.notify_all();
+}
+
+// The session is destroyed by a task of its own, because the caller may be one of its completions.
+void ClientCore::release_session() {
+  const bool can_wait = !io_thread_.is_current_thread();
+  io_thread_.get_loop().post([this, keep_alive = can_wait ? nullptr : shared_from_this()] {
+    session_.reset();
+    const Lock lock(mutex_);
+    is_session_released_ = true;
+    state_changed_.notify_all();
+  });
+  Lock lock(mutex_);
+  if (can_wait) state_changed_.wait(lock, [this] { return is_session_released_; });
+}
+
+}  // namespace chainps

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string_view>
+
+#include "client/event_loop_thread.h"
+#include "client/step_tracker.h"
+#include "net/cluster_file.h"
+#include "session/session.h"
+
+namespace chainps {
+
+struct Deadline {
+  Duration timeout;
+  TimePoint time;
+};
+
+/// Connects the callers' threads with the Session on the I/O thread. Shared by a Client and its futures, and
+/// thread-safe. close() must be called before it is destroyed.
+class ClientCore : public std::enable_shared_from_this<ClientCore> {
+ public:
+  using Call = std::shared_ptr<CallState>;
+  /// Runs on the I/O thread.
+  using CallStarter = std::function<CallId(Session&, Completion)>;
+
+  static std::shared_ptr<ClientCore> connect(const ClusterFile& cluster, ClientOptions options);
+
+  [[nodiscard]] const ClientOptions& get_options() const { return options_; }
+  [[nodiscard]] ClusterId get_cluster_id() const { return cluster_id_; }
+  [[nodiscard]] std::shared_ptr<const RangeIndex> get_range_index() const;
+  [[nodiscard]] uint64_t get_last_step() const;
+  [[nodiscard]] ClientCounters get_counters() const;
+  [[nodiscard]] bool is_ready(const Call& call) const;
+
+  [[nodiscard]] Deadline make_deadline(Timeout timeout) const;
+  /// Like make_deadline(), but throws on the I/O thread, before the caller has submitted anything.
+  [[nodiscard]] Deadline begin_blocking_call(Timeout timeout) const;
+
+  /// Waits until `call` fits max_pending_bytes. Calls start in the order of submission.
+  void submit_call(const Call& call, CallStarter starter, const Deadline& deadline);
+  /// Returns `push`, or the earlier push that it repeats.
+  Call submit_push(const Call& push, std::optional<uint64_t> step, CallStarter starter, const Deadline& deadline);
+
+  /// Throws the call's error, or kTimeout. The call continues after a timeout.
+  void await_call(const Call& call, const Deadline& deadline);
+  /// Like await_call(), but cancels the call, which is not a push, after a timeout or an interrupt.
+  void await_or_cancel_call(const Call& call, std::string_view name, const Deadline& deadline);
+  void cancel_call(const Call& call, const Status& reason);
+
+  void close(Timeout timeout);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  using Task = std::function<void()>;
+
+  explicit ClientCore(ClientOptions options) : options_(std::move(options)), io_thread_(*options_.io_thread) {}
+
+  /// Throws in a forked child, where the mutex may be held by a thread that does not exist.
+  [[nodiscard]] Lock lock_state() const;
+  void check_may_block() const;
+  /// Returns false after the deadline. If it throws, `lock` may be released.
+  bool wait_until(Lock& lock, const Deadline& deadline, const std::function<bool()>& condition);
+  void await_capacity(Lock& lock, const Deadline& deadline);
+
+  // These release `lock`.
+  void enqueue_call(Lock& lock, const Call& call, CallStarter starter);
+  void enqueue_task(Lock& lock, Task task);
+
+  void run_tasks();
+  void complete_call(const Call& call, const Status& status);
+  void release_session();
+
+  const ClientOptions options_;
+  const EventLoopThread& io_thread_;
+  ClusterId cluster_id_{};            // Constant after connect().
+  std::unique_ptr<Session> session_;  // Used only by the I/O thread.
+
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::condition_variable state_changed_;
+  std::deque<Task> tasks_;
+  StepTracker steps_;
+  std::shared_ptr<const RangeIndex> range_index_;  // Null until the session is open.
+  ClientCounters counters_;
+  size_t pending_bytes_ = 0;
+  bool is_closed_ = false;
+  bool is_session_released_ = false;
+};
+
+}  // namespace chainps

@@ -1,0 +1,15 @@
+#include "chainps/future.h"
+
+#include "client/client_core.h"
+
+namespace chainps {
+
+bool Future::is_ready() const { return core_->is_ready(call_); }
+
+uint64_t Future::get_step() const { return call_->step; }
+
+void Future::wait(Timeout timeout) const { core_->await_call(call_, core_->make_deadline(timeout)); }
+
+void Future::cancel() const { core_->cancel_call(call_, {StatusCode::kCancelled, "the call was cancelled"}); }
+
+}  // namespace chainps
