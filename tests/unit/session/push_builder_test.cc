@@ -1,0 +1,101 @@
+#include <cmath>
+#include <numeric>
+
+#include "unit/session/session_fixture.h"
+
+namespace chainps {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+using testing::ThrowsMessage;
+
+class PushBuilderTest : public testing::Test {
+ protected:
+  /// Returns the values by id, after checking that each row is sent once and to its own range.
+  std::map<uint64_t, std::vector<float>> build_rows(const std::vector<uint64_t>& ids, const std::vector<float>& values,
+                                                    SectionKind kind = SectionKind::kGradients) {
+    const PushPart part{&table_, ids, values, kind};
+    const std::vector<Buffer> requests = build_push(ranges_, {&part, 1});
+    std::map<uint64_t, std::vector<float>> rows;
+    for (const Buffer& request : requests) {
+      for_each_section(request, [&](const Section& section) {
+        auto value = section.values.begin();
+        for (const uint64_t id : section.ids) {
+          EXPECT_TRUE(get_header<RequestHeader>(request).arc.contains(get_ring_position(section.header.table, id)));
+          EXPECT_TRUE(rows.try_emplace(id, value, value + section.header.dim).second);
+          value += section.header.dim;
+        }
+      });
+    }
+    for (const Buffer& request : requests) EXPECT_EQ(get_header<RequestHeader>(request).total_row_count, rows.size());
+    return rows;
+  }
+
+  RangeIndex ranges_{make_test_map(8)};
+  TableRecord table_{TableId{1}, {.name = "item", .dim = 2}};
+};
+
+TEST(RangeIndexTest, AgreesWithTheMapAtTheBoundariesOfUnevenArcs) {
+  ClusterMap map;
+  RingPosition first = 0;
+  for (const RingPosition last : {0UL, 1UL, 1000UL, (1UL << 60) - 1, 1UL << 60, UINT64_MAX / 3, UINT64_MAX}) {
+    map.ranges.push_back({.arc = {std::exchange(first, last + 1), last}});
+  }
+  const RangeIndex index(map);
+  for (size_t expected = 0; expected < map.ranges.size(); ++expected) {
+    EXPECT_EQ(index.find_range_index(map.ranges[expected].arc.first), expected);
+    EXPECT_EQ(index.find_range_index(map.ranges[expected].arc.last), expected);
+  }
+}
+
+TEST_F(PushBuilderTest, SumsDuplicatesInInputOrder) {
+  // Any other order of the additions for id 5 gives 0.
+  EXPECT_THAT(build_rows({5, 9, 5, 5}, {1e10, 1, 7, 8, -1e10, 2, 1, 3}),
+              ElementsAre(Pair(5, ElementsAre(1, 6)), Pair(9, ElementsAre(7, 8))));
+}
+
+TEST_F(PushBuilderTest, MergesManyDuplicates) {
+  std::vector<uint64_t> ids(5000);
+  for (size_t index = 0; index < ids.size(); ++index) ids[index] = index % 1000 << 20;
+  const auto rows = build_rows(ids, std::vector<float>(2 * ids.size(), 1));
+  EXPECT_EQ(rows.size(), 1000U);
+  EXPECT_THAT(rows, testing::Each(Pair(testing::_, ElementsAre(5, 5))));
+}
+
+TEST_F(PushBuilderTest, AssignsTheLastDuplicate) {
+  EXPECT_THAT(build_rows({5, 5}, {1, 2, 3, 4}, SectionKind::kAssign), ElementsAre(Pair(5, ElementsAre(3, 4))));
+}
+
+TEST_F(PushBuilderTest, PadsTheLastBlockOfATensor) {
+  EXPECT_THAT(build_rows({0, 1}, {1, 2, 3}), ElementsAre(Pair(0, ElementsAre(1, 2)), Pair(1, ElementsAre(3, 0))));
+}
+
+TEST_F(PushBuilderTest, SendsAPlaceholderRowForAnEmptyPush) {
+  EXPECT_THAT(build_rows({}, {}), ElementsAre(Pair(0, testing::IsEmpty())));
+}
+
+TEST_F(PushBuilderTest, ValidatesValuesAfterSumming) {
+  EXPECT_THAT([&] { build_rows({4, 6}, {0, 0, 0, NAN}); }, ThrowsMessage<Error>(HasSubstr("id 6, column 1")));
+  EXPECT_THAT([&] { build_rows({4, 4}, {1e19, 0, 1e19, 0}); }, ThrowsMessage<Error>(HasSubstr("is 2e+19")));
+}
+
+TEST_F(PushBuilderTest, SendsAllTablesOfARangeInOneFragment) {
+  const TableRecord other{TableId{2}, {.name = "user", .dim = 1}};
+  std::vector<uint64_t> ids(1000);
+  std::iota(ids.begin(), ids.end(), 0);
+  const std::vector<float> values(2000);
+  const PushPart parts[] = {{&table_, ids, values},
+                            {&other, ids, {values.data(), 1000}, SectionKind::kGradients, 0.5F}};
+  const std::vector<Buffer> requests = build_push(ranges_, parts);
+  EXPECT_EQ(requests.size(), ranges_.get_range_count());
+  for (const Buffer& request : requests) {
+    std::vector<float> learning_rates;
+    for_each_section(request, [&](const Section& section) { learning_rates.push_back(section.header.learning_rate); });
+    EXPECT_THAT(learning_rates, ElementsAre(table_.spec.optimizer.learning_rate, 0.5F));
+  }
+}
+
+}  // namespace
+}  // namespace chainps

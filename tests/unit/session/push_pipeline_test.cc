@@ -1,0 +1,133 @@
+#include "unit/session/session_fixture.h"
+
+namespace chainps {
+namespace {
+
+using enum Operation;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using PushPipelineTest = SessionTest;
+
+TEST_F(PushPipelineTest, AcknowledgesInOrderOnceEveryFragmentIsStaged) {
+  push_rows({lower_id_, upper_id_}, 10);
+  push_rows({lower_id_}, 20);
+  const auto stages = take_requests(kStage, 3);
+  send_reply(stages[2]);
+  send_reply(stages[0]);
+  EXPECT_THAT(outcomes_, IsEmpty());
+  send_reply(stages[1]);
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk, StatusCode::kOk));
+  EXPECT_EQ(session_->get_commit(), (Commit{2, 20}));
+}
+
+TEST_F(PushPipelineTest, LimitsThePushesInFlight) {
+  for (uint64_t step = 1; step <= kMaxPendingPushes + 2; ++step) push_rows({lower_id_}, step);
+  send_reply(take_requests(kStage, kMaxPendingPushes)[0]);
+  const RequestHeader next = take_request(kStage).header;
+  EXPECT_EQ(next.sequence, kMaxPendingPushes + 1);
+  EXPECT_EQ(next.commit, (Commit{1, 1}));
+}
+
+TEST_F(PushPipelineTest, SendsTheCommitAloneOnlyWhereNoRequestCarriesIt) {
+  push_rows({lower_id_, upper_id_}, 1);
+  answer_requests(kStage, 2);
+  pull_rows({lower_id_});
+  const Request pull = take_request(kPull);
+  EXPECT_EQ(pull.header.commit, (Commit{1, 1}));
+  transport_.advance_time(2ms);
+  EXPECT_EQ(answer_requests(kCommit, 1)[0].header.arc, map_.ranges[1].arc);
+  send_reply(pull, ReplyCode::kOk, 0.0F);
+  transport_.advance_time(1min);
+  expect_no_request();
+}
+
+TEST_F(PushPipelineTest, SendsTheCommitIfTheRequestThatCarriesItIsCancelled) {
+  push_rows({lower_id_}, 1);
+  answer_requests(kStage, 1);
+  const CallId pull = pull_rows({lower_id_});
+  transport_.advance_time(10ms);
+  take_request(kPull);
+  session_->finish_call(pull, {StatusCode::kCancelled});
+  transport_.advance_time(100ms);
+  EXPECT_EQ(take_request(kCommit).header.commit, (Commit{1, 1}));
+}
+
+TEST_F(PushPipelineTest, FailsARefusedPushAfterRecoveryAndResendsLaterOnes) {
+  push_rows({lower_id_, upper_id_}, 1);
+  push_rows({lower_id_}, 2);
+  const auto stages = take_requests(kStage, 3);
+  send_reply(stages[1], ReplyCode::kMemoryLimit, std::string("full"));
+  const auto fences = take_requests(kFence, 2);
+  send_reply(fences[0], ReplyCode::kOk, FenceReply{{}, {{1, 1, 1, 2}, {2, 2, 1, 1}}});
+  send_reply(fences[1], ReplyCode::kOk, FenceReply{});
+  EXPECT_THAT(outcomes_, IsEmpty());
+  EXPECT_EQ(answer_requests(kResolve, 2)[0].header.commit, Commit{});
+  EXPECT_THAT(take_outcomes(), ElementsAre(StatusCode::kResourceExhausted));
+
+  const Request resent = take_request(kStage);
+  EXPECT_EQ(resent.header.sequence, 1U);
+  EXPECT_GT(resent.header.ballot, stages[2].header.ballot);
+  send_reply(stages[0]);  // Delayed replies of the previous ballot, one with the reused sequence.
+  send_reply(stages[2]);
+  EXPECT_THAT(outcomes_, IsEmpty());
+  send_reply(resent);
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk));
+  EXPECT_EQ(session_->get_commit(), (Commit{1, 2}));
+}
+
+TEST_F(PushPipelineTest, AcknowledgesARefusedPushThatRecoveryFindsComplete) {
+  push_rows({lower_id_, upper_id_}, 7);
+  send_reply(take_requests(kStage, 2)[0], ReplyCode::kMemoryLimit, std::string("full"));
+  answer_requests(kFence, 2, FenceReply{{}, {{1, 7, 1, 2}}});
+  EXPECT_EQ(answer_requests(kResolve, 2)[0].header.commit, (Commit{1, 7}));
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk));
+}
+
+TEST_F(PushPipelineTest, ResendsAfterBeingFencedOnlyOnceEveryRangeHasResolved) {
+  const Ballot manager_ballot{9, ClientId{kToolClientBit}};
+  push_rows({lower_id_}, 1);
+  send_reply(take_request(kStage), ReplyCode::kStaleBallot, manager_ballot);
+  for (const Request& fence : take_requests(kFence, 2)) send_reply(fence, ReplyCode::kStaleBallot, manager_ballot);
+  transport_.advance_time(50ms);
+  EXPECT_GT(answer_requests(kFence, 2, FenceReply{})[0].header.ballot, manager_ballot);
+  const auto resolves = take_requests(kResolve, 2);
+  send_reply(resolves[0]);
+  expect_no_request();
+  send_reply(resolves[1]);
+  answer_requests(kStage, 1);
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk));
+}
+
+TEST_F(PushPipelineTest, StopsWhenSuperseded) {
+  push_rows({lower_id_}, 1);
+  send_reply(take_request(kStage), ReplyCode::kStaleBallot, Ballot{2});
+  send_reply(take_requests(kFence, 2)[0], ReplyCode::kSuperseded);
+  pull_rows({lower_id_});
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kSuperseded, StatusCode::kSuperseded));
+  EXPECT_THAT(transport_.connections, IsEmpty());
+}
+
+TEST_F(PushPipelineTest, SendsHeartbeatsOnlyWhileAPushIsStalled) {
+  push_rows({lower_id_}, 1);
+  const Request stage = take_request(kStage);
+  transport_.advance_time(kOwnerSilenceTimeout / 2);
+  EXPECT_EQ(transport_.take_frames(FrameType::kClientHeartbeat).size(), 3U);
+  send_reply(stage);
+  transport_.advance_time(kOwnerSilenceTimeout);
+  EXPECT_THAT(transport_.take_frames(FrameType::kClientHeartbeat), IsEmpty());
+}
+
+TEST_F(PushPipelineTest, RangeAtomicityNeedsNeitherCommitNorRecovery) {
+  open_session({.atomicity = Atomicity::kRange});
+  push_rows({lower_id_, upper_id_}, 1);
+  const auto stages = take_requests(kStage, 2);
+  EXPECT_EQ(stages[0].header.flags, kApplyOnArrival);
+  send_reply(stages[0], ReplyCode::kMemoryLimit, std::string("full"));
+  send_reply(stages[1]);
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kResourceExhausted));
+  transport_.advance_time(1s);
+  expect_no_request();
+}
+
+}  // namespace
+}  // namespace chainps
