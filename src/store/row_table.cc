@@ -97,6 +97,10 @@ void RowTable::read_states(std::span<const uint64_t> ids, float* states) const {
   }
 }
 
+bool RowTable::contains_rows(std::span<const uint64_t> ids) const {
+  return std::ranges::all_of(ids, [this](uint64_t id) { return find_row(id) != nullptr; });
+}
+
 void RowTable::apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate,
                                MissingRows missing) {
   const auto create_row = [&](uint64_t id) -> float* {

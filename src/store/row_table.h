@@ -30,6 +30,8 @@ class RowTable {
   void read_rows(std::span<const uint64_t> ids, float* values) const;
   /// Writes ids.size() * get_state_dim(spec) values. A missing row reads as its initial state.
   void read_states(std::span<const uint64_t> ids, float* states) const;
+  /// Whether every id has a row.
+  [[nodiscard]] bool contains_rows(std::span<const uint64_t> ids) const;
   /// Takes one optimizer step per element of `ids`, in order.
   void apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate, MissingRows missing);
   /// Overwrites the values, and resets the optimizer state.

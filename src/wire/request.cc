@@ -20,10 +20,7 @@ Status validate_section_header(const SectionHeader& header, Operation operation,
     return make_status(kInvalid, "section with row_count {} and dim {} does not fit its frame", header.row_count,
                        header.dim);
   }
-  if (find_invalid_value({&header.learning_rate, 1})) {
-    return make_status(kInvalid, "learning_rate {} is out of range", header.learning_rate);
-  }
-  return {};
+  return validate_learning_rate(header.learning_rate);
 }
 
 Status validate_section_rows(const Section& section, const Arc& arc) {
