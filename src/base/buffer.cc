@@ -2,53 +2,84 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <mutex>
 #include <new>
 
 namespace chainps {
 namespace {
+
+constexpr size_t kMaxPoolBytes = 64 * kMiB;
+constexpr size_t kMaxPooledBlockBytes = 32 * kMiB;
+
 std::atomic<size_t> referenced_bytes = 0;
+
+bool is_pooled_capacity(size_t capacity) {
+  return std::has_single_bit(capacity) && capacity >= Buffer::kBlockBytes && capacity <= kMaxPooledBlockBytes;
 }
 
-/// A LIFO cache of free blocks of kBlockBytes, so that a reused block is mapped and probably cached.
+}  // namespace
+
+/// A LIFO cache of free blocks, so that a reused block is mapped and probably in the CPU cache.
 /// It never waits for its mutex, which makes it safe in a child forked while another thread held it.
 class Buffer::BlockPool {
  public:
-  static Block* try_pop() {
+  static Block* acquire_block(size_t capacity) {
+    if (Block* block = is_pooled_capacity(capacity) ? try_pop(capacity) : nullptr) return block;
+    return new (operator new(sizeof(Block) + capacity, kAlignment)) Block{.capacity = capacity};
+  }
+
+  static void release_block(Block* block) {
+    if (!is_pooled_capacity(block->capacity) || !try_push(block)) operator delete(block, kAlignment);
+  }
+
+ private:
+  static constexpr std::align_val_t kAlignment{alignof(Block)};
+
+  static Block* try_pop(size_t capacity) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
-    return lock && block_count_ > 0 ? blocks_[--block_count_] : nullptr;
+    for (size_t index = lock ? block_count_ : 0; index-- > 0;) {
+      if (blocks_[index]->capacity == capacity) return remove_block(index);
+    }
+    return nullptr;
   }
 
   static bool try_push(Block* block) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
-    if (!lock || block_count_ == blocks_.size()) return false;
+    if (!lock) return false;
+    while (byte_count_ + block->capacity > kMaxPoolBytes) operator delete(remove_block(0), kAlignment);
     blocks_[block_count_++] = block;
+    byte_count_ += block->capacity;
     return true;
   }
 
- private:
+  static Block* remove_block(size_t index) {
+    Block* block = blocks_[index];
+    std::shift_left(blocks_.begin() + index, blocks_.begin() + block_count_--, 1);
+    byte_count_ -= block->capacity;
+    return block;
+  }
+
   static inline std::mutex mutex_;
-  static inline std::array<Block*, 32 * kMiB / kBlockBytes> blocks_;
+  static inline std::array<Block*, kMaxPoolBytes / kBlockBytes> blocks_;
   static inline size_t block_count_ = 0;
+  static inline size_t byte_count_ = 0;
 };
 
 Buffer Buffer::allocate_block(size_t capacity) {
-  Block* block = capacity == kBlockBytes ? BlockPool::try_pop() : nullptr;
-  if (block == nullptr) {
-    block = new (operator new(sizeof(Block) + capacity, std::align_val_t{alignof(Block)})) Block{.capacity = capacity};
-  }
+  Block* block = BlockPool::acquire_block(capacity);
   referenced_bytes.fetch_add(capacity, std::memory_order_relaxed);
   return {block, {reinterpret_cast<std::byte*>(block + 1), capacity}};
 }
 
 void Buffer::free_block(Block* block) {
   referenced_bytes.fetch_sub(block->capacity, std::memory_order_relaxed);
-  if (block->capacity == kBlockBytes && BlockPool::try_push(block)) return;
-  operator delete(block, std::align_val_t{alignof(Block)});
+  BlockPool::release_block(block);
 }
 
 Buffer Buffer::allocate(size_t size) {
-  if (size > kBlockBytes / 2) return allocate_block(std::max(size, kBlockBytes)).slice(0, size);
+  if (size > kMaxPooledBlockBytes) return allocate_block(size);
+  if (size > kBlockBytes / 2) return allocate_block(std::bit_ceil(size)).slice(0, size);
   thread_local Buffer current;
   thread_local size_t offset = 0;
   if (current.is_unique()) offset = 0;

@@ -68,8 +68,6 @@ struct TlsSession::Callbacks {
     CHAINPS_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
     CHAINPS_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
     CHAINPS_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
-    // No certificate is trusted, so only the pre-shared key can authenticate a peer.
-    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
     SSL_CTX_set_psk_client_callback(context, copy_client_key);
     SSL_CTX_set_psk_server_callback(context, copy_server_key);
     SSL_CTX_set_num_tickets(context, 0);
@@ -90,7 +88,13 @@ TlsSession::TlsSession(ConnectionRole role, const Secret& key) : key_(key), ssl_
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
-  (role == ConnectionRole::kConnector ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+  if (role == ConnectionRole::kConnector) {
+    // No certificate is trusted, so only the pre-shared key can authenticate the acceptor.
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
 }
 
 bool TlsSession::advance_handshake(Socket& socket) {
@@ -130,7 +134,7 @@ void TlsSession::encrypt_record(SendQueue& plaintext) {
     }
     record = gathered.data();
   }
-  // The BIO accepts every write, so this fails only if the peer has left the session in mid-handshake or alerted.
+  // The BIO accepts every write, so this fails only in a broken session. The next read reports it.
   input_socket_ = nullptr;
   if (!failure_ && SSL_write(ssl_.get(), record, static_cast<int>(size)) <= 0) {
     failure_ = std::make_exception_ptr(ConnectionFailure(CloseReason::kBroken, "TLS encryption failed"));

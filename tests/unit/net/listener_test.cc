@@ -1,0 +1,72 @@
+#include <sys/resource.h>
+
+#include "catch_error.h"
+#include "network_fixture.h"
+
+namespace chainps {
+namespace {
+
+using ListenerTest = NetworkTest;
+
+TEST_F(ListenerTest, DispatchesByThreadIndex) {
+  RecordingHandler second_server;
+  Listener two_threads("127.0.0.1:0", credentials);
+  two_threads.start({{&loop, &server}, {&loop, &second_server}});
+  loop.open_connection({two_threads.get_address(), 1}, client);
+  run_until([&] { return !second_server.connections.empty(); });
+
+  loop.open_connection({two_threads.get_address(), 2}, client);
+  EXPECT_EQ(wait_for_close(client), CloseReason::kBroken);
+  EXPECT_TRUE(server.connections.empty());
+}
+
+TEST_F(ListenerTest, HostNameReachesAnIpv4Listener) {
+  const Endpoint endpoint{fmt::format("localhost:{}", HostPort::parse(start_listener(credentials).address).port)};
+  connect_and_wait(endpoint);
+  listener.reset();
+  loop.open_connection(endpoint, client);
+  EXPECT_EQ(wait_for_close(client), CloseReason::kRefused);
+}
+
+TEST_F(ListenerTest, ListensOnIpv6) {
+  if (!catch_error([] { Socket::listen_on({"::1", 0}); }).empty()) GTEST_SKIP() << "this machine has no IPv6";
+  const Endpoint endpoint = start_listener(credentials, "[::1]:0");
+  EXPECT_TRUE(endpoint.address.starts_with("[::1]:"));
+  connect_and_wait(endpoint);
+}
+
+TEST_F(ListenerTest, OccupiedPortIsAnErrorThatNamesIt) {
+  const std::string address = start_listener(credentials).address;
+  EXPECT_EQ(catch_error([&] { Listener(address, credentials); }),
+            fmt::format("cannot listen on {}: Address already in use", address));
+}
+
+TEST_F(ListenerTest, InvalidAddressIsRejected) {
+  for (const std::string address : {"", "80", "localhost:", ":80", "::1:80", "localhost:65536", "localhost:1x"}) {
+    EXPECT_TRUE(catch_error([&] { HostPort::parse(address); }).starts_with("address '" + address + "' must be"));
+  }
+  loop.open_connection({"localhost"}, client);
+  EXPECT_TRUE(client.close_reasons.empty());
+  EXPECT_EQ(wait_for_close(client), CloseReason::kBroken);
+}
+
+TEST_F(ListenerTest, RecoversFromDescriptorExhaustion) {
+  Listener delayed("127.0.0.1:0", credentials);
+  const Endpoint endpoint{delayed.get_address()};
+  const Socket waiting_socket = connect_raw_socket(endpoint);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = 0;
+  setrlimit(RLIMIT_NOFILE, &limit);
+
+  delayed.start({{&loop, &server}});
+  wait_for_log("cannot accept connections on " + endpoint.address + ": Too many open files");
+  loop.open_connection(endpoint, client);
+  EXPECT_EQ(wait_for_close(client), CloseReason::kBroken);
+
+  raise_descriptor_limit();
+  connect_and_wait(endpoint);
+}
+
+}  // namespace
+}  // namespace chainps
