@@ -1,0 +1,45 @@
+#include "membership/liveness_probe.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/session/fake_transport.h"
+
+namespace chainps {
+namespace {
+
+using enum CloseReason;
+
+struct Attempt {
+  bool opens = false;
+  CloseReason close_reason{};
+};
+
+bool confirms_crash(const std::vector<Attempt>& attempts) {
+  FakeTransport transport;
+  bool has_crashed = false;
+  LivenessProbe probe(transport, "server:1", [&] { has_crashed = true; });
+  for (const auto& [opens, close_reason] : attempts) {
+    const ConnectionId connection = transport.find_connection("server:1");
+    if (opens) transport.connections.at(connection).handler->handle_open(connection);
+    transport.break_connection(connection, close_reason);
+    transport.advance_time(300ms);
+  }
+  return has_crashed;
+}
+
+TEST(LivenessProbe, OrderlyCloseAndRefusalConfirmACrash) {
+  EXPECT_TRUE(confirms_crash({{true, kOrderly}, {false, kRefused}}));
+}
+
+TEST(LivenessProbe, ListenerMayOutliveTheConnection) {
+  EXPECT_TRUE(confirms_crash({{true, kOrderly}, {false, kBroken}, {false, kRefused}}));
+}
+
+TEST(LivenessProbe, FirewallConfirmsNothing) {
+  EXPECT_FALSE(confirms_crash({{true, kBroken}, {false, kRefused}, {false, kRefused}}));
+  EXPECT_FALSE(confirms_crash({{false, kOrderly}, {false, kRefused}}));
+  EXPECT_FALSE(confirms_crash({{true, kOrderly}, {true, kBroken}, {false, kRefused}}));
+}
+
+}  // namespace
+}  // namespace chainps

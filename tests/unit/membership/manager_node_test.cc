@@ -1,0 +1,138 @@
+#include "membership/manager_node.h"
+
+#include <gtest/gtest.h>
+
+#include "membership/stored_record.h"
+#include "unit/membership/fake_store.h"
+#include "unit/ring/test_maps.h"
+#include "unit/session/fake_transport.h"
+
+namespace chainps {
+namespace {
+
+/// One manager with three servers and a spare, which share one copy of the map and of the registry.
+struct ManagerNodeTest : testing::Test {
+  ManagerNodeTest() {
+    restart_manager();
+    run_for(1s);
+  }
+
+  void restart_manager() {
+    node.reset();
+    transport.connections.clear();
+    node = std::make_unique<ManagerNode>(transport, store, ManagerNodeOptions{{3, 3}, {"manager:1"}});
+    client = transport.open_connection({"client"}, *node);
+    for (const ServerInfo& server : servers) transport.open_connection({server.name}, *node);
+  }
+
+  template <class Message>
+  std::map<ConnectionId, Message> take_messages() {
+    std::map<ConnectionId, Message> messages;
+    for (const auto& sent : transport.take_frames(Message::kType)) {
+      dispatch_message<Message>(sent.frame, [&](const Message& message) { messages[sent.connection] = message; });
+    }
+    return messages;
+  }
+
+  void run_servers() {
+    for (const ServerInfo& server : servers) {
+      const ServerHeartbeat heartbeat{.server = server,
+                                      .cluster_id = map.cluster_id,
+                                      .map_version = map.version,
+                                      .allocated_bytes = to_underlying(server.id) * kGiB,
+                                      .registry = registry.get_version()};
+      transport.deliver_frame(transport.find_connection(server.name), encode_message(heartbeat));
+    }
+    for (const auto& [connection, update] : take_messages<MapUpdate>()) map = update.map;
+    for (const auto& [connection, update] : take_messages<RegistryUpdate>()) registry.apply_update(update);
+    for (const auto& [connection, request] : take_messages<MapRequest>())
+      transport.deliver_frame(connection, encode_message(MapUpdate{map}));
+    for (const auto& [connection, request] : take_messages<RegistryRequest>()) {
+      transport.deliver_frame(connection, encode_message(registry.make_update(request.known)));
+    }
+  }
+
+  void run_for(Duration duration) {
+    for (; duration > 0ms; duration -= kHeartbeatInterval) {
+      run_servers();
+      store.run_operations();
+      transport.advance_time(kHeartbeatInterval);
+    }
+    store.run_operations();
+  }
+
+  template <class Response, class Request>
+  Response call_manager(const Request& request) {
+    transport.deliver_frame(client, encode_message(request));
+    run_for(200ms);
+    return take_messages<Response>().at(client);
+  }
+
+  FakeTransport transport;
+  FakeStore store;
+  std::unique_ptr<ManagerNode> node;
+  ConnectionId client{};
+  std::vector<ServerInfo> servers = make_servers(3, 1);
+  ClusterMap map;
+  Registry registry;
+};
+
+TEST_F(ManagerNodeTest, BootstrapsAndPreparesTheSpare) {
+  EXPECT_EQ(map.version, 1);
+  EXPECT_TRUE(call_manager<StatusResponse>(StatusRequest{}).is_healthy);
+  EXPECT_EQ(take_messages<PrefaultHint>().at(transport.find_connection("s4")).total_bytes, 3 * kGiB);
+}
+
+TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
+  const ClusterMap original = map;
+  EXPECT_EQ(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, 1);
+  call_manager<TableResponse>(TableRequest{1, TableAction::kCreate, {"item", 4}});
+  store.records.clear();
+  restart_manager();
+  EXPECT_EQ(call_manager<OpenSessionResponse>(OpenSessionRequest{}).status.code, StatusCode::kUnavailable);
+  run_for(2s);
+  EXPECT_EQ(store.records[kMapKey], encode_record(original));
+  EXPECT_EQ(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, 2);
+  EXPECT_EQ(call_manager<TableResponse>(TableRequest{1, TableAction::kGet, {"item"}}).tables.size(), 1);
+}
+
+TEST_F(ManagerNodeTest, RollbackReissuesNoEpoch) {
+  const auto snapshot = store.records;
+  servers[0].id = ServerId{11};
+  run_for(1s);
+  EXPECT_EQ(map.ranges[0].epoch, 2);
+  store.records = snapshot;
+  servers[1].id = ServerId{12};
+  restart_manager();
+  run_for(2s);
+  EXPECT_EQ(map.ranges[0].members, make_ids({3}));
+  EXPECT_EQ(map.ranges[0].epoch, 3);
+}
+
+TEST_F(ManagerNodeTest, ReportsStatusWhileTheStoreIsDown) {
+  store.loses_responses = true;
+  servers.erase(servers.begin());
+  run_for(1s);
+  const auto status = call_manager<StatusResponse>(StatusRequest{});
+  EXPECT_EQ(status.store_status.code, StatusCode::kUnavailable);
+  EXPECT_FALSE(status.is_healthy);
+  EXPECT_EQ(status.stalled_ranges.at(0).reason, "no heartbeat from s1");
+}
+
+TEST_F(ManagerNodeTest, SwapThatTimedOutIsFoundByTheNextRead) {
+  servers[0].id = ServerId{11};
+  store.loses_responses = true;
+  run_for(1s);
+  EXPECT_NE(store.records[kMapKey], encode_record(map));
+  store.loses_responses = false;
+  run_for(1s);
+  EXPECT_EQ(map.ranges[0].epoch, 2);
+}
+
+TEST_F(ManagerNodeTest, ClosesAConnectionThatSendsAMalformedFrame) {
+  transport.deliver_frame(client, allocate_frame(FrameType::kTableRequest, 16));
+  EXPECT_FALSE(transport.connections.contains(client));
+}
+
+}  // namespace
+}  // namespace chainps

@@ -1,0 +1,89 @@
+#include "membership/table_catalog.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/membership/fake_store.h"
+
+namespace chainps {
+namespace {
+
+struct CatalogManager {
+  TableResponse call_catalog(TableAction action, const std::string& name = "", uint32_t dim = 4) {
+    TableResponse result;
+    catalog.handle_request({1, action, {name, dim}}, [&](const TableResponse& response) { result = response; });
+    store.run_operations();
+    return result;
+  }
+  uint32_t get_table_id(TableAction action, const std::string& name) {
+    return to_underlying(call_catalog(action, name).tables.at(0).id);
+  }
+  void create_tables(uint32_t first_id, uint32_t last_id) {
+    for (uint32_t id = first_id; id <= last_id; ++id)
+      ASSERT_EQ(get_table_id(TableAction::kCreate, std::to_string(id)), id);
+  }
+
+  FakeStore& store;
+  Registry registry;
+  TableCatalog catalog{store, registry};
+};
+
+struct TableCatalogTest : testing::Test {
+  FakeStore store;
+  CatalogManager first{store};
+  CatalogManager second{store};
+};
+
+TEST_F(TableCatalogTest, CreationIsIdempotentAcrossManagers) {
+  store.loses_responses = true;
+  EXPECT_EQ(first.call_catalog(TableAction::kCreate, "item").status.code, StatusCode::kUnavailable);
+  store.loses_responses = false;
+  first.catalog.handle_request({1, TableAction::kCreate, {"item", 4}}, [](const TableResponse&) {});
+  EXPECT_EQ(second.get_table_id(TableAction::kCreate, "user"), 2);
+  EXPECT_EQ(second.get_table_id(TableAction::kCreate, "item"), 1);
+  EXPECT_EQ(first.get_table_id(TableAction::kGet, "user"), 2);
+}
+
+TEST_F(TableCatalogTest, ErrorsNameTheirCause) {
+  first.call_catalog(TableAction::kCreate, "item");
+  EXPECT_EQ(second.call_catalog(TableAction::kCreate, "item", 8).status.message,
+            "table 'item' exists with dim = 4, but the request has 8");
+  EXPECT_EQ(second.call_catalog(TableAction::kGet, "user").status.message, "table 'user' does not exist");
+  EXPECT_EQ(second.call_catalog(TableAction::kCreate, "user", 0).status.code, StatusCode::kInvalidArgument);
+}
+
+TEST_F(TableCatalogTest, DroppedIdIsNotReused) {
+  first.call_catalog(TableAction::kCreate, "item");
+  EXPECT_EQ(second.get_table_id(TableAction::kDrop, "item"), 1);
+  EXPECT_EQ(second.get_table_id(TableAction::kDrop, "item"), 1);
+  EXPECT_EQ(first.call_catalog(TableAction::kGet, "item").status.code, StatusCode::kNotFound);
+  EXPECT_TRUE(first.call_catalog(TableAction::kList).tables.empty());
+  EXPECT_EQ(first.get_table_id(TableAction::kCreate, "item"), 3);
+}
+
+TEST_F(TableCatalogTest, CostPerTableIsConstant) {
+  first.create_tables(1, 5000);
+  EXPECT_LT(store.operation_count, 3 * 5000);
+  for (const auto& [key, record] : store.records) EXPECT_LT(record.size(), 16 * kKiB);
+  EXPECT_EQ(second.call_catalog(TableAction::kList).tables.size(), 5000);
+}
+
+TEST_F(TableCatalogTest, RestoresAStoreThatWasRolledBack) {
+  first.create_tables(1, 70);
+  const auto snapshot = store.records;
+  first.create_tables(71, 256);
+  store.records = snapshot;
+  first.create_tables(257, 257);
+  EXPECT_EQ(second.call_catalog(TableAction::kList).tables.size(), 257);
+}
+
+TEST_F(TableCatalogTest, RestoresAWipedStoreFromAServersRegistry) {
+  first.create_tables(1, 1500);
+  store.records.clear();
+  while (!second.registry.get_version().includes(first.registry.get_version())) {
+    second.registry.apply_update(first.registry.make_update(second.registry.get_version()));
+  }
+  second.create_tables(1499, 1501);
+}
+
+}  // namespace
+}  // namespace chainps
