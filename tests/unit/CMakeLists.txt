@@ -9,3 +9,6 @@ foreach(module ${modules})
   target_link_libraries(${module}_test PRIVATE chainps_${module} GTest::gmock GTest::gtest_main)
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
+
+# It starts a real etcd.
+target_link_libraries(manager_test PRIVATE chainps_launcher)
