@@ -15,6 +15,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/cli11.cmake)
 include(cmake/modules.cmake)
 include(cmake/portable.cmake)
 
@@ -36,7 +37,8 @@ chainps_add_module(bench chainps_launcher)
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 if(cli_sources)
   add_executable(chainps ${cli_sources})
-  target_link_libraries(chainps PRIVATE chainps_bench chainps_server)
+  target_link_libraries(chainps PRIVATE chainps_bench chainps_server chainps_cli11)
+  target_compile_definitions(chainps PRIVATE CHAINPS_VERSION="${PROJECT_VERSION}")
   chainps_link_portably(chainps)
 endif()
 

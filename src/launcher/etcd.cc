@@ -8,6 +8,7 @@
 
 #include "base/containers.h"
 #include "launcher/certificates.h"
+#include "manager/etcd_connection.h"
 #include "net/address.h"
 #include "net/file.h"
 
@@ -61,8 +62,6 @@ std::vector<std::string> make_etcd_command(const EtcdMember& member, const std::
           "--heartbeat-interval=50",
           "--election-timeout=300",
           "--pre-vote",
-          "--auto-compaction-mode=revision",
-          "--auto-compaction-retention=100",
           "--logger=zap",
           "--client-cert-auth",
           "--trusted-ca-file=" + cluster.etcd_ca_file.string(),
@@ -72,6 +71,16 @@ std::vector<std::string> make_etcd_command(const EtcdMember& member, const std::
           "--peer-trusted-ca-file=" + cluster.etcd_ca_file.string(),
           "--peer-cert-file=" + cluster.etcd_certificate_file.string(),
           "--peer-key-file=" + cluster.etcd_key_file.string()};
+}
+
+bool is_etcd_leader(const ClusterFile& cluster, const std::string& client_address) {
+  EtcdConnection connection(cluster, "https://" + client_address);
+  try {
+    nlohmann::json status = connection.post_request("/v3/maintenance/status", nlohmann::json::object(), 500ms);
+    return status["leader"] == status["header"]["member_id"];
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 }  // namespace chainps

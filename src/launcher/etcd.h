@@ -29,4 +29,7 @@ void configure_etcd(const std::vector<EtcdMember>& members, const std::filesyste
                                                          const ClusterFile& cluster,
                                                          const std::filesystem::path& data_directory);
 
+/// False also if the member does not answer promptly.
+[[nodiscard]] bool is_etcd_leader(const ClusterFile& cluster, const std::string& client_address);
+
 }  // namespace chainps

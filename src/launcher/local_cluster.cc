@@ -117,6 +117,14 @@ LocalNode LocalCluster::get_node(std::string_view name) const {
   return get_recorded_node(record, name);
 }
 
+LocalNode LocalCluster::find_etcd_leader() const {
+  const ClusterFile cluster = ClusterFile::read(get_cluster_file_path());
+  for (const LocalNode& node : list_nodes()) {
+    if (node.role == NodeRole::kEtcd && is_etcd_leader(cluster, node.address)) return node;
+  }
+  throw_error(StatusCode::kUnavailable, "no etcd member reports itself as the leader");
+}
+
 void LocalCluster::kill_node(std::string_view name) const { send_signal(get_node(name).process, SIGKILL); }
 void LocalCluster::pause_node(std::string_view name) const { send_signal(get_node(name).process, SIGSTOP); }
 void LocalCluster::resume_node(std::string_view name) const { send_signal(get_node(name).process, SIGCONT); }

@@ -94,6 +94,15 @@ pid_t start_child(const ProcessSpec& spec, ProcessLifetime lifetime) {
               spec.log_file.string(), std::system_category().message(error_number));
 }
 
+void reap_child(pid_t pid) {
+  // If another thread of this process traces the child, its trace stops are reported here too. Leave them to it.
+  siginfo_t event{};
+  while (waitid(P_PID, pid, &event, WEXITED | WNOWAIT) == 0 && event.si_code == CLD_TRAPPED) {
+    std::this_thread::sleep_for(10ms);
+  }
+  waitpid(pid, nullptr, 0);
+}
+
 }  // namespace
 
 ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime) {
@@ -106,7 +115,7 @@ ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime) {
     pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
     start();
     try {
-      waitpid(process.get().pid, nullptr, 0);
+      reap_child(process.get().pid);
     } catch (const Error&) {
       return;  // The caller rethrows it.
     }

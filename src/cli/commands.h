@@ -1,0 +1,15 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+// Each function registers subcommands. A subcommand fails by throwing: main prints the message as one line and exits
+// with 1. CLI::RuntimeError sets the exit code without a message.
+namespace chainps {
+
+void add_up_commands(CLI::App& app);
+void add_local_commands(CLI::App& app);
+void add_node_commands(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_verify_command(CLI::App& app);
+
+}  // namespace chainps

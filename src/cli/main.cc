@@ -1,0 +1,50 @@
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "net/file.h"
+
+namespace chainps {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+int report_error(const std::exception& error, int exit_code) {
+  fmt::print(stderr, "chainps: {}\n", error.what());
+  return exit_code;
+}
+
+int run_command_line(int argc, char** argv) {
+  CLI::App app("A sharded, chain-replicated parameter server.", "chainps");
+  app.set_version_flag("--version", "chainps " CHAINPS_VERSION);
+  app.require_subcommand(0, 1);
+  add_up_commands(app);
+  add_local_commands(app);
+  add_node_commands(app);
+  add_status_command(app);
+  add_verify_command(app);
+  try {
+    app.parse(argc, argv);
+    // Checked here because CLI11's own check would not name a misspelt subcommand.
+    if (app.get_subcommands().empty()) throw CLI::RequiredError("a subcommand (see --help)");
+    return EXIT_SUCCESS;
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return report_error(error, kUsageExitCode);
+  } catch (const std::exception& error) {
+    return report_error(error, EXIT_FAILURE);
+  }
+}
+
+}  // namespace
+}  // namespace chainps
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  chainps::raise_descriptor_limit();
+  return chainps::run_command_line(argc, argv);
+}

@@ -1,0 +1,58 @@
+#include "cli/options.h"
+
+#include "membership/manager_settings.h"
+
+namespace chainps {
+
+constexpr uint32_t kMaxThreadCount = 256;
+constexpr uint32_t kMaxReplicaCount = 3;
+
+CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {
+  return command.add_option("--cluster", cluster_file, "The cluster's cluster.toml")->type_name("FILE")->required();
+}
+
+CLI::Option* add_data_directory_option(CLI::App& command, std::string& data_directory) {
+  return command
+      .add_option("--data-dir", data_directory, "Holds the local cluster's cluster.toml, credentials and logs")
+      ->type_name("DIR")
+      ->required();
+}
+
+CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint32_t& count, uint32_t minimum,
+                              uint32_t maximum, const std::string& description) {
+  return command.add_option(name, count, description)
+      ->check(CLI::Range(minimum, maximum).description(""))
+      ->type_name("N")
+      ->capture_default_str();
+}
+
+void add_ring_options(CLI::App& command, uint32_t& server_count, uint32_t& range_count, uint32_t& replica_count) {
+  CLI::Option* servers = add_count_option(command, "--servers", server_count, 1, kMaxRangeCount,
+                                          "Servers that a new cluster starts with, not counting spares");
+  if (server_count == 0) servers->required()->default_str("");
+  add_count_option(command, "--ranges", range_count, 1, kMaxRangeCount, "Key ranges of a new cluster");
+  add_count_option(command, "--replicas", replica_count, 1, kMaxReplicaCount,
+                   "Replicas of each range; N replicas survive N-1 crashes");
+}
+
+void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint64_t& memory_limit_bytes) {
+  add_count_option(command, "--threads", thread_count, 1, kMaxThreadCount, "Event loop threads per server");
+  command
+      .add_option("--memory-limit", memory_limit_bytes,
+                  "Memory for rows per server, such as 512MiB or 8GB (default: derived from the machine's memory)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->type_name("SIZE");
+}
+
+CLI::App& add_cluster_command(CLI::App& app, const std::string& name, const std::string& description,
+                              const std::function<void(const ClusterArguments&)>& run) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto timeout_s = std::make_shared<uint32_t>(arguments->timeout / 1s);
+  CLI::App& command = *app.add_subcommand(name, description);
+  add_cluster_option(command, arguments->cluster_file);
+  add_count_option(command, "--timeout", *timeout_s, 1, UINT32_MAX, "Seconds without progress after which to fail");
+  command.callback([arguments, timeout_s, run] { run({arguments->cluster_file, *timeout_s * 1s}); });
+  return command;
+}
+
+}  // namespace chainps

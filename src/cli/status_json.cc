@@ -1,0 +1,76 @@
+#include <nlohmann/json.hpp>
+
+#include "base/containers.h"
+#include "cli/status_report.h"
+
+namespace chainps {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+template <class Id>
+std::string format_id(Id id) {
+  return fmt::format("{:016x}", to_underlying(id));
+}
+
+template <class Items, class Convert>
+Json make_array(const Items& items, Convert convert) {
+  Json array = Json::array();
+  for (const auto& item : items) array.push_back(convert(item));
+  return array;
+}
+
+Json describe_server(const StatusResponse& response, const ServerStatus& server) {
+  const ServerInfo& info = server.info;
+  return {{"id", format_id(info.id)},
+          {"name", info.name},
+          {"address", info.address},
+          {"metrics_address", info.metrics_address},
+          {"pid", info.pid},
+          {"state", get_state_name(response.map, server)},
+          {"failure_domain", info.failure_domain},
+          {"rows", count_rows(server)},
+          {"allocated_bytes", server.allocated_bytes},
+          {"memory_limit_bytes", server.memory_limit_bytes}};
+}
+
+Json describe_range(const StatusResponse& response, const RangeConfig& range) {
+  const StalledRange* stall = find_element(response.stalled_ranges, range.id, &StalledRange::range);
+  return {{"id", range.id},
+          {"epoch", range.epoch},
+          {"owner", format_id(range.owner)},
+          {"members", make_array(range.members, format_id<ServerId>)},
+          {"joiners", make_array(range.joiners, format_id<ServerId>)},
+          {"standbys", make_array(range.standbys, [](const Standby& standby) { return format_id(standby.server); })},
+          {"lost", range.is_lost},
+          {"stall_reason", stall != nullptr ? Json(stall->reason) : Json()}};
+}
+
+Json describe_local_nodes(std::vector<LocalNode> nodes, NodeRole role) {
+  std::erase_if(nodes, [&](const LocalNode& node) { return node.role != role; });
+  return make_array(nodes, [](const LocalNode& node) -> Json {
+    return {{"name", node.name},
+            {"address", node.address},
+            {"pid", node.process.pid},
+            {"running", is_running(node.process)}};
+  });
+}
+
+}  // namespace
+
+std::string format_status_json(const StatusReport& report) {
+  const StatusResponse& response = report.response;
+  Json document = {{"healthy", response.is_healthy},
+                   {"cluster_id", format_id(response.map.cluster_id)},
+                   {"map_version", response.map.version},
+                   {"etcd_error", response.store_status.is_ok() ? Json() : Json(response.store_status.message)},
+                   {"servers", make_array(response.servers, std::bind_front(describe_server, std::cref(response)))},
+                   {"ranges", make_array(response.map.ranges, std::bind_front(describe_range, std::cref(response)))}};
+  if (!report.local_nodes.empty()) {
+    document["managers"] = describe_local_nodes(report.local_nodes, NodeRole::kManager);
+    document["etcd_members"] = describe_local_nodes(report.local_nodes, NodeRole::kEtcd);
+  }
+  return document.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace chainps

@@ -1,0 +1,101 @@
+#include <fmt/format.h>
+
+#include "base/containers.h"
+#include "cli/status_report.h"
+
+namespace chainps {
+namespace {
+
+using Row = std::vector<std::string>;
+
+/// The first row is the heading. A table without other rows is omitted.
+std::string format_table(const std::vector<Row>& rows) {
+  if (rows.size() == 1) return "";
+  std::vector<size_t> widths(rows.front().size());  // The last column is not padded.
+  for (const Row& row : rows) {
+    for (size_t index = 0; index + 1 < row.size(); ++index)
+      widths[index] = std::max(widths[index], row[index].size() + 2);
+  }
+  std::string text = "\n";
+  for (const Row& row : rows) {
+    for (size_t index = 0; index < row.size(); ++index) text += fmt::format("{:{}}", row[index], widths[index]);
+    text += '\n';
+  }
+  return text;
+}
+
+std::string format_bytes(uint64_t byte_count) {
+  if (byte_count < kGiB) return fmt::format("{} MiB", byte_count / kMiB);
+  return fmt::format("{:.1f} GiB", static_cast<double>(byte_count) / kGiB);
+}
+
+std::string format_summary(const StatusResponse& response) {
+  const ClusterMap& map = response.map;
+  if (map.ranges.empty()) return fmt::format("Starting: waiting for {} servers\n", response.expected_server_count);
+  return fmt::format("{}: {} ranges, {} replicas each, map version {}\n",
+                     response.is_healthy ? "Healthy" : "NOT HEALTHY", map.ranges.size(), map.replica_count,
+                     map.version);
+}
+
+std::string format_warnings(const StatusReport& report) {
+  std::string text;
+  if (const Status& store = report.response.store_status; !store.is_ok()) {
+    text += fmt::format("Warning: failures cannot be repaired while etcd is unavailable: {}\n", store.message);
+  }
+  for (const LocalNode& node : report.local_nodes) {
+    if (node.role != NodeRole::kServer && !is_running(node.process)) {
+      text += fmt::format("Warning: {} is not running\n", node.name);
+    }
+  }
+  return text;
+}
+
+std::string format_servers(const StatusResponse& response) {
+  std::vector<Row> rows = {{"SERVER", "STATE", "ADDRESS", "PID", "HEADS", "REPLICAS", "ROWS", "MEMORY"}};
+  for (const ServerStatus& server : response.servers) {
+    const ServerInfo& info = server.info;
+    size_t head_count = 0;
+    size_t replica_count = 0;
+    for (const RangeConfig& range : response.map.ranges) {
+      if (!range.has_member(info.id)) continue;
+      ++replica_count;
+      if (range.members.front() == info.id) ++head_count;
+    }
+    const std::string memory = format_bytes(server.allocated_bytes) + " of " + format_bytes(server.memory_limit_bytes);
+    rows.push_back({info.name, std::string(get_state_name(response.map, server)), info.address,
+                    std::to_string(info.pid), std::to_string(head_count), std::to_string(replica_count),
+                    server.is_reachable ? std::to_string(count_rows(server)) : "-",
+                    server.is_reachable ? memory : "-"});
+  }
+  return format_table(rows);
+}
+
+/// Returns an empty string for a healthy range.
+std::string describe_problem(const StatusResponse& response, const RangeConfig& range) {
+  if (range.is_lost) return "lost";
+  if (const auto* stall = find_element(response.stalled_ranges, range.id, &StalledRange::range)) {
+    return "stalled: " + stall->reason;
+  }
+  if (!range.joiners.empty()) return "copying";
+  return range.members.size() < response.map.replica_count ? "under-replicated: add a server" : "";
+}
+
+std::string format_unhealthy_ranges(const StatusResponse& response) {
+  std::vector<Row> rows = {{"RANGE", "EPOCH", "MEMBERS", "JOINERS", "STATE"}};
+  for (const RangeConfig& range : response.map.ranges) {
+    const std::string problem = describe_problem(response, range);
+    if (problem.empty()) continue;
+    rows.push_back({std::to_string(to_underlying(range.id)), std::to_string(range.epoch),
+                    response.map.format_names(range.members), response.map.format_names(range.joiners), problem});
+  }
+  return format_table(rows);
+}
+
+}  // namespace
+
+std::string format_status_text(const StatusReport& report) {
+  return format_summary(report.response) + format_warnings(report) + format_servers(report.response) +
+         format_unhealthy_ranges(report.response);
+}
+
+}  // namespace chainps

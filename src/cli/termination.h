@@ -1,0 +1,27 @@
+#pragma once
+
+#include <csignal>
+
+namespace chainps {
+
+/// Blocks the signals that ask a process to stop, so that it can stop in an orderly way. Threads inherit the mask:
+/// construct this before starting any.
+class TerminationSignals {
+ public:
+  TerminationSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  void wait_for_signal() const {
+    int signal_number = 0;
+    sigwait(&signals_, &signal_number);
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+}  // namespace chainps

@@ -1,0 +1,92 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/termination.h"
+#include "launcher/local_cluster.h"
+#include "net/file.h"
+
+namespace chainps {
+namespace {
+
+constexpr uint32_t kMaxSpareCount = 1024;
+
+struct UpArguments {
+  std::string data_directory;
+  LocalClusterOptions options{.is_owner_dedicated = true};
+};
+
+LocalCluster start_cluster(const UpArguments& arguments) {
+  LocalCluster cluster = LocalCluster::start(arguments.data_directory, arguments.options);
+  fmt::print("The cluster is serving. Cluster file: {}\nStop it with {}.\n", cluster.get_cluster_file_path().string(),
+             arguments.options.is_detached ? "'chainps down'" : "Ctrl-C");
+  std::fflush(stdout);
+  return cluster;
+}
+
+void stop_on_signal(LocalCluster& cluster) {
+  TerminationSignals().wait_for_signal();
+  cluster.stop();
+}
+
+/// Releases the caller's terminal, pipes and working directory.
+void detach_process() {
+  const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
+  if (setsid() < 0 || chdir("/") != 0) throw_errno("cannot detach");
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.get(), stream);
+}
+
+/// Leaves a child process as the cluster's owner, which holds the port reservations and reaps the nodes.
+void run_detached(const UpArguments& arguments) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot create a pipe");
+  const auto [reader, writer] = ends;  // A failing child closes `writer` only by exiting, after printing its error.
+  const pid_t child = fork();
+  if (child < 0) throw_errno("cannot fork");
+  char ready = 0;
+  if (child > 0) {
+    close(writer);
+    if (read(reader, &ready, 1) != 1) throw CLI::RuntimeError(EXIT_FAILURE);
+    return;
+  }
+  LocalCluster cluster = start_cluster(arguments);
+  detach_process();
+  if (write(writer, &ready, 1) != 1) throw_errno("cannot report that the cluster serves");
+  stop_on_signal(cluster);
+}
+
+void run_up(const UpArguments& arguments) {
+  if (arguments.options.is_detached) {
+    run_detached(arguments);
+  } else {
+    LocalCluster cluster = start_cluster(arguments);
+    stop_on_signal(cluster);
+  }
+}
+
+void run_down(const std::string& data_directory) { LocalCluster::attach(data_directory).stop(); }
+
+}  // namespace
+
+void add_up_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<UpArguments>();
+  LocalClusterOptions& options = arguments->options;
+
+  CLI::App& up = *app.add_subcommand("up", "Start a cluster on this machine");
+  add_data_directory_option(up, arguments->data_directory);
+  add_ring_options(up, options.server_count, options.range_count, options.replica_count);
+  add_count_option(up, "--spares", options.spare_count, 0, kMaxSpareCount, "Idle servers that replace failed ones");
+  add_server_resource_options(up, options.thread_count, options.memory_limit_bytes);
+  up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");
+  up.callback([arguments] { run_up(*arguments); });
+
+  CLI::App& down = *app.add_subcommand("down", "Stop a cluster that 'up' started");
+  add_data_directory_option(down, arguments->data_directory);
+  down.callback([arguments] { run_down(arguments->data_directory); });
+}
+
+}  // namespace chainps
