@@ -73,7 +73,7 @@ TEST_F(EtcdClientTest, CompactsOldValues) {
   EtcdClient client(cluster);
   std::string value;
   while (value.size() < 70) {
-    value = client.compare_and_swap("key", value, value + "x").value;
+    value = client.compare_and_swap("key", value, std::string(value.size() + 1, 'x')).value;
     client.compact_history();
   }
   EtcdConnection connection(cluster, cluster.etcd_endpoints[0]);
