@@ -11,5 +11,6 @@ void add_local_commands(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
+void add_bench_command(CLI::App& app);
 
 }  // namespace chainps

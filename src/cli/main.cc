@@ -24,6 +24,7 @@ int run_command_line(int argc, char** argv) {
   add_node_commands(app);
   add_status_command(app);
   add_verify_command(app);
+  add_bench_command(app);
   try {
     app.parse(argc, argv);
     // Checked here because CLI11's own check would not name a misspelt subcommand.

@@ -1,0 +1,112 @@
+#include "bench/cluster_monitor.h"
+
+#include <algorithm>
+
+#include "base/containers.h"
+#include "bench/waiting.h"
+#include "client/blocking_calls.h"
+
+namespace chainps::bench {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kFirstStatusTimeout = 10s;
+
+bool has_all_members(const ClusterMap& map) {
+  return std::ranges::all_of(map.ranges,
+                             [&](const RangeConfig& range) { return range.members.size() >= map.replica_count; });
+}
+
+uint64_t get_replica_bytes(const StatusResponse& status, ServerId server_id, RangeId range) {
+  const ServerStatus* server =
+      find_element(status.servers, server_id, [](const ServerStatus& entry) { return entry.info.id; });
+  const ReplicaReport* replica =
+      server == nullptr ? nullptr : find_element(server->replicas, range, &ReplicaReport::range);
+  return replica == nullptr ? 0 : replica->state_bytes;
+}
+
+}  // namespace
+
+bool is_evicted(const ServerRecord& server) {
+  return server.state == ServerState::kEvicted || server.state == ServerState::kCrashed;
+}
+
+bool has_joiner(const ClusterMap& map) {
+  return std::ranges::any_of(map.ranges, [](const RangeConfig& range) { return !range.joiners.empty(); });
+}
+
+uint64_t count_state_bytes(const StatusResponse& status) {
+  uint64_t bytes = 0;
+  for (const RangeConfig& range : status.map.ranges) {
+    for (const ServerId member : range.members) bytes += get_replica_bytes(status, member, range.id);
+    for (const ServerId joiner : range.joiners) bytes += get_replica_bytes(status, joiner, range.id);
+  }
+  return bytes;
+}
+
+void record_changes(const StatusResponse& previous, const StatusResponse& current, double time_s, ClusterTrace& trace) {
+  for (const ServerRecord& server : previous.map.servers) {
+    const ServerRecord* successor = current.map.find_server(server.info.id);
+    if (!is_evicted(server) && (successor == nullptr || is_evicted(*successor)) &&
+        server.state != ServerState::kDraining) {
+      trace.evictions.push_back({server.info.name, time_s});
+    }
+  }
+  for (const RangeConfig& range : current.map.ranges) {
+    const RangeConfig* predecessor = previous.map.find_range(range.id);
+    for (const ServerId member : range.members) {
+      if (predecessor == nullptr || predecessor->has_member(member)) continue;
+      trace.completed_copies.push_back({time_s, get_replica_bytes(current, member, range.id)});
+    }
+  }
+  if (has_all_members(current.map)) {
+    for (Eviction& eviction : trace.evictions) eviction.repaired_s = eviction.repaired_s.value_or(time_s);
+  }
+  if (has_joiner(previous.map) && !trace.copy_intervals.empty()) {
+    trace.copy_intervals.back().end_s = time_s;
+  } else if (has_joiner(current.map)) {
+    trace.copy_intervals.push_back({time_s, time_s});
+  }
+}
+
+ClusterMonitor::ClusterMonitor(const ClusterFile& cluster)
+    : status_(std::make_shared<StatusResponse>(
+          call_manager<StatusResponse>(cluster, StatusRequest{}, kFirstStatusTimeout))),
+      loop_(cluster.read_credentials()),
+      managers_(loop_, cluster.managers),
+      poll_timer_(loop_, [this] { request_status(); }),
+      thread_(loop_) {
+  loop_.post([this] { request_status(); });
+}
+
+void ClusterMonitor::request_status() {
+  managers_.start_call<StatusResponse>(StatusRequest{}, [this](StatusResponse status) {
+    adopt_status(std::move(status));
+    poll_timer_.fire_within(kPollInterval);
+  });
+}
+
+void ClusterMonitor::adopt_status(StatusResponse status) {
+  const std::scoped_lock lock(mutex_);
+  if (!status.status.is_ok() || status.map.version < status_->map.version) return;
+  record_changes(*status_, status, get_elapsed_s(start_time_), trace_);
+  status_ = std::make_shared<StatusResponse>(std::move(status));
+}
+
+std::shared_ptr<const StatusResponse> ClusterMonitor::get_status() const {
+  const std::scoped_lock lock(mutex_);
+  return status_;
+}
+
+void ClusterMonitor::start_trace(TimePoint start_time) {
+  const std::scoped_lock lock(mutex_);
+  start_time_ = start_time;
+  trace_ = {};
+}
+
+ClusterTrace ClusterMonitor::get_trace() const {
+  const std::scoped_lock lock(mutex_);
+  return trace_;
+}
+
+}  // namespace chainps::bench

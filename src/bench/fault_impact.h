@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "bench/history.h"
+
+namespace chainps::bench {
+
+/// The time after a fault in which calls may be delayed.
+inline constexpr double kFailoverSeconds = 2;
+
+struct FaultImpact {
+  size_t eviction_count = 0;
+  double stall_ms = 0;                 // The longest call of a live worker around the fault.
+  Interval first_stall;                // Until every call that was due before the eviction has ended.
+  std::optional<double> repair_s = 0;  // nullopt if some range never regained its members.
+  uint64_t copied_bytes = 0;
+};
+
+/// Returns the impact of each of `history.faults`.
+std::vector<FaultImpact> measure_fault_impacts(const History& history);
+
+}  // namespace chainps::bench

@@ -1,0 +1,126 @@
+#include "bench/final_check.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "bench/bench_table.h"
+#include "bench/cluster_monitor.h"
+#include "bench/update_ledger.h"
+#include "bench/waiting.h"
+#include "client/blocking_calls.h"
+
+namespace chainps::bench {
+namespace {
+
+constexpr Duration kManagerTimeout = 30s;
+
+/// A push that its worker never saw acknowledged.
+struct UncertainPush {
+  WorkerStep push;
+  bool is_committed = false;  // According to the reopened session.
+  bool is_partial = false;
+};
+
+struct Expectation {
+  std::vector<WorkerStep> last_steps;
+  std::vector<UncertainPush> uncertain_pushes;
+};
+
+// Reopening a session decides its unacknowledged push. No other step is taken from the cluster, unless it was restored.
+Expectation resolve_steps(const std::filesystem::path& cluster_file, const History& history, bool is_restored,
+                          CheckResult& result) {
+  Expectation expectation;
+  for (const WorkerHistory& worker : history.workers) {
+    const uint64_t min_step = is_restored ? 0 : worker.counters.acknowledged_step;
+    const uint64_t max_step = worker.counters.submitted_step;
+    uint64_t last_step = min_step;
+    if (min_step < max_step) {
+      const uint64_t session_step =
+          connect_client(cluster_file, history.spec.get_worker_id(worker.worker)).get_last_step();
+      last_step = std::clamp(session_step, min_step, max_step);
+      if (session_step < min_step) ++result.lost_count;
+      if (session_step > max_step) ++result.duplicated_count;
+      expectation.uncertain_pushes.push_back(
+          {{worker.worker, std::min(last_step + 1, max_step)}, last_step == max_step});
+    }
+    expectation.last_steps.push_back({worker.worker, last_step});
+    result.push_count += last_step;
+  }
+  return expectation;
+}
+
+/// Returns the number of rows read.
+size_t observe_rows(Client& client, const BenchTable& table, uint32_t first_row, uint32_t end_row,
+                    UpdateLedger& ledger) {
+  std::vector<uint32_t> rows;
+  std::vector<uint64_t> ids;
+  for (uint32_t row = first_row; row < end_row; ++row) {
+    if (!table.plan.get_table().is_tensor() && !ledger.needs_row(row)) continue;
+    rows.push_back(row);
+    ids.push_back(table.plan.get_id(row));
+  }
+  if (rows.empty()) return 0;
+  const TableSpec& spec = table.table.get_spec();
+  const size_t word_count = table.plan.counts_in_state() ? get_state_dim(spec) : spec.dim;
+  thread_local std::vector<float> words;
+  words.resize(rows.size() * word_count);
+  if (table.plan.counts_in_state()) {
+    client.pull_optimizer_state({{table.table, ids, words}});
+  } else {
+    client.pull({{table.table, table.get_call_ids(ids), std::span(words).first(table.get_value_count(rows.size()))}});
+  }
+  for (size_t index = 0; index < rows.size(); ++index) ledger.observe_row(rows[index], &words[index * word_count]);
+  return rows.size();
+}
+
+void check_table(const std::filesystem::path& cluster_file, const BenchTable& table, Shard shard,
+                 Expectation& expectation, CheckResult& result) {
+  UpdateLedger ledger(table.plan, expectation.last_steps);
+  for (const UncertainPush& uncertain : expectation.uncertain_pushes) ledger.watch_rows(uncertain.push);
+  std::atomic<uint64_t> row_count = 0;
+  visit_batches(cluster_file, table, shard, [&](Client& client, uint32_t first_row, uint32_t end_row) {
+    row_count += observe_rows(client, table, first_row, end_row, ledger);
+  });
+  for (UncertainPush& uncertain : expectation.uncertain_pushes) {
+    if (ledger.settle_partial_push(uncertain.push, uncertain.is_committed)) uncertain.is_partial = true;
+  }
+  const RowViolations violations = ledger.count_violations();
+  result.lost_count += violations.lost_count;
+  result.duplicated_count += violations.duplicated_count;
+  result.row_count += row_count;
+}
+
+}  // namespace
+
+CheckResult check_cluster(const std::filesystem::path& cluster_file, const History& history,
+                          const CheckOptions& options) {
+  const Workload workload = parse_workload(history.spec.workload_text, "workload");
+  Client client = connect_client(cluster_file);
+  // Fails if this is another cluster, in which open_tables() would create empty tables.
+  for (const TableWorkload& table : workload.tables) client.get_table(history.spec.prefix + table.name);
+  const std::vector<BenchTable> tables = open_tables(client, workload, history.spec);
+
+  CheckResult result;
+  Expectation expectation = resolve_steps(cluster_file, history, options.is_restored, result);
+  client.sync();
+  for (const BenchTable& table : tables) check_table(cluster_file, table, options.shard, expectation, result);
+  result.partial_count = std::ranges::count(expectation.uncertain_pushes, true, &UncertainPush::is_partial);
+
+  const ClusterFile cluster = ClusterFile::read(cluster_file);
+  if (options.shard.index == 0) {
+    result.diverged_range_count =
+        std::ranges::count(verify_replicas(cluster, kManagerTimeout), false, &RangeVerification::is_identical);
+  }
+  const auto status = call_manager<StatusResponse>(cluster, StatusRequest{}, kManagerTimeout);
+  result.state_bytes = count_state_bytes(status);
+  result.is_healthy = status.is_healthy;
+
+  const bool is_correct =
+      result.lost_count + result.duplicated_count + result.partial_count + result.diverged_range_count == 0;
+  if (is_correct && !options.keeps_tables && options.shard.count == 1) {
+    for (const BenchTable& table : tables) client.drop_table(table.table.get_spec().name);
+  }
+  return result;
+}
+
+}  // namespace chainps::bench

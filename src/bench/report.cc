@@ -1,0 +1,187 @@
+#include "bench/report.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "bench/fault_impact.h"
+#include "bench/percentile.h"
+
+namespace chainps::bench {
+namespace {
+
+using Counters = WorkerCounters<uint64_t>;
+using CallList = std::vector<CallSample> WorkerHistory::*;
+
+constexpr uint32_t kTimelinePeriodMs = 100;
+
+double round_figure(double value) { return std::round(value * 1000) / 1000; }
+
+Report divide_figure(std::optional<double> dividend, std::optional<double> divisor) {
+  return dividend && divisor > 0 ? Report(round_figure(*dividend / *divisor)) : Report();
+}
+
+uint64_t sum_counter(const History& history, uint64_t Counters::* counter) {
+  uint64_t total = 0;
+  for (const WorkerHistory& worker : history.workers) total += worker.counters.*counter;
+  return total;
+}
+
+/// Summarizes the calls whose due time satisfies `is_selected`.
+template <class Predicate>
+Report summarize_latencies(const History& history, CallList calls, const Predicate& is_selected) {
+  std::vector<float> latencies;
+  for (const WorkerHistory& worker : history.workers) {
+    for (const CallSample& call : worker.*calls) {
+      if (is_selected(call.get_due_s())) latencies.push_back(call.latency_ms);
+    }
+  }
+  const auto get_percentile = [&](double percent) { return round_figure(select_percentile(latencies, percent)); };
+  return {{"p50", get_percentile(50)},
+          {"p99", get_percentile(99)},
+          {"p999", get_percentile(99.9)},
+          {"max", get_percentile(100)},
+          {"count", latencies.size()}};
+}
+
+Report make_timeline(const History& history, CallList calls, double duration_s) {
+  std::vector<std::vector<float>> periods(static_cast<size_t>(std::ceil(duration_s * 1000 / kTimelinePeriodMs)));
+  for (const WorkerHistory& worker : history.workers) {
+    for (const CallSample& call : worker.*calls) {
+      periods[std::min<size_t>(call.due_ms / kTimelinePeriodMs, periods.size() - 1)].push_back(call.latency_ms);
+    }
+  }
+  Report timeline;
+  for (std::vector<float>& latencies : periods) {
+    timeline["p50"].push_back(round_figure(select_percentile(latencies, 50)));
+    timeline["p99"].push_back(round_figure(select_percentile(latencies, 99)));
+    timeline["max"].push_back(round_figure(select_percentile(latencies, 100)));
+  }
+  return timeline;
+}
+
+/// No step is due while its worker is dead.
+uint64_t count_due_steps(const Workload& workload, const History& history) {
+  uint64_t count = 0;
+  for (const WorkerHistory& worker : history.workers)
+    count += workload.count_due_steps(worker.worker, workload.duration_s);
+  for (const auto& [fault, victim_names, workers] : history.faults) {
+    if (!fault.is_permanent() && fault.action != FaultAction::kRestart) continue;
+    const double end_s = fault.is_permanent() ? workload.duration_s : fault.at_s + fault.duration_s;
+    for (const uint32_t worker : workers)
+      count -= workload.count_due_steps(worker, end_s) - workload.count_due_steps(worker, fault.at_s);
+  }
+  // A victim may complete another step while its fault waits for a push.
+  return std::max(count, sum_counter(history, &Counters::completed_step_count));
+}
+
+Report count_violations(const History& history, const CheckResult& check) {
+  return {{"lost", check.lost_count + sum_counter(history, &Counters::lost_step_count)},
+          {"duplicated", check.duplicated_count},
+          {"partial", check.partial_count},
+          {"stale_reads", sum_counter(history, &Counters::stale_read_count)},
+          {"backward_reads", sum_counter(history, &Counters::backward_read_count)},
+          {"diverged_replicas", check.diverged_range_count},
+          {"unanswered", sum_counter(history, &Counters::unanswered_count)}};
+}
+
+void add_throughput(const Workload& workload, const History& history, Report& report) {
+  const uint64_t pair_count = sum_counter(history, &Counters::update_message_count);
+  report["steps_due"] = count_due_steps(workload, history);
+  report["steps_completed"] = sum_counter(history, &Counters::completed_step_count);
+  report["update_messages_per_worker_s"] = divide_figure(pair_count, workload.duration_s * history.workers.size());
+  report["pairs_per_server_s"] = divide_figure(pair_count, workload.duration_s * history.server_count);
+  report["retries"] = sum_counter(history, &Counters::retry_count);
+}
+
+void add_latencies(const History& history, const std::vector<FaultImpact>& impacts, Report& report) {
+  const auto is_any_time = [](double) { return true; };
+  const auto is_quiet = [&](double due_s) {
+    return std::ranges::none_of(history.faults, [&](const FaultRecord& record) {
+      return Interval{record.fault.at_s, record.fault.at_s + kFailoverSeconds}.contains(due_s);
+    });
+  };
+  const auto is_copying = [&](double due_s) {
+    const auto contains_time = [&](Interval interval) { return interval.contains(due_s); };
+    return std::ranges::any_of(history.trace.copy_intervals, contains_time) &&
+           std::ranges::none_of(impacts, contains_time, &FaultImpact::first_stall);
+  };
+  report["push_ms"] = summarize_latencies(history, &WorkerHistory::pushes, is_any_time);
+  report["pull_ms"] = summarize_latencies(history, &WorkerHistory::pulls, is_any_time);
+  report["quiet_push_ms"] = summarize_latencies(history, &WorkerHistory::pushes, is_quiet);
+  report["quiet_pull_ms"] = summarize_latencies(history, &WorkerHistory::pulls, is_quiet);
+  report["copy_push_ms"] = summarize_latencies(history, &WorkerHistory::pushes, is_copying);
+}
+
+void add_usage(const ResourceUsage& usage, Report& report) {
+  const double million_pairs = static_cast<double>(usage.pair_count) / 1e6;
+  report["server_cpu_us_per_pair"] = divide_figure(usage.server_cpu_s, million_pairs);
+  report["worker_cpu_us_per_pair"] = divide_figure(usage.worker_cpu_s, million_pairs);
+  report["pairs_per_server_core_s"] = divide_figure(usage.pair_count, usage.server_cpu_s);
+  report["server_rss_bytes"] = usage.server_rss.empty() ? Report() : Report(usage.server_rss.back().bytes);
+}
+
+void add_faults(const History& history, const std::vector<FaultImpact>& impacts, Report& report) {
+  size_t unexplained_count = history.trace.evictions.size();
+  Report faults = Report::array();
+  for (size_t index = 0; index < impacts.size(); ++index) {
+    const Fault& fault = history.faults[index].fault;
+    const FaultImpact& impact = impacts[index];
+    unexplained_count -= impact.eviction_count;
+    faults.push_back({{"action", get_action_name(fault.action)},
+                      {"target", get_target_name(fault.target)},
+                      {"victims", history.faults[index].victim_names},
+                      {"at_s", round_figure(fault.at_s)},
+                      {"duration_s", round_figure(fault.duration_s)},
+                      {"stall_ms", round_figure(impact.stall_ms)},
+                      {"repair_s", divide_figure(impact.repair_s, 1)},
+                      {"copied_bytes", impact.copied_bytes}});
+  }
+  report["evictions"] = history.trace.evictions.size();
+  report["unexplained_evictions"] = unexplained_count;
+  report["faults"] = std::move(faults);
+}
+
+void add_timeline(const Workload& workload, const History& history, Report& report) {
+  Report& timeline = report["timeline"];
+  timeline = {{"start_unix_s", history.start_unix_s},
+              {"period_ms", kTimelinePeriodMs},
+              {"push_ms", make_timeline(history, &WorkerHistory::pushes, workload.duration_s)},
+              {"pull_ms", make_timeline(history, &WorkerHistory::pulls, workload.duration_s)},
+              {"server_rss_bytes", Report::array()},
+              {"evictions", Report::array()}};
+  for (const auto [time_s, bytes] : history.usage.server_rss)
+    timeline["server_rss_bytes"].push_back({round_figure(time_s), bytes});
+  for (const Eviction& eviction : history.trace.evictions)
+    timeline["evictions"].push_back({round_figure(eviction.time_s), eviction.server_name});
+}
+
+}  // namespace
+
+Report make_report(const History& history, const std::optional<CheckResult>& check) {
+  const Workload workload = parse_workload(history.spec.workload_text, "workload");
+  const std::vector<FaultImpact> impacts = measure_fault_impacts(history);
+  Report report{{"name", workload.name},
+                {"step_interval_ms", workload.step_interval_ms},
+                {"violations", count_violations(history, check.value_or(CheckResult()))},
+                {"errors", history.errors}};
+  add_throughput(workload, history, report);
+  add_latencies(history, impacts, report);
+  add_usage(history.usage, report);
+  if (check) {
+    report["state_bytes"] = check->state_bytes;
+    report["healthy"] = check->is_healthy;
+    report["checked_pushes"] = check->push_count;
+    report["checked_rows"] = check->row_count;
+  }
+  add_faults(history, impacts, report);
+  add_timeline(workload, history, report);
+  return report;
+}
+
+bool is_successful(const Report& report) {
+  const Report& violations = report["violations"];
+  return report["errors"].empty() &&
+         std::all_of(violations.begin(), violations.end(), [](const Report& count) { return count == 0; });
+}
+
+}  // namespace chainps::bench

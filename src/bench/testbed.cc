@@ -1,0 +1,63 @@
+#include "bench/testbed.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "bench/parallel.h"
+#include "bench/progress.h"
+#include "net/file.h"
+
+namespace chainps::bench {
+
+Testbed::Directory::Directory(const std::filesystem::path& chosen_path)
+    : path(chosen_path), is_temporary(chosen_path.empty()) {
+  if (!is_temporary) return;
+  std::string name = std::filesystem::temp_directory_path() / "chainps-bench-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) throw_errno("cannot create {}", name);
+  path = name;
+}
+
+Testbed::Directory::~Directory() {
+  std::error_code ignored_error;
+  if (is_temporary) std::filesystem::remove_all(path, ignored_error);
+}
+
+Testbed::Testbed(const Workload& workload, const TestbedOptions& options)
+    : directory_(options.data_directory), worker_cpus_(list_allowed_cpus()), cluster_file_(options.cluster_file) {
+  if (cluster_file_.empty()) {
+    start_cluster(workload, options.pins_servers);
+  } else if (const auto data_directory = std::filesystem::absolute(cluster_file_).parent_path();
+             LocalCluster::exists(data_directory)) {
+    cluster_.emplace(LocalCluster::attach(data_directory));
+  }
+  for (const Fault& fault : workload.faults) {
+    if (cluster_ || fault.target == FaultTarget::kWorkers) continue;
+    throw_error(StatusCode::kInvalidArgument,
+                "a fault with target = {} needs a cluster from chainps up, which {} is not",
+                get_target_name(fault.target), cluster_file_.string());
+  }
+  std::filesystem::create_directories(get_log_directory());
+}
+
+void Testbed::start_cluster(const Workload& workload, bool pins_servers) {
+  print_progress("Starting {} servers, {} spare, 3 managers and 3 etcd members", workload.server_count,
+                 workload.spare_count);
+  LocalClusterOptions options;
+  options.server_count = workload.server_count;
+  options.spare_count = workload.spare_count;
+  options.range_count = workload.range_count;
+  options.replica_count = workload.replica_count;
+  options.thread_count = workload.server_thread_count;
+  if (pins_servers) {
+    const size_t thread_count = (workload.server_count + workload.spare_count) * workload.server_thread_count;
+    const size_t core_count = std::min(thread_count, worker_cpus_.size() - 1);
+    if (core_count < thread_count)
+      print_progress("Warning: {} server threads share {} cores", thread_count, core_count);
+    options.server_cpus.assign(worker_cpus_.end() - core_count, worker_cpus_.end());
+    worker_cpus_.resize(worker_cpus_.size() - core_count);
+  }
+  cluster_.emplace(LocalCluster::start(directory_.path, options));
+  cluster_file_ = cluster_->get_cluster_file_path();
+}
+
+}  // namespace chainps::bench

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "bench/table_plan.h"
+
+namespace chainps::bench {
+
+struct WorkerStep {
+  uint32_t worker = 0;
+  uint64_t step = 0;
+};
+
+/// Counts of rows. A row whose total is right but whose checksum is wrong counts in both.
+struct RowViolations {
+  uint64_t lost_count = 0;
+  uint64_t duplicated_count = 0;
+};
+
+/// Compares the rows of one table with the updates that they should have received. It takes 8 bytes per row.
+class UpdateLedger {
+ public:
+  /// Expects the prefill and each worker's steps from 1 to its entry of `last_steps`. Regenerates them on all cores.
+  UpdateLedger(const TablePlan& plan, std::span<const WorkerStep> last_steps);
+
+  /// Makes needs_row() true for the rows of `push`, even if it is not expected.
+  void watch_rows(WorkerStep push);
+  /// False for a row that no push has touched.
+  [[nodiscard]] bool needs_row(uint32_t row) const {
+    return expected_tallies_[row] != 0 || watched_rows_.contains(row);
+  }
+  /// `words` is as for TablePlan::decode_tally(). Thread-safe.
+  void observe_row(uint32_t row, const float* words);
+
+  /// Returns true if some row differs from the expectation by exactly the updates of `push`, and settles those rows.
+  bool settle_partial_push(WorkerStep push, bool is_expected);
+  [[nodiscard]] RowViolations count_violations() const;
+
+ private:
+  void add_steps(std::span<const WorkerStep> last_steps, size_t first_step, size_t stride);
+
+  const TablePlan& plan_;
+  /// From calloc(), so that untouched pages cost nothing.
+  std::unique_ptr<Tally[], void (*)(void*)> expected_tallies_;
+  std::unordered_set<uint32_t> watched_rows_;
+  std::mutex mutex_;
+  std::unordered_map<uint32_t, Tally> deficits_;  // Of each mismatched row: the expected tally minus the observed.
+};
+
+}  // namespace chainps::bench

@@ -1,0 +1,166 @@
+#include "bench/worker.h"
+
+#include <algorithm>
+
+#include "bench/waiting.h"
+
+namespace chainps::bench {
+namespace {
+
+/// A step that was due within the run may still begin this long after its end.
+constexpr double kLateStartSeconds = 0.05;
+
+}  // namespace
+
+Worker::Worker(uint32_t index, Client client, std::span<const BenchTable> tables,
+               std::span<std::vector<float>> gradients, SharedRunState& run)
+    : index_(index),
+      run_(run),
+      workload_(run.get_workload()),
+      state_(run.get_worker(index)),
+      slot_count_(workload_.count_due_steps(index, workload_.duration_s)),
+      client_(std::move(client)) {
+  rows_.reserve(tables.size());
+  for (const BenchTable& table : tables) {
+    const size_t row_count = table.plan.get_table().rows_per_step;
+    TableRows& rows = rows_.emplace_back(TableRows{.table = table,
+                                                   .gradients = gradients[rows_.size()],
+                                                   .checker = ReadChecker(table.plan),
+                                                   .ids = std::vector<uint64_t>(row_count),
+                                                   .values = std::vector<float>(table.get_value_count(row_count))});
+    pulls_.push_back({table.table, table.get_call_ids(rows.ids), rows.values});
+    pushes_.push_back({table.table, table.get_call_ids(rows.ids), rows.gradients});
+  }
+
+  const uint64_t last_step = client_.get_last_step();
+  auto& counters = state_.counters;
+  if (last_step < counters.acknowledged_step) counters.lost_step_count += counters.acknowledged_step - last_step;
+  counters.submitted_step = counters.acknowledged_step = last_step;
+  step_ = last_step + 1;
+
+  generate_rows();
+  client_.pull(pulls_);
+  check_rows();
+  state_.phase = WorkerPhase::kReady;
+}
+
+void Worker::start(Transport& transport, TimePoint start_time, uint64_t first_slot) {
+  timer_.emplace(transport, [this] { start_call(); });
+  start_time_ = start_time;
+  slot_ = first_slot;
+  schedule_push();
+}
+
+void Worker::stop() {
+  if (is_stopped()) return;
+  if (is_call_pending_) {
+    ++state_.counters.unanswered_count;
+    if (call_kind_ == CallKind::kPull) record_sample(CallKind::kPull, call_due_time_);
+  }
+  const uint64_t due_count = workload_.count_due_steps(index_, get_elapsed_s(start_time_));
+  for (; slot_ < due_count; ++slot_) record_sample(CallKind::kPush, get_due_time(slot_));
+  timer_.reset();
+  state_.phase = WorkerPhase::kStopped;
+}
+
+void Worker::generate_rows() {
+  for (TableRows& rows : rows_) {
+    const TablePlan& plan = rows.table.plan;
+    plan.generate_updates(index_, step_, rows.updates);
+    std::ranges::transform(rows.updates, rows.ids.begin(),
+                           [&](const RowUpdate& update) { return plan.get_id(update.row); });
+  }
+}
+
+void Worker::check_rows() {
+  for (TableRows& rows : rows_) {
+    const ReadViolations violations = rows.checker.check_pull(rows.updates, rows.values);
+    state_.counters.stale_read_count += violations.stale_count;
+    state_.counters.backward_read_count += violations.backward_count;
+  }
+}
+
+TimePoint Worker::get_due_time(uint64_t slot) const {
+  return start_time_ + to_duration(workload_.get_due_time_s(index_, slot));
+}
+
+void Worker::schedule_push() {
+  if (slot_ < slot_count_ && get_elapsed_s(start_time_) < workload_.duration_s + kLateStartSeconds) {
+    schedule_call(CallKind::kPush, get_due_time(slot_));
+  } else {
+    stop();
+  }
+}
+
+void Worker::schedule_call(CallKind kind, TimePoint due_time) {
+  call_kind_ = kind;
+  call_due_time_ = due_time;
+  if (due_time <= get_current_time()) {
+    start_call();
+  } else {
+    timer_->set_deadline(due_time);
+  }
+}
+
+void Worker::start_call() {
+  is_call_pending_ = true;
+  const std::span pushed_rows = std::span(rows_).first(call_kind_ == CallKind::kPush ? rows_.size() : 0);
+  for (const TableRows& rows : pushed_rows) rows.table.write_gradients(rows.updates, rows.gradients);
+  const Status status = submit_call();
+  for (const TableRows& rows : pushed_rows) rows.table.clear_gradients(rows.updates, rows.gradients);
+  if (!status.is_ok()) finish_call(status);
+}
+
+Status Worker::submit_call() {
+  const auto completion = [this](const Status& status) { finish_call(status); };
+  try {
+    if (call_kind_ == CallKind::kPush) {
+      state_.counters.submitted_step = step_;
+      client_.push_async(pushes_, {.step = step_}, completion);
+    } else {
+      client_.pull_async(pulls_, completion);
+    }
+    return {};
+  } catch (const Error& error) {
+    return error.get_status();
+  }
+}
+
+void Worker::finish_call(const Status& status) {
+  if (is_stopped()) return;
+  is_call_pending_ = false;
+  if (!status.is_ok()) {
+    status.message.copy(state_.error.data(), state_.error.size() - 1);
+    stop();
+    return;
+  }
+  record_sample(call_kind_, call_due_time_);
+  if (call_kind_ == CallKind::kPush) {
+    finish_push();
+  } else {
+    check_rows();
+    schedule_push();
+  }
+}
+
+void Worker::finish_push() {
+  const TimePoint pull_due_time = get_current_time() + to_duration(workload_.pull_delay_ms / 1000);
+  const ClientCounters totals = client_.get_counters();
+  auto& counters = state_.counters;
+  counters.acknowledged_step = step_++;
+  ++counters.completed_step_count;
+  counters.update_message_count += totals.update_message_count - recorded_totals_.update_message_count;
+  counters.retry_count += totals.retry_count - recorded_totals_.retry_count;
+  recorded_totals_ = totals;
+  ++slot_;
+  generate_rows();
+  schedule_call(CallKind::kPull, pull_due_time);
+}
+
+void Worker::record_sample(CallKind kind, TimePoint due_time) {
+  run_.append_sample(index_, kind,
+                     {.due_ms = static_cast<uint32_t>((due_time - start_time_) / 1ms),
+                      .latency_ms = static_cast<float>(1000 * get_elapsed_s(due_time))});
+}
+
+}  // namespace chainps::bench

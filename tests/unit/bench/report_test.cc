@@ -1,0 +1,81 @@
+#include "bench/report.h"
+
+#include <gtest/gtest.h>
+
+#include "bench/capacity_search.h"
+
+namespace chainps::bench {
+namespace {
+
+/// Two workers with 1 ms calls, each due every 100 ms for 10 s.
+History make_history() {
+  History history{
+      .spec = {.workload_text = "name = 'test'\nseed = 1\nservers = 4\nworkers = 2\nduration_s = 10\n"
+                                "step_interval_ms = 100\nphase = 'aligned'\n[[tensors]]\nname = 'a'\nsize = 1"},
+      .server_count = 4};
+  for (uint32_t index = 0; index < 2; ++index) {
+    WorkerHistory& worker = history.workers.emplace_back(WorkerHistory{.worker = index});
+    for (uint32_t due_ms = 0; due_ms < 10'000; due_ms += 100) worker.pushes.push_back({due_ms, 1});
+    worker.pulls = worker.pushes;
+  }
+  return history;
+}
+
+TEST(Report, SeparatesTheStallTheCopyAndTheQuietTime) {
+  History history = make_history();
+  history.faults = {{{.at_s = 2.95}, {"server-1"}}};
+  history.trace = {.evictions = {{"server-1", 3.05, 6.95}, {"server-2", 9.0}},
+                   .copy_intervals = {{3.05, 6.95}},
+                   .completed_copies = {{6.95, 1000}, {9.5, 7}}};
+  history.workers[0].pushes[30].latency_ms = 350;
+  history.workers[0].pushes[31].latency_ms = 250;
+  history.workers[1].pushes[40].latency_ms = 20;
+  history.workers[1].pushes[60].latency_ms = 9;
+
+  const Report report = make_report(history, CheckResult());
+  EXPECT_EQ(report["steps_due"], 200);
+  EXPECT_EQ(report["push_ms"]["p50"], 1);
+  EXPECT_EQ(report["push_ms"]["p99"], 20);
+  EXPECT_EQ(report["copy_push_ms"]["max"], 20);
+  EXPECT_EQ(report["quiet_push_ms"]["max"], 9);
+  EXPECT_EQ(report["faults"][0]["stall_ms"], 350);
+  EXPECT_EQ(report["faults"][0]["repair_s"], 4);
+  EXPECT_EQ(report["faults"][0]["copied_bytes"], 1000);
+  EXPECT_EQ(report["evictions"], 2);
+  EXPECT_EQ(report["unexplained_evictions"], 1);
+}
+
+TEST(Report, APausedWorkerIsNoStallAndADeadOneHasNoDueSteps) {
+  History history = make_history();
+  history.faults = {{.fault = {.at_s = 1, .action = FaultAction::kPause, .duration_s = 3}, .workers = {0}},
+                    {.fault = {.at_s = 8, .action = FaultAction::kKill}, .workers = {1}}};
+  history.workers[0].pushes[10].latency_ms = 3000;
+  const Report report = make_report(history, CheckResult());
+  EXPECT_EQ(report["faults"][0]["stall_ms"], 1);
+  EXPECT_EQ(report["steps_due"], 180);
+}
+
+TEST(Report, FailsOnAViolationOrAnError) {
+  History history = make_history();
+  EXPECT_TRUE(is_successful(make_report(history, CheckResult())));
+  EXPECT_FALSE(is_successful(make_report(history, CheckResult{.partial_count = 1})));
+  history.errors = {"no target"};
+  EXPECT_FALSE(is_successful(make_report(history, CheckResult())));
+}
+
+TEST(CapacitySearch, ConvergesInFewProbesFromEitherSide) {
+  for (const double saturated_ms : {0.5, 80.0, 190.0, 900.0}) {
+    const double expected_ms = 1.1 * saturated_ms;
+    int probe_count = 0;
+    const double found_ms = search_step_interval_ms(200, [&](double interval_ms) {
+      ++probe_count;
+      return ProbeResult{interval_ms >= expected_ms, std::min(1.0, interval_ms / saturated_ms)};
+    });
+    EXPECT_GE(found_ms, expected_ms);
+    EXPECT_LE(found_ms, 1.02 * expected_ms);
+    EXPECT_LE(probe_count, 10);
+  }
+}
+
+}  // namespace
+}  // namespace chainps::bench
