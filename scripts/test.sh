@@ -6,17 +6,18 @@ run_tests() {
   case ${1:-default} in
     default) run_default_groups ;;
     unit) run_unit_tests "${@:2}" ;;
+    api) run_ctest release tests/api "${@:2}" ;;
     simulation) run_ctest hooks tests/simulation "${@:2}" ;;
     asan) run_ctest asan tests "${@:2}" ;;
     tsan) run_ctest tsan tests/unit "${@:2}" ;;
     pytest) run_pytest "${@:2}" ;;
     lint) lint_files "${@:2}" ;;
-    *) exit_with_error "unknown test group '$1'; expected unit, simulation, pytest, lint, asan or tsan" ;;
+    *) exit_with_error "unknown test group '$1'; expected unit, api, simulation, pytest, lint, asan or tsan" ;;
   esac
 }
 
 run_default_groups() {
-  local groups=(unit simulation pytest) group failed_groups=()
+  local groups=(unit api simulation pytest) group failed_groups=()
   if uses_conda; then groups+=(lint); else log_message "skipping lint, which requires a conda tool"; fi
   for group in "${groups[@]}"; do
     log_message "running ./dev test $group"

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <numeric>
+#include <optional>
+
+#include "base/time.h"
+#include "base/units.h"
+#include "chainps/client.h"
+#include "launcher/local_cluster.h"
+
+namespace chainps {
+
+/// Expects `action` to throw an Error with `code` whose message contains `text`.
+inline void expect_error(StatusCode code, const std::string& text, const std::function<void()>& action) {
+  using testing::Property;
+  EXPECT_THAT(action, testing::Throws<Error>(testing::AllOf(Property(&Error::get_code, code),
+                                                            Property(&Error::what, testing::HasSubstr(text)))));
+}
+
+inline std::vector<uint64_t> make_ids(size_t count) {
+  std::vector<uint64_t> ids(count);
+  std::iota(ids.begin(), ids.end(), 0);
+  return ids;
+}
+
+/// Each suite shares one cluster. Each test has its own worker id, and a table in which increment_ adds 1 to ids_.
+class ClusterTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kDim = 3;
+  static constexpr size_t kMemoryLimitBytes = 256 * kMiB;
+
+  /// Pauses every server and manager for its lifetime.
+  struct Outage {
+    Outage() {
+      for_each_node([](const std::string& name) { cluster_->pause_node(name); });
+    }
+    ~Outage() {
+      for_each_node([](const std::string& name) { cluster_->resume_node(name); });
+    }
+
+    static void for_each_node(const std::function<void(const std::string&)>& action) {
+      for (const LocalNode& node : cluster_->list_nodes()) {
+        if (node.role != NodeRole::kEtcd) action(node.name);
+      }
+    }
+  };
+
+  static std::filesystem::path get_data_directory() {
+    return std::filesystem::temp_directory_path() / ("chainps-api-test-" + std::to_string(getpid()));
+  }
+
+  static void SetUpTestSuite() {
+    cluster_ = LocalCluster::start(
+        get_data_directory(),
+        {.range_count = 8, .memory_limit_bytes = kMemoryLimitBytes, .executable = CHAINPS_EXECUTABLE});
+  }
+
+  static void TearDownTestSuite() {
+    cluster_.reset();
+    std::filesystem::remove_all(get_data_directory());
+  }
+
+  static Client connect_client(const ClientOptions& options = {}) {
+    return Client::connect(cluster_->get_cluster_file_path(), options);
+  }
+
+  static std::vector<float> pull_rows(Client& client, const Table& table, const std::vector<uint64_t>& ids) {
+    std::vector<float> rows(ids.size() * table.get_spec().dim, -1);
+    client.pull({{table, ids, rows}});
+    return rows;
+  }
+
+  std::vector<float> pull_counts(Client& client) { return pull_rows(client, table_, ids_); }
+
+  Table create_table(const std::string& suffix, uint32_t dim, const Optimizer& optimizer = Optimizer::make_sgd(1)) {
+    return client_.create_table({name_ + suffix, dim, optimizer});
+  }
+
+  static inline std::optional<LocalCluster> cluster_;
+
+  const std::string name_ = testing::UnitTest::GetInstance()->current_test_info()->name();
+  Client client_ = connect_client({.worker_id = name_});
+  const Table table_ = create_table("", kDim);
+  const std::vector<uint64_t> ids_ = make_ids(100);
+  std::vector<float> gradients_ = std::vector<float>(ids_.size() * kDim, -1);
+  const std::vector<TablePush> increment_{{table_, ids_, gradients_}};
+};
+
+}  // namespace chainps
