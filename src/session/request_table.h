@@ -63,6 +63,7 @@ class RequestTable {
   /// `visitor` may insert and erase requests. It may or may not be called with those that it inserts.
   template <class Visitor>
   void for_each_request(const Visitor& visitor) {
+    // NOLINTNEXTLINE(modernize-loop-convert): an insertion invalidates iterators.
     for (size_t index = 0, count = slots_.size(); index < count; ++index) {
       if (slots_[index].group != nullptr) visitor(slots_[index]);
     }
