@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -37,15 +38,19 @@ class ClusterTest : public testing::Test {
   /// Pauses every server and manager for its lifetime.
   struct Outage {
     Outage() {
-      for_each_node([](const std::string& name) { cluster_->pause_node(name); });
+      for_each_node([](const LocalNode& node) {
+        cluster_->pause_node(node.name);
+        siginfo_t info{};
+        EXPECT_EQ(waitid(P_PID, node.process.pid, &info, WSTOPPED | WNOWAIT), 0);
+      });
     }
     ~Outage() {
-      for_each_node([](const std::string& name) { cluster_->resume_node(name); });
+      for_each_node([](const LocalNode& node) { cluster_->resume_node(node.name); });
     }
 
-    static void for_each_node(const std::function<void(const std::string&)>& action) {
+    static void for_each_node(const std::function<void(const LocalNode&)>& action) {
       for (const LocalNode& node : cluster_->list_nodes()) {
-        if (node.role != NodeRole::kEtcd) action(node.name);
+        if (node.role != NodeRole::kEtcd) action(node);
       }
     }
   };
@@ -55,9 +60,9 @@ class ClusterTest : public testing::Test {
   }
 
   static void SetUpTestSuite() {
-    cluster_ = LocalCluster::start(
+    cluster_.emplace(LocalCluster::start(
         get_data_directory(),
-        {.range_count = 8, .memory_limit_bytes = kMemoryLimitBytes, .executable = CHAINPS_EXECUTABLE});
+        {.range_count = 8, .memory_limit_bytes = kMemoryLimitBytes, .executable = CHAINPS_EXECUTABLE}));
   }
 
   static void TearDownTestSuite() {
