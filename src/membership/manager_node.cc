@@ -81,7 +81,11 @@ void ManagerNode::handle_message(ConnectionId connection, const MapRequest& requ
 
 void ManagerNode::handle_message(ConnectionId connection, const OpenSessionRequest& request) {
   const auto answer = [this, connection, call_id = request.call_id](const Status& status, OwnerNumber owner) {
-    opened_sessions_.push_back({connection, {call_id, status, owner}});
+    if (!status.is_ok()) {
+      transport_.send_frame(connection, encode_message(OpenSessionResponse{call_id, status}));
+      return;
+    }
+    opened_sessions_.push_back({connection, call_id, owner});
     answer_timer_.fire_within(0ms);
   };
   if (const Status status = check_readiness(); status.is_ok()) {
@@ -159,10 +163,12 @@ void ManagerNode::reconfigure_cluster() {
 // Each response encodes the whole map, so a large batch is spread over many loop iterations.
 void ManagerNode::answer_opened_sessions() {
   constexpr int kAnswersPerIteration = 16;
+  OpenSessionResponse response{.map = get_map()};
   for (int count = 0; count < kAnswersPerIteration && !opened_sessions_.empty(); ++count) {
-    auto& [connection, response] = opened_sessions_.front();
-    if (response.status.is_ok()) response.map = get_map();
-    transport_.send_frame(connection, encode_message(response));
+    const OpenedSession& session = opened_sessions_.front();
+    response.call_id = session.call_id;
+    response.owner = session.owner;
+    transport_.send_frame(session.connection, encode_message(response));
     opened_sessions_.pop_front();
   }
   if (!opened_sessions_.empty()) answer_timer_.fire_within(0ms);

@@ -38,7 +38,8 @@ class ManagerNode : public ConnectionHandler {
  private:
   struct OpenedSession {
     ConnectionId connection{};
-    OpenSessionResponse response;  // Without the map.
+    uint64_t call_id = 0;
+    OwnerNumber owner = 0;
   };
 
   void handle_message(ConnectionId connection, ServerHeartbeat& heartbeat);

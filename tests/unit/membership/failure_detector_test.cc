@@ -131,6 +131,15 @@ TEST_F(FailureDetectorTest, EvictsAPersistentlySlowServer) {
   EXPECT_THAT(run_for(2s), ElementsAre(4));
 }
 
+TEST_F(FailureDetectorTest, EvictsASlowJoinerUnlessARangeIsUnderRepair) {
+  map.ranges[0].joiners = make_ids({4});
+  map.ranges[0].members = make_ids({2, 3});
+  slow = {4};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  map.ranges[0].members = make_ids({1, 2, 3});
+  EXPECT_THAT(run_for(50ms), ElementsAre(4));
+}
+
 TEST_F(FailureDetectorTest, GeneralOverloadEvictsNobody) {
   slow = {1, 2, 4, 5};
   EXPECT_THAT(run_for(60s), IsEmpty());
