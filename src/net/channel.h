@@ -26,7 +26,7 @@ struct Channel {
     }
     const std::span destination = regions.first.empty() ? regions.second : regions.first;
     const size_t size = tls->receive_bytes(may_read_socket ? &socket : nullptr, destination);
-    return {size, size > 0 && tls->has_buffered_input()};
+    return {size, size > 0 && tls->has_more_input()};
   }
 
   void send_queued(SendQueue& queue) { tls ? tls->send_queued(socket, queue) : socket.send_queued(queue); }

@@ -15,29 +15,37 @@ struct Registry {
   boost::unordered_flat_set<int> descriptors;
 };
 
-// Never destroyed, because threads may close sockets during exit.
-Registry* const registry = [] {
-  const auto close_in_child = [] {
-    for (const int descriptor : registry->descriptors) close(descriptor);
-    registry->descriptors.clear();
-    registry->mutex.unlock();
-  };
-  pthread_atfork([] { registry->mutex.lock(); }, [] { registry->mutex.unlock(); }, close_in_child);
-  return new Registry;
-}();
+Registry& get_registry() {
+  static Registry& registry = *new Registry;  // Never destroyed, because threads may close sockets during exit.
+  return registry;
+}
+
+void close_descriptors_in_child() {
+  Registry& registry = get_registry();
+  for (const int descriptor : registry.descriptors) close(descriptor);
+  registry.descriptors.clear();
+  registry.mutex.unlock();
+}
+
+[[gnu::constructor]] void install_fork_handlers() {
+  pthread_atfork([] { get_registry().mutex.lock(); }, [] { get_registry().mutex.unlock(); },
+                 close_descriptors_in_child);
+}
 
 }  // namespace
 
 int open_close_on_fork_descriptor(const std::function<int()>& create_descriptor) {
-  const std::scoped_lock lock(registry->mutex);
+  Registry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
   const int descriptor = create_descriptor();
-  if (descriptor >= 0) registry->descriptors.insert(descriptor);
+  if (descriptor >= 0) registry.descriptors.insert(descriptor);
   return descriptor;
 }
 
 void release_close_on_fork_descriptor(int descriptor) {
-  const std::scoped_lock lock(registry->mutex);
-  if (registry->descriptors.erase(descriptor) > 0) close(descriptor);
+  Registry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  if (registry.descriptors.erase(descriptor) > 0) close(descriptor);
 }
 
 }  // namespace chainps

@@ -30,6 +30,7 @@ struct TlsSession::Callbacks {
     } catch (const ConnectionFailure&) {
       session.failure_ = std::current_exception();
     }
+    session.is_socket_drained_ = *size < capacity;
     BIO_clear_retry_flags(bio);
     if (*size > 0) return 1;
     BIO_set_retry_read(bio);
@@ -121,7 +122,7 @@ void TlsSession::send_queued(Socket& socket, SendQueue& plaintext) {
   } while (ciphertext_.empty() && !plaintext.empty());
 }
 
-bool TlsSession::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
+bool TlsSession::has_more_input() const { return !is_socket_drained_ || SSL_has_pending(ssl_.get()) == 1; }
 
 void TlsSession::encrypt_record(SendQueue& plaintext) {
   const size_t size = std::min(plaintext.get_byte_count(), kRecordBytes);

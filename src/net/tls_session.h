@@ -26,7 +26,8 @@ class TlsSession {
   size_t receive_bytes(const Socket* socket, std::span<std::byte> destination);
   void send_queued(Socket& socket, SendQueue& plaintext);
 
-  [[nodiscard]] bool has_buffered_input() const;
+  /// False once nothing is buffered and the last socket read was short.
+  [[nodiscard]] bool has_more_input() const;
   [[nodiscard]] size_t get_unsent_bytes() const { return ciphertext_.get_byte_count(); }
 
  private:
@@ -38,6 +39,7 @@ class TlsSession {
   Secret key_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   SendQueue ciphertext_;
+  bool is_socket_drained_ = true;
   const Socket* input_socket_ = nullptr;  // Valid during one call into OpenSSL.
   std::exception_ptr failure_;            // Exceptions must not unwind through OpenSSL.
 };

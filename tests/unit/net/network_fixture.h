@@ -25,7 +25,7 @@ struct RecordingHandler : ConnectionHandler {
 inline Buffer make_frame(size_t size, uint64_t seed = 0) {
   Buffer frame = allocate_frame(FrameType::kRequest, size);
   auto* words = reinterpret_cast<uint64_t*>(frame.data());
-  std::iota(words + 1, words + frame.size() / sizeof(uint64_t), seed << 32);
+  std::iota(words + 1, reinterpret_cast<uint64_t*>(frame.data() + frame.size()), seed << 32);
   return frame;
 }
 
