@@ -1,0 +1,53 @@
+#include <algorithm>
+
+#include "checkers/checkers.h"
+#include "runtime/trace.h"
+
+namespace chainps::simulation {
+namespace {
+
+bool may_be_superseded(const History& history, const Call& call) {
+  return std::ranges::any_of(history.workers, [&](const WorkerRecord& other) {
+    return other.shares_name_with(*call.worker) && other.get_open_call().start_event < call.end_event &&
+           !other.get_open_call().succeeded_before(call.worker->get_open_call());
+  });
+}
+
+bool is_status_justified(const History& history, const Call& call) {
+  switch (call.status->code) {
+    case StatusCode::kOk:
+      return true;
+    case StatusCode::kSuperseded:
+      return may_be_superseded(history, call);
+    case StatusCode::kResourceExhausted:
+      return call.kind == CallKind::kPush && history.had_full_server;
+    case StatusCode::kDataLoss:
+      return history.has_lost_range;
+    case StatusCode::kNotFound:
+      return call.uses_scratch_table;
+    case StatusCode::kConflict:
+      return call.kind == CallKind::kPush ? call.worker->atomicity == Atomicity::kRange : call.uses_scratch_table;
+    case StatusCode::kClosed:
+      return call.kind != CallKind::kPush && call.worker->calls.back()->kind == CallKind::kClose;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void check_latency(const History& history) {
+  for (const Call& call : history.calls) {
+    if (call.end_time - call.start_time > kMaxCallDuration) throw Violation("latency: {}", describe_call(call));
+  }
+}
+
+void check_errors(const History& history) {
+  for (const Call& call : history.calls) {
+    if (call.status && !is_status_justified(history, call)) {
+      throw Violation("unexpected error: {}: {}", describe_call(call), call.status->message);
+    }
+  }
+}
+
+}  // namespace chainps::simulation

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "workload/history.h"
+
+// One checker per guarantee. Each throws a Violation, and shares no logic with the servers or the session.
+// checkers/frame_monitor.h checks the fifth guarantee while the simulation runs.
+namespace chainps::simulation {
+
+class Cluster;
+
+inline constexpr Duration kMaxCallDuration = 2s;
+
+/// An acknowledged push is applied exactly once, and all readers agree on the order of a row's pushes.
+void check_exactly_once(const History& history);
+/// A pull reflects its worker's acknowledged pushes and what flush and sync promise, and rows never go backward.
+void check_freshness(const History& history);
+/// An unacknowledged push is applied on all its rows or on none, and a restarted worker learns which.
+void check_atomicity(const History& history);
+/// No call takes longer than kMaxCallDuration. It holds only if the failed servers can be replaced.
+void check_latency(const History& history);
+
+/// A call fails only for a reason that the injected faults justify.
+void check_errors(const History& history);
+/// The members of each range have the same rows and session records. The cluster must be repaired and idle.
+void check_identical_replicas(Cluster& cluster);
+
+}  // namespace chainps::simulation

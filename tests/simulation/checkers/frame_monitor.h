@@ -1,0 +1,28 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include <utility>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+
+namespace chainps::simulation {
+
+/// Checks every delivered frame, and throws a Violation at the first that reuses a number.
+///
+/// A range that serves without an acknowledged entry has to give that entry's index to another request, so unique
+/// indexes show that a range serves only while it holds every acknowledged push.
+class FrameMonitor {
+ public:
+  void check_frame(const Buffer& frame);
+
+ private:
+  void check_reply(const Buffer& frame);
+  void check_map(const Buffer& frame);
+
+  boost::unordered_flat_map<std::pair<RangeId, LogIndex>, std::pair<ClientId, uint64_t>> answered_requests_;
+  boost::unordered_flat_map<uint64_t, MapVersion> map_versions_;  // By the hash of the frame.
+};
+
+}  // namespace chainps::simulation

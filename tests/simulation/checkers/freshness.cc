@@ -1,0 +1,57 @@
+#include "base/containers.h"
+#include "checkers/checkers.h"
+#include "runtime/trace.h"
+
+namespace chainps::simulation {
+namespace {
+
+bool is_own_push(const Call& push, const Call& pull) {
+  if (push.worker == pull.worker) return push.succeeded_before(pull);
+  return push.worker->shares_name_with(*pull.worker) && push.succeeded_before(pull.worker->get_open_call());
+}
+
+bool was_flushed(const Call& push, const Call& pull) {
+  return std::ranges::any_of(push.worker->calls, [&](const Call* call) {
+    const bool flushes =
+        call->kind == CallKind::kFlush || call->kind == CallKind::kSync || call->kind == CallKind::kClose;
+    return flushes && call->start_event > push.start_event && call->succeeded_before(pull);
+  });
+}
+
+bool was_synced(const Call& push, const Call& pull) {
+  return std::ranges::any_of(pull.worker->calls, [&](const Call* call) {
+    return call->kind == CallKind::kSync && push.succeeded_before(*call) && call->succeeded_before(pull);
+  });
+}
+
+void check_required_pushes(const TrackedRow& row, const RowRead& read) {
+  const Call& pull = *read.pull;
+  for (const Call* push : row.pushes) {
+    if (!push->succeeded_before(pull) || contains_value(read.pushes, push)) continue;
+    if (is_own_push(*push, pull) || was_flushed(*push, pull) || was_synced(*push, pull)) {
+      throw Violation("freshness: {} read {} without {}", describe_call(pull), describe_row(row), describe_call(*push));
+    }
+  }
+}
+
+void check_monotonicity(const TrackedRow& row, const RowRead& read) {
+  for (const RowRead& other_read : row.reads) {
+    if (other_read.pushes.size() > read.pushes.size() && other_read.pull->succeeded_before(*read.pull)) {
+      throw Violation("freshness: {} went backward between {} and {}", describe_row(row),
+                      describe_call(*other_read.pull), describe_call(*read.pull));
+    }
+  }
+}
+
+}  // namespace
+
+void check_freshness(const History& history) {
+  for (const TrackedRow& row : history.rows) {
+    for (const RowRead& read : row.reads) {
+      check_required_pushes(row, read);
+      check_monotonicity(row, read);
+    }
+  }
+}
+
+}  // namespace chainps::simulation

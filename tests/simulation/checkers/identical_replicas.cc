@@ -1,0 +1,36 @@
+#include "checkers/checkers.h"
+#include "cluster/cluster.h"
+#include "cluster/descriptions.h"
+#include "runtime/trace.h"
+#include "wire/codec.h"
+
+namespace chainps::simulation {
+namespace {
+
+std::vector<std::byte> serialize_replica(const SimulatedServer& server, const RangeConfig& range) {
+  const RangeState& state = server.find_role(range)->get_log()->get_state();
+  const std::vector<SessionRecord> sessions = state.sessions.list_records();
+  std::vector<std::byte> bytes(get_encoded_size(sessions));
+  encode_value(sessions, bytes.data());
+  for (const auto& [id, table] : state.tables.get_tables()) {
+    const size_t offset = bytes.size();
+    bytes.resize(offset + table->get_row_count() * table->get_record_bytes());
+    table->export_records(0, table->get_row_count(), bytes.data() + offset);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+void check_identical_replicas(Cluster& cluster) {
+  for (const RangeConfig& range : cluster.get_map().ranges) {
+    const std::vector<std::byte> expected_bytes = serialize_replica(cluster.get_server(range.members.front()), range);
+    for (const ServerId member : range.members) {
+      if (serialize_replica(cluster.get_server(member), range) == expected_bytes) continue;
+      throw Violation("identical replicas: {} differs from the head of {}", cluster.get_server(member).info.name,
+                      describe_range(cluster.get_map(), range));
+    }
+  }
+}
+
+}  // namespace chainps::simulation

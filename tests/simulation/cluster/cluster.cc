@@ -1,0 +1,119 @@
+#include "cluster/cluster.h"
+
+#include "membership/stored_record.h"
+#include "ring/placement.h"
+
+namespace chainps::simulation {
+
+SimulatedServer::SimulatedServer(VirtualNetwork& network, ServerNodeOptions options)
+    : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count), info(options.info) {
+  for (; options.thread_index < info.thread_count; ++options.thread_index) {
+    VirtualLoop& loop = get_loop(options.thread_index);
+    loop.set_accept_handler(nodes.emplace_back(loop, memory, options));
+  }
+}
+
+const Role* SimulatedServer::find_role(const RangeConfig& range) const {
+  const Replica* replica = nodes[range.get_thread_index(info)].get_replicas().find_replica(range.id);
+  return is_running() && replica != nullptr && replica->get_config().epoch == range.epoch ? replica->get_role()
+                                                                                          : nullptr;
+}
+
+SimulatedManager::SimulatedManager(VirtualNetwork& network, VirtualStore& store, MapHistory& maps,
+                                   const ManagerNodeOptions& options)
+    : VirtualProcess(network, network.get_host(options.manager_addresses[options.manager_index])),
+      store_client(store, network, get_loop(), [this, &maps] { maps.record_map(node.get_map()); }),
+      node(get_loop(), store_client, options) {
+  get_loop().set_accept_handler(node);
+}
+
+Cluster::Cluster(VirtualNetwork& network, const ClusterOptions& options)
+    : network_(network), options_(options), store_{network.get_host("etcd")}, current_managers_(kManagerCount) {
+  options_.limits.initial_index = options.counter_origin;
+  for (uint32_t index = 0; index < kManagerCount; ++index) manager_addresses_.push_back(fmt::format("m{}", index));
+  for (uint32_t index = 0; index < kManagerCount; ++index) restart_manager(index);
+  for (uint32_t index = 0; index < options.server_count + options.spare_count; ++index) {
+    add_server(index >= options.server_count);
+  }
+  if (options.counter_origin != 0) store_initial_records();
+}
+
+void Cluster::store_initial_records() {
+  std::vector<ServerInfo> servers(servers_.size());
+  std::ranges::transform(servers_, servers.begin(), &SimulatedServer::info);
+  ClusterMap map = create_initial_map(servers, options_.range_count, kReplicaCount);
+  map.cluster_id = ClusterId{1};
+  map.version = options_.counter_origin;
+  map.lineage = {0};
+  for (RangeConfig& range : map.ranges) range.epoch = options_.counter_origin;
+  store_.records = {{kMapKey, encode_record(map)}, {kOwnersKey, encode_record(options_.counter_origin)}};
+}
+
+std::vector<SimulatedServer*> Cluster::list_live_servers() {
+  std::vector<SimulatedServer*> servers;
+  for (SimulatedServer& server : servers_) {
+    if (server.is_alive()) servers.push_back(&server);
+  }
+  return servers;
+}
+
+std::vector<SimulatedServer*> Cluster::list_stopped_servers() {
+  std::vector<SimulatedServer*> servers;
+  for (const auto& [address, server] : current_servers_) {
+    if (!server->is_alive()) servers.push_back(server);
+  }
+  return servers;
+}
+
+SimulatedServer& Cluster::add_server(bool is_spare) {
+  return start_server(fmt::format("s{}", current_servers_.size()), is_spare);
+}
+
+SimulatedServer& Cluster::restart_server(SimulatedServer& server) {
+  server.crash();
+  return start_server(server.info.address, server.info.starts_as_spare);
+}
+
+SimulatedServer& Cluster::start_server(const std::string& address, bool is_spare) {
+  Random& random = network_.get_scheduler().get_random();
+  const ServerInfo info{.id = ServerId{random.draw_bits()},
+                        .name = address,
+                        .address = address,
+                        .thread_count = static_cast<uint32_t>(random.draw_integer(1, options_.max_thread_count)),
+                        .starts_as_spare = is_spare};
+  SimulatedServer& server =
+      servers_.emplace_back(network_, ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
+  servers_by_id_[info.id] = current_servers_[address] = &server;
+  return server;
+}
+
+void Cluster::restart_manager(uint32_t manager_index) {
+  SimulatedManager*& manager = current_managers_[manager_index];
+  if (manager != nullptr) manager->crash();
+  const ManagerSettings settings{options_.server_count, options_.range_count, kReplicaCount, options_.failure_timeout};
+  manager =
+      &managers_.emplace_back(network_, store_, maps_, ManagerNodeOptions{settings, manager_addresses_, manager_index});
+}
+
+bool Cluster::is_repaired(const RangeConfig& range) {
+  return range.members.size() == kReplicaCount && range.joiners.empty() && range.standbys.empty() &&
+         std::ranges::all_of(range.members, [&](ServerId member) {
+           const Role* role = get_server(member).find_role(range);
+           return role != nullptr && role->get_phase() == ReplicaPhase::kServing;
+         });
+}
+
+bool Cluster::is_repaired() {
+  const std::vector<RangeConfig>& ranges = get_map().ranges;
+  return !ranges.empty() &&
+         std::ranges::all_of(ranges, [this](const RangeConfig& range) { return is_repaired(range); });
+}
+
+size_t Cluster::count_dead_participants(const RangeConfig& range, const SimulatedServer* next_victim) {
+  return std::ranges::count_if(maps_.get_recent_participants(range.id), [&](ServerId participant) {
+    const SimulatedServer& server = get_server(participant);
+    return !server.is_alive() || &server == next_victim;
+  });
+}
+
+}  // namespace chainps::simulation

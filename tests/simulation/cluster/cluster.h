@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "chain/server_node.h"
+#include "cluster/map_history.h"
+#include "membership/manager_node.h"
+#include "runtime/virtual_store.h"
+#include "store/heap_memory.h"
+
+namespace chainps::simulation {
+
+struct ClusterOptions {
+  uint32_t server_count = 5;
+  uint32_t spare_count = 0;
+  uint32_t range_count = 5;
+  uint32_t max_thread_count = 2;  // Each server process draws its own count.
+  Duration failure_timeout = ManagerSettings{}.failure_timeout;
+  ServerLimits limits{.copy_window_bytes = kKiB};  // A copy of a few rows then takes many round trips.
+  /// If not 0, map versions, epochs, log indexes, owner numbers, ballots, sequences and steps start here.
+  uint64_t counter_origin = 0;
+};
+
+struct SimulatedServer : VirtualProcess {
+  SimulatedServer(VirtualNetwork& network, ServerNodeOptions options);
+
+  /// Returns null unless the server is running, and has a role in this epoch of `range`.
+  [[nodiscard]] const Role* find_role(const RangeConfig& range) const;
+
+  ServerInfo info;
+  HeapMemory memory;
+  std::deque<ServerNode> nodes;  // One per thread.
+};
+
+struct SimulatedManager : VirtualProcess {
+  SimulatedManager(VirtualNetwork& network, VirtualStore& store, MapHistory& maps, const ManagerNodeOptions& options);
+
+  VirtualStoreClient store_client;
+  ManagerNode node;
+};
+
+/// Production servers and managers on a virtual network. References to processes stay valid after they crash.
+class Cluster {
+ public:
+  static constexpr uint32_t kManagerCount = 3;
+  static constexpr uint32_t kReplicaCount = 3;
+
+  Cluster(VirtualNetwork& network, const ClusterOptions& options);
+
+  [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  [[nodiscard]] const std::vector<std::string>& get_manager_addresses() const { return manager_addresses_; }
+  VirtualStore& get_store() { return store_; }
+  SimulatedManager& get_manager(uint32_t manager_index) { return *current_managers_[manager_index]; }
+  SimulatedServer& get_server(ServerId server) { return *servers_by_id_.at(server); }
+  std::vector<SimulatedServer*> list_live_servers();
+  /// Returns the crashed servers at whose addresses no other process has started.
+  std::vector<SimulatedServer*> list_stopped_servers();
+
+  /// Starts a server on a new host.
+  SimulatedServer& add_server(bool is_spare = false);
+  /// Crashes `server` if it is alive, and starts an empty one at its address.
+  SimulatedServer& restart_server(SimulatedServer& server);
+  void restart_manager(uint32_t manager_index);
+
+  /// The newest map that any manager has held.
+  [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_latest_map(); }
+  /// Whether `range` has three members, all running and serving in its epoch, and no joiner or standby.
+  bool is_repaired(const RangeConfig& range);
+  bool is_repaired();
+  /// Counts the dead servers, and `next_victim`, among those that took part in `range` since it last had three members.
+  /// The range must survive while this is at most two.
+  size_t count_dead_participants(const RangeConfig& range, const SimulatedServer* next_victim = nullptr);
+
+ private:
+  SimulatedServer& start_server(const std::string& address, bool is_spare);
+  void store_initial_records();
+
+  VirtualNetwork& network_;
+  ClusterOptions options_;
+  VirtualStore store_;
+  MapHistory maps_;
+  std::vector<std::string> manager_addresses_;
+  std::deque<SimulatedManager> managers_;
+  std::vector<SimulatedManager*> current_managers_;
+  std::deque<SimulatedServer> servers_;
+  std::map<ServerId, SimulatedServer*> servers_by_id_;
+  std::map<std::string, SimulatedServer*> current_servers_;  // By address.
+};
+
+}  // namespace chainps::simulation

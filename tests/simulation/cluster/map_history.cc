@@ -1,0 +1,22 @@
+#include "cluster/map_history.h"
+
+#include "cluster/descriptions.h"
+#include "runtime/trace.h"
+
+namespace chainps::simulation {
+
+void MapHistory::record_map(const ClusterMap& map) {
+  const ClusterMap& previous_map = get_latest_map();
+  if (map.version <= previous_map.version) return;
+  maps_[map.version] = map;
+  for (const RangeConfig& range : map.ranges) {
+    const RangeConfig* previous_range = previous_map.find_range(range.id);
+    if (previous_range != nullptr && *previous_range == range) continue;
+    if (Tracer::is_enabled()) write_trace("map {}: {}", map.version, describe_range(map, range));
+    std::set<ServerId>& participants = recent_participants_[range.id];
+    if (range.members.size() >= map.replica_count) participants.clear();
+    for (const ServerId participant : range.list_participants()) participants.insert(participant);
+  }
+}
+
+}  // namespace chainps::simulation

@@ -1,0 +1,39 @@
+#include "faults/fault.h"
+
+namespace chainps::simulation {
+namespace {
+
+void crash_managers(FaultContext& context) {
+  const uint64_t manager_mask = context.random.draw_integer(1, (1 << Cluster::kManagerCount) - 1);
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
+    if ((manager_mask >> index) % 2 == 0) continue;
+    context.cluster.get_manager(index).crash(
+        context.random.draw_choice({CrashKind::kProcessExit, CrashKind::kPowerLoss}));
+    context.schedule_undo([&context, index] { context.cluster.restart_manager(index); });
+  }
+}
+
+void stop_store(FaultContext& context) {
+  VirtualStore& store = context.cluster.get_store();
+  store.is_available = false;
+  context.schedule_undo([&store] { store.is_available = true; });
+}
+
+void time_out_store_calls(FaultContext& context) {
+  context.cluster.get_store().ambiguous_percent = context.random.draw_choice({20, 50});
+}
+
+void roll_back_store(FaultContext& context) {
+  context.cluster.get_store().restore_snapshot(context.random.draw_element(context.store_snapshots));
+}
+
+}  // namespace
+
+std::vector<Fault> list_control_plane_faults() {
+  return {{"crash_managers", 5, crash_managers},
+          {"stop_store", 2, stop_store},
+          {"time_out_store_calls", 3, time_out_store_calls},
+          {"roll_back_store", 3, roll_back_store}};
+}
+
+}  // namespace chainps::simulation

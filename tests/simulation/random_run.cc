@@ -1,0 +1,128 @@
+#include "random_run.h"
+
+#include "faults/fault.h"
+#include "faults/frame_filters.h"
+#include "workload/operations.h"
+
+// Swarm testing: each seed enables only some faults and operations, and draws its own sizes and limits.
+namespace chainps::simulation {
+namespace {
+
+ClusterOptions draw_cluster_options(Random& random) {
+  ClusterOptions options{.server_count = random.draw_choice({3U, 4U, 4U, 5U, 5U, 6U}),
+                         .spare_count = random.draw_choice({0U, 0U, 1U, 2U}),
+                         .range_count = random.draw_choice({1U, 2U, 2U, 3U, 4U, 6U}),
+                         .max_thread_count = random.draw_choice({1U, 1U, 1U, 3U}),
+                         .failure_timeout = random.draw_choice({200ms, 200ms, 300ms, 500ms})};
+  ServerLimits& limits = options.limits;
+  limits.copy_window_bytes = random.draw_choice<size_t>({1, 1, 300, kMiB});
+  limits.acknowledge_delay = random.draw_choice({0ms, 1ms, 1ms, 30ms});
+  if (random.draw_boolean(10)) limits.retained_bytes = kKiB;
+  if (random.draw_boolean(10)) limits.staged_bytes = 1;
+  if (random.draw_boolean(10)) limits.joiner_log_bytes = 2 * kKiB;
+  if (random.draw_boolean(10)) limits.client_queue_bytes = kKiB;
+  if (random.draw_boolean(20)) {
+    options.counter_origin = uint64_t{1} << random.draw_integer(31, 32);
+    options.counter_origin -= random.draw_integer(2, 8);
+  }
+  return options;
+}
+
+WorkloadOptions draw_workload_options(Random& random) {
+  return {.worker_count = random.draw_choice({1U, 2U, 3U}),
+          .initial_row_count = random.draw_choice({1U, 30U, 100U}),
+          .active_row_count = random.draw_choice({2U, 6U, 20U}),
+          .max_rows_per_call = random.draw_choice({2U, 4U, 8U}),
+          .max_pending_call_count = random.draw_choice({1U, 3U, 8U}),
+          .new_row_percent = random.draw_choice({0U, 10U, 60U}),
+          .max_call_interval = random.draw_choice({100ms, 300ms, 300ms}),
+          .operation_mask = random.draw_bits() | kPushAndPullMask,
+          .coalesce = random.draw_boolean(85),
+          .atomicity = random.draw_boolean(90) ? Atomicity::kPush : Atomicity::kRange};
+}
+
+SimulationOptions draw_options(Random random) {
+  SimulationOptions options{.cluster = draw_cluster_options(random),
+                            .workload = draw_workload_options(random),
+                            .network = {.max_latency = random.draw_choice<Duration>({100us, 1ms, 5ms}),
+                                        .socket_buffer_bytes = random.draw_choice({kKiB, 64 * kKiB})},
+                            .checks_latency = random.draw_boolean(10)};
+  if (options.checks_latency) {
+    options.cluster.server_count = random.draw_integer(5, 6);
+    options.cluster.failure_timeout = ManagerSettings{}.failure_timeout;
+    options.cluster.limits = {.copy_window_bytes = options.cluster.limits.copy_window_bytes};
+  }
+  return options;
+}
+
+std::vector<Fault> list_faults() {
+  std::vector<Fault> faults;
+  for (const auto& group : {list_server_faults(), list_process_faults(), list_network_faults(), list_worker_faults(),
+                            list_control_plane_faults()}) {
+    faults.insert(faults.end(), group.begin(), group.end());
+  }
+  return faults;
+}
+
+/// Advances to the time of the next fault: often directly after a protocol step, and mostly with requests in flight.
+void wait_for_next_fault(FaultContext& context) {
+  Simulation& simulation = context.simulation;
+  Random& random = context.random;
+  const Duration max_delay = 2 * context.cluster.get_options().failure_timeout;
+  if (random.draw_boolean(60))
+    simulation.scheduler.run_for(random.draw_duration(random.draw_boolean() ? 100us : max_delay / 4, max_delay));
+  if (random.draw_boolean(70)) simulation.workload.start_burst();
+  context.set_focus_host(nullptr);
+  if (random.draw_boolean()) {
+    simulation.scheduler.run_for(random.draw_duration(20us, 5ms));
+  } else if (const auto delivery = simulation.wait_for_frame(draw_frame_filter(random), max_delay)) {
+    context.set_focus_host(random.draw_boolean() ? delivery->source : delivery->destination);
+  }
+}
+
+void inject_arbitrary_faults(FaultContext& context) {
+  static const std::vector<Fault> faults = list_faults();
+  Random& random = context.random;
+  uint64_t fault_mask = random.draw_bits();
+  if (random.draw_boolean()) fault_mask &= random.draw_bits();
+  for (uint32_t count = random.draw_choice({4, 8, 12, 24}); count > 0; --count) {
+    context.store_snapshots.push_back(context.cluster.get_store().records);
+    wait_for_next_fault(context);
+    const Fault& fault = random.draw_weighted_element(faults, fault_mask);
+    write_trace("fault {}", fault.name);
+    fault.inject(context);
+  }
+  context.simulation.scheduler.run_for(context.draw_fault_duration() / 2);
+}
+
+/// Fails two servers and perhaps a manager permanently, which is the most for which calls are bounded.
+void inject_repairable_faults(FaultContext& context) {
+  Random& random = context.random;
+  context.simulation.scheduler.run_for(context.cluster.get_options().failure_timeout);
+  if (random.draw_boolean(30)) context.cluster.get_manager(random.draw_integer(0, 2)).crash(CrashKind::kPowerLoss);
+  for (int count = 0; count < 2; ++count) {
+    wait_for_next_fault(context);
+    SimulatedServer& server = context.draw_server();
+    if (random.draw_boolean(30) || !context.try_crash_server(server)) server.pause();
+  }
+  context.simulation.wait_for_repair();
+}
+
+}  // namespace
+
+uint64_t run_seed(uint64_t seed, bool is_traced) {
+  const SimulationOptions options = draw_options(Random(~seed));
+  Simulation simulation(options, seed, is_traced);
+  simulation.start();
+  FaultContext context(simulation);
+  if (options.checks_latency) {
+    inject_repairable_faults(context);
+  } else {
+    inject_arbitrary_faults(context);
+  }
+  context.cancel_undo_tasks();
+  simulation.finish();
+  return simulation.get_event_hash();
+}
+
+}  // namespace chainps::simulation

@@ -1,0 +1,94 @@
+#include "scenarios/scenario.h"
+#include "workload/operations.h"
+
+namespace chainps::simulation {
+namespace {
+
+/// Table requests and verification need a manager; training does not.
+const WorkloadOptions kTrainingOnly{.operation_mask = kPushAndPullMask};
+
+TEST(ControlPlane, AManagerDiesTogetherWithAServer) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    scenario.cluster.get_manager(0).crash(CrashKind::kPowerLoss);
+    scenario.get_member(kHead).crash(CrashKind::kPowerLoss);
+    scenario.wait_for_repair();
+  });
+}
+
+TEST(ControlPlane, AServerDiesDuringAnElectionInTheStore) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    scenario.cluster.get_store().is_available = false;
+    scenario.get_member(kHead).crash();
+    scenario.train_for(1s);
+  });
+}
+
+TEST(ControlPlane, TrainingContinuesWithoutManagersAndStore) {
+  run_scenario({.workload = kTrainingOnly, .checks_latency = true}, [](Scenario& scenario) {
+    const MapVersion version = scenario.cluster.get_map().version;
+    scenario.cluster.get_store().is_available = false;
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.get_manager(index).crash();
+    scenario.train_for(3s);
+
+    scenario.cluster.get_store().is_available = true;
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    scenario.train_for(2s);
+    EXPECT_EQ(scenario.cluster.get_map().version, version);
+  });
+}
+
+TEST(ControlPlane, RestartedManagersReissueNothingAfterTheStoreIsRolledBackOrWiped) {
+  for (const bool is_wiped : {false, true}) {
+    run_scenario({}, [is_wiped](Scenario& scenario) {
+      VirtualStore& store = scenario.cluster.get_store();
+      const VirtualStore::Records snapshot = is_wiped ? VirtualStore::Records{} : store.records;
+      scenario.get_member(kHead).crash();
+      scenario.wait_for_repair();
+      scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+
+      store.restore_snapshot(snapshot);
+      for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+      scenario.get_member(kTail).crash();
+      EXPECT_EQ(scenario.open_worker("writer").get_record().get_open_call().step, 1);
+    });
+  }
+}
+
+TEST(ControlPlane, APausedOrIsolatedManagerEvictsNobody) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const MapVersion version = scenario.cluster.get_map().version;
+    SimulatedManager& manager = scenario.cluster.get_manager(0);
+    manager.pause();
+    scenario.train_for(2s);
+    manager.resume();
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) scenario.hold_frames(*server, manager);
+    scenario.train_for(6s);
+    scenario.network.remove_all_rules();
+    scenario.train_for(1s);
+    EXPECT_EQ(scenario.cluster.get_map().version, version);
+  });
+}
+
+TEST(ControlPlane, RepairSurvivesSwapsThatTimeOutButSucceed) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.cluster.get_store().ambiguous_percent = 60;
+    scenario.get_member(kHead).crash();
+    scenario.get_member(kTail).crash();
+    scenario.wait_for_repair();
+  });
+}
+
+TEST(ControlPlane, ClockStepsEvictNobody) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const MapVersion version = scenario.cluster.get_map().version;
+    for (VirtualProcess* process : scenario.network.list_processes()) {
+      process->step_clock(1h);
+      scenario.train_for(scenario.scheduler.get_random().draw_duration(1ms, 300ms));
+    }
+    scenario.train_for(1s);
+    EXPECT_EQ(scenario.cluster.get_map().version, version);
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation

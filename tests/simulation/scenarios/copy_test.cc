@@ -1,0 +1,92 @@
+#include "base/test_hooks.h"
+#include "scenarios/scenario.h"
+#include "workload/row_encoding.h"
+
+namespace chainps::simulation {
+namespace {
+
+const SimulationOptions kSlowCopy{.cluster = {.range_count = 1, .limits = {.copy_window_bytes = 1}},
+                                  .workload = {.initial_row_count = 400},
+                                  .checks_latency = true};
+
+using CopyStage = testing::TestWithParam<FrameType>;
+INSTANTIATE_TEST_SUITE_P(Frames, CopyStage,
+                         testing::Values(FrameType::kSync, FrameType::kStreamBegin, FrameType::kStreamChunk,
+                                         FrameType::kStreamApply, FrameType::kStreamEcho, FrameType::kStreamEnd));
+
+TEST_P(CopyStage, SourceCrashes) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    SimulatedServer& source = scenario.get_member(kTail);
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_delivery(match_frames(GetParam()));
+    source.crash();
+  });
+}
+
+TEST_P(CopyStage, JoinerCrashes) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_delivery(match_frames(GetParam()));
+    scenario.get_joiner().crash();
+  });
+}
+
+TEST_P(CopyStage, StreamBreaks) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_delivery(match_frames(GetParam()));
+    scenario.network.reset_connections(scenario.get_joiner().get_host(), {});
+  });
+}
+
+TEST(Copy, JoinerRestartsBetweenItsReportAndItsPromotion) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamEnd));
+    SimulatedServer& joiner = scenario.get_joiner();
+    scenario.scheduler.run_for(NetworkOptions{}.max_latency);
+    scenario.cluster.restart_server(joiner);
+  });
+}
+
+TEST(Copy, IncludesTablesAndRowsCreatedMeanwhile) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    scenario.get_member(kMiddle).crash();
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
+    scenario.wait_for_success(scenario.workload.create_table(worker, make_tracked_table_spec("late")));
+    while (!scenario.get_range().joiners.empty()) {
+      scenario.wait_for_success(worker.push({scenario.create_row(), scenario.create_row(), scenario.create_row()}));
+    }
+    EXPECT_TRUE(take_probe_counts().contains("row_created_during_copy"));
+  });
+}
+
+TEST(Copy, AnEvictedMemberRejoinsAndThenReceivesTheMapThatRemovedIt) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    SimulatedServer& server = scenario.get_member(kMiddle);
+    const RuleId isolation = scenario.isolate_process(server);
+    scenario.wait_for_eviction(server);
+    scenario.wait_for_repair();
+    const RuleId delayed_manager = scenario.hold_frames(scenario.cluster.get_manager(0), server);
+    scenario.network.remove_rule(isolation);
+    scenario.wait_until("its promotion", [&] { return scenario.get_range().has_member(server.info.id); });
+    scenario.network.remove_rule(delayed_manager);
+    scenario.train_for(100ms);
+    EXPECT_TRUE(scenario.cluster.is_repaired());
+  });
+}
+
+TEST(Copy, TheEpochChangesAgainBeforeSyncEnds) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    scenario.hold_frames(head, scenario.get_member(kTail), match_frames(FrameType::kSync));
+    scenario.get_member(kMiddle).crash();
+    scenario.wait_for_delivery(match_frames(FrameType::kLogOffer));
+    scenario.train_for(1ms);
+    head.crash();
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation

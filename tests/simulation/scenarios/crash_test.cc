@@ -1,0 +1,94 @@
+#include "base/test_hooks.h"
+#include "scenarios/scenario.h"
+
+namespace chainps::simulation {
+namespace {
+
+using testing::Combine;
+using testing::Values;
+
+const auto kPositions = Values(kHead, kMiddle, kTail);
+const auto kCrashKinds = Values(CrashKind::kProcessExit, CrashKind::kPowerLoss);
+
+using SingleCrash = testing::TestWithParam<std::tuple<ChainPosition, CrashKind>>;
+INSTANTIATE_TEST_SUITE_P(Members, SingleCrash, Combine(kPositions, kCrashKinds));
+
+TEST_P(SingleCrash, IsRepairedOntoTheNextServer) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const auto [position, kind] = GetParam();
+    scenario.get_member(position).crash(kind);
+  });
+}
+
+TEST_P(SingleCrash, IsRepairedOntoASpareInRingOrder) {
+  run_scenario({.cluster = {.spare_count = 1}, .checks_latency = true}, [](Scenario& scenario) {
+    const auto [position, kind] = GetParam();
+    scenario.get_member(position).crash(kind);
+    scenario.wait_for_repair();
+    EXPECT_TRUE(scenario.get_member(position).info.starts_as_spare);
+  });
+}
+
+TEST_P(SingleCrash, ToleratesARestartFasterThanDetection) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const auto [position, kind] = GetParam();
+    SimulatedServer& server = scenario.get_member(position);
+    server.crash(kind);
+    scenario.cluster.restart_server(server);
+  });
+}
+
+using DoubleCrash = testing::TestWithParam<std::tuple<ChainPosition, CrashKind, Duration>>;
+INSTANTIATE_TEST_SUITE_P(Survivors, DoubleCrash, Combine(kPositions, kCrashKinds, Values<Duration>(0ms, 5ms, 520ms)));
+
+TEST_P(DoubleCrash, LosesNothingAndResumesInTime) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const auto [survivor, kind, interval] = GetParam();
+    std::vector<ServerId> victims = scenario.get_range().members;
+    victims.erase(victims.begin() + survivor);
+    scenario.scheduler.get_random().shuffle_elements(victims);
+    scenario.cluster.get_server(victims[0]).crash(kind);
+    scenario.scheduler.run_for(interval);
+    scenario.cluster.get_server(victims[1]).crash(kind);
+  });
+}
+
+TEST(Crash, TrainingContinuesOnTheLastServer) {
+  run_scenario({.cluster = {.server_count = 3}, .checks_latency = true}, [](Scenario& scenario) {
+    scenario.get_member(kHead).crash();
+    scenario.get_member(kTail).crash();
+    scenario.train_for(3s);
+  });
+}
+
+TEST(Crash, ARangeWithoutSurvivorsIsLostAndServesNothing) {
+  run_scenario({}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("reader");
+    TrackedRow* row = scenario.create_row();
+    scenario.wait_for_success(worker.push({row}));
+    for (const ChainPosition position : {kHead, kMiddle, kTail})
+      scenario.cluster.restart_server(scenario.get_member(position));
+    EXPECT_EQ(scenario.wait_for_call(worker.pull({row})).code, StatusCode::kDataLoss);
+    EXPECT_TRUE(scenario.get_range().is_lost);
+  });
+}
+
+TEST(Crash, AStandbyIsRebuiltAfterBothOtherMembersDieDuringTheCopy) {
+  run_scenario({.cluster = {.limits = {.copy_window_bytes = 1}}, .workload = {.initial_row_count = 1000}},
+               [](Scenario& scenario) {
+                 Worker& worker = scenario.open_worker("writer");
+                 SimulatedServer& standby = scenario.get_member(kMiddle);
+                 standby.pause();
+                 scenario.wait_for_eviction(standby);
+                 TrackedRow* row = scenario.create_row();
+                 scenario.wait_for_success(worker.push({row}));
+
+                 for (const ServerId member : scenario.get_range().members) scenario.cluster.get_server(member).crash();
+                 standby.resume();
+                 EXPECT_EQ(scenario.count_applied_pushes(worker, row), 1);
+                 EXPECT_TRUE(take_probe_counts().contains("rebuild"));
+               });
+}
+
+}  // namespace
+}  // namespace chainps::simulation

@@ -1,0 +1,126 @@
+#include "base/test_hooks.h"
+#include "scenarios/scenario.h"
+
+namespace chainps::simulation {
+namespace {
+
+Buffer make_barrier_request() { return make_request({.operation = Operation::kBarrier}); }
+
+using FaultyMember = testing::TestWithParam<ChainPosition>;
+INSTANTIATE_TEST_SUITE_P(Members, FaultyMember, testing::Values(kHead, kMiddle, kTail));
+
+TEST_P(FaultyMember, AnswersNoStaleReadAfterItsEviction) {
+  run_scenario({}, [](Scenario& scenario) {
+    Worker& writer = scenario.open_worker("writer");
+    Worker& stale_reader = scenario.open_worker("reader");
+    const RuleId no_new_map = scenario.network.add_rule(
+        {.sources = {&stale_reader.get_host()}, .frame_filter = match_frames(FrameType::kMapRequest)});
+    stale_reader.pause();
+    SimulatedServer& member = scenario.get_member(GetParam());
+    member.pause();
+    scenario.wait_for_eviction(member);
+    TrackedRow* row = scenario.create_row();
+    scenario.wait_for_success(writer.push({row}));
+    scenario.wait_for_success(writer.flush());
+
+    member.resume();
+    stale_reader.resume();
+    scenario.scheduler.schedule_task(100ms, [&] { scenario.network.remove_rule(no_new_map); });
+    EXPECT_EQ(scenario.count_applied_pushes(stale_reader, row), 1);
+    scenario.train_for(100ms);
+  });
+}
+
+TEST_P(FaultyMember, BehindARefusingFirewallIsNotDeclaredCrashed) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const SimulatedServer& member = scenario.get_member(GetParam());
+    scenario.isolate_process(member, RuleEffect::kRefuse);
+    scenario.network.reset_connections(member.get_host(), {});
+    scenario.wait_for_eviction(member);
+    EXPECT_NE(scenario.get_range().find_standby(member.info.id), nullptr);
+    scenario.expect_progress();
+  });
+}
+
+TEST_P(FaultyMember, ThatIsSlowButAliveIsReplaced) {
+  run_scenario({}, [](Scenario& scenario) {
+    SimulatedServer& member = scenario.get_member(GetParam());
+    scenario.network.add_rule(
+        {.sources = {&member.get_host()}, .is_bidirectional = true, .effect = RuleEffect::kDelay, .delay = 200ms});
+    scenario.wait_for_eviction(member);
+    scenario.expect_progress();
+  });
+}
+
+TEST_P(FaultyMember, ThatHearsNoManagerLearnsEpochsFromItsNeighbours) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
+      scenario.hold_frames(scenario.cluster.get_manager(index), scenario.get_member(GetParam()));
+    }
+    scenario.get_member(GetParam() == kMiddle ? kHead : kMiddle).crash();
+    scenario.wait_for_repair();
+  });
+}
+
+TEST(Partition, ACutChainLinkIsBypassedWhileHeartbeatsPass) {
+  for (const auto& [cuts_downstream, cuts_upstream] : {std::pair(true, false), {false, true}, {true, true}}) {
+    run_scenario({.checks_latency = true},
+                 [downstream = cuts_downstream, upstream = cuts_upstream](Scenario& scenario) {
+                   if (downstream) scenario.hold_frames(scenario.get_member(kHead), scenario.get_member(kMiddle));
+                   if (upstream) scenario.hold_frames(scenario.get_member(kMiddle), scenario.get_member(kHead));
+                   scenario.train_for(8s);
+                 });
+  }
+}
+
+TEST(Partition, AWorkerThatIsCutFromTheTailIsAnsweredThroughTheHead) {
+  run_scenario({.cluster = {.range_count = 1}, .checks_latency = true}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    scenario.hold_frames(scenario.get_member(kTail), worker);
+    TrackedRow* row = scenario.create_row();
+    scenario.wait_for_success(worker.push({row}));
+    EXPECT_EQ(scenario.count_applied_pushes(worker, row), 1);
+    EXPECT_TRUE(take_probe_counts().contains("relayed_reply"));
+  });
+}
+
+TEST(Partition, ALinkThatLosesEntriesReconnectsWithinItsEpoch) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const MapVersion version = scenario.cluster.get_map().version;
+    const SimulatedServer& middle = scenario.get_member(kMiddle);
+    const SimulatedServer& tail = scenario.get_member(kTail);
+    const RuleId rule = scenario.hold_frames(middle, tail, match_frames(Operation::kStage));
+    scenario.train_for(400ms);
+    scenario.network.reset_connections(middle.get_host(), {&tail.get_host()});
+    scenario.network.remove_rule(rule);
+    scenario.expect_progress();
+    EXPECT_EQ(scenario.cluster.get_map().version, version);
+  });
+}
+
+TEST(Partition, DelayedHeartbeatsEvictNobody) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const MapVersion version = scenario.cluster.get_map().version;
+    scenario.network.add_rule({.sources = {&scenario.get_member(kTail).get_host()},
+                               .effect = RuleEffect::kDelay,
+                               .delay = 2s,
+                               .frame_filter = match_frames(FrameType::kServerHeartbeat)});
+    for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->set_iteration_duration(20ms);
+    scenario.train_for(4s);
+    EXPECT_EQ(scenario.cluster.get_map().version, version);
+  });
+}
+
+TEST(Partition, ARangeWithoutAReplacementAnswersRetry) {
+  run_scenario({.cluster = {.server_count = 3}}, [](Scenario& scenario) {
+    scenario.isolate_process(scenario.get_member(kTail));
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      EXPECT_EQ(scenario.raw_client.call_head(scenario.cluster.get_map(), scenario.get_range(), make_barrier_request()),
+                ReplyCode::kRetry);
+      scenario.train_for(1s);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation

@@ -1,0 +1,177 @@
+#include "base/test_hooks.h"
+#include "scenarios/scenario.h"
+#include "workload/operations.h"
+
+namespace chainps::simulation {
+namespace {
+
+/// Stalls what `worker` sends to range 0 from its next `operation` on. Other ranges have other heads.
+RuleId hold_requests(Scenario& scenario, const Worker& worker, Operation operation) {
+  return scenario.hold_frames(worker, scenario.get_member(kHead), match_frames(operation));
+}
+
+RuleId hold_replies(Scenario& scenario, const Worker& worker) {
+  return scenario.network.add_rule(
+      {.destinations = {&worker.get_host()}, .frame_filter = match_frames(FrameType::kReply)});
+}
+
+/// Pushes step 1 to new rows of ranges 0 and 1.
+TrackedRows push_first_step(Scenario& scenario, Worker& worker) {
+  TrackedRows rows{scenario.create_row(0), scenario.create_row(1)};
+  scenario.wait_for_success(worker.push(rows));
+  return rows;
+}
+
+TEST(Session, TwoThousandWorkersRetryAfterLosingTheirAcknowledgements) {
+  const WorkloadOptions workload{.worker_count = 2000, .max_call_interval = 1000h, .operation_mask = kPushAndPullMask};
+  run_scenario({.cluster = {.range_count = 1}, .workload = workload, .checks_latency = true}, [](Scenario& scenario) {
+    scenario.expect_progress();
+    const RuleId rule = scenario.hold_frames(match_frames(FrameType::kReply));
+    for (Worker* worker : scenario.workload.list_live_workers()) worker->push(scenario.workload.draw_rows_to_push());
+    scenario.scheduler.run_for(10ms);
+    scenario.network.reset_connections(scenario.get_member(kTail).get_host(), {});
+    scenario.get_member(kHead).crash();
+    scenario.network.remove_rule(rule);
+    scenario.expect_progress();
+    EXPECT_GE(take_probe_counts()["duplicate_fragment"], 2000);
+  });
+}
+
+TEST(Session, AnOldPushIsRetriedOnceAJoinerHasBecomeTheHead) {
+  run_scenario({.cluster = {.spare_count = 1}}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    const TrackedRows rows = push_first_step(scenario, worker);
+    const RuleId rule = hold_replies(scenario, worker);
+    const Call& push = worker.push(rows);
+    scenario.train_for(5ms);
+    worker.pause();
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_repair();
+    ASSERT_TRUE(scenario.get_member(kHead).info.starts_as_spare);
+
+    scenario.network.reset_connections(worker.get_host(), {});
+    scenario.network.remove_rule(rule);
+    worker.resume();
+    scenario.wait_for_success(push);
+    EXPECT_EQ(scenario.count_applied_pushes(worker, rows[0]), 2);
+  });
+}
+
+TEST(Session, ARetryIsNotAcknowledgedBeforeTheOriginalReachesTheTail) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    scenario.hold_frames(scenario.get_member(kHead), scenario.get_member(kMiddle));
+    const Call& push = worker.push({scenario.create_row()});
+    scenario.train_for(700ms);
+    EXPECT_TRUE(take_probe_counts().contains("request_timed_out"));
+    EXPECT_FALSE(push.status.has_value());
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_success(push);
+  });
+}
+
+TEST(Session, AManagerDropsThePartlyStagedPushOfADeadWorker) {
+  run_scenario({}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    const TrackedRows rows = push_first_step(scenario, worker);
+    hold_requests(scenario, worker, Operation::kStage);
+    worker.push(rows);
+    scenario.train_for(5ms);
+    worker.crash();
+
+    Worker& reader = scenario.open_worker("reader");
+    scenario.wait_for_success(reader.sync());
+    EXPECT_EQ(scenario.count_applied_pushes(reader, rows[1]), 1);
+  });
+}
+
+TEST(Session, AManagerCompletesTheFullyStagedPushOfASilentWorker) {
+  run_scenario({}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    const TrackedRows rows = push_first_step(scenario, worker);
+    worker.crash(CrashKind::kPowerLoss);
+
+    Worker& reader = scenario.open_worker("reader");
+    EXPECT_EQ(scenario.count_applied_pushes(reader, rows[1]), 0);
+    scenario.wait_for_success(reader.sync());
+    EXPECT_EQ(scenario.count_applied_pushes(reader, rows[1]), 1);
+  });
+}
+
+TEST(Session, AWorkerDiesDuringRecovery) {
+  for (const Operation operation : {Operation::kFence, Operation::kResolve}) {
+    run_scenario({}, [operation](Scenario& scenario) {
+      Worker& first_process = scenario.open_worker("writer");
+      push_first_step(scenario, first_process);
+      first_process.crash();
+      Worker& second_process = scenario.workload.start_worker("writer");
+      hold_requests(scenario, second_process, operation);
+      scenario.train_for(100ms);
+      second_process.crash();
+      EXPECT_EQ(scenario.open_worker("writer").get_record().get_open_call().step, 1);
+    });
+  }
+}
+
+TEST(Session, AWorkerThatWasFencedWhilePausedNoticesNothing) {
+  run_scenario({}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    const TrackedRows rows = push_first_step(scenario, worker);
+    const RuleId rule = hold_requests(scenario, worker, Operation::kStage);
+    const Call& push = worker.push(rows);
+    scenario.train_for(5ms);
+    worker.pause();
+    scenario.train_for(kOwnerSilenceTimeout + 1s);
+
+    scenario.network.remove_rule(rule);
+    worker.resume();
+    scenario.wait_for_success(push);
+    EXPECT_TRUE(take_probe_counts().contains("push_resent_after_recovery"));
+  });
+}
+
+TEST(Session, AFragmentOfASupersededProcessArrivesAfterItsSequenceWasReused) {
+  run_scenario({}, [](Scenario& scenario) {
+    Worker& old_process = scenario.open_worker("writer");
+    const TrackedRows rows = push_first_step(scenario, old_process);
+    const RuleId rule = hold_requests(scenario, old_process, Operation::kStage);
+    const Call& old_push = old_process.push(rows);
+
+    Worker& new_process = scenario.open_worker("writer");
+    scenario.wait_for_success(new_process.push({rows[1]}));
+    scenario.network.remove_rule(rule);
+    EXPECT_EQ(scenario.wait_for_call(old_push).code, StatusCode::kSuperseded);
+    EXPECT_EQ(scenario.count_applied_pushes(new_process, rows[0]), 1);
+  });
+}
+
+TEST(Session, ADelayedResolveDropsNoNewerFragment) {
+  run_scenario({}, [](Scenario& scenario) {
+    const RuleId rule = hold_requests(scenario, scenario.workload.start_worker("writer"), Operation::kResolve);
+    scenario.train_for(100ms);
+    Worker& new_process = scenario.open_worker("writer");
+    const TrackedRows rows = push_first_step(scenario, new_process);
+    scenario.network.remove_rule(rule);
+    scenario.train_for(5ms);
+    EXPECT_EQ(scenario.count_applied_pushes(new_process, rows[0]), 1);
+  });
+}
+
+TEST(Session, APushThatIsRefusedForMemoryAffectsNoLaterPush) {
+  run_scenario({}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    const TrackedRows rows = push_first_step(scenario, worker);
+    scenario.wait_for_success(worker.flush());
+    scenario.get_member(kHead).memory.set_limit_bytes(0);
+    scenario.workload.get_history().had_full_server = true;
+
+    const Call& refused_push = worker.push({scenario.create_row(0), rows[1]});
+    const Call& later_push = worker.push(rows);
+    EXPECT_EQ(scenario.wait_for_call(refused_push).code, StatusCode::kResourceExhausted);
+    scenario.wait_for_success(later_push);
+    EXPECT_EQ(scenario.count_applied_pushes(worker, rows[1]), 2);
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation

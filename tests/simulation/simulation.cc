@@ -1,0 +1,178 @@
+#include "simulation.h"
+
+#include "base/test_hooks.h"
+#include "checkers/checkers.h"
+#include "cluster/descriptions.h"
+#include "wire/codec.h"
+#include "workload/row_encoding.h"
+
+namespace chainps::simulation {
+namespace {
+constexpr Duration kProgressTimeout = 1min;
+constexpr Duration kPollInterval = 2ms;
+/// Lets the last fragments of dead workers arrive, so that none is staged behind the final sync.
+constexpr Duration kDrainDuration = 10ms;
+}  // namespace
+
+Simulation::Simulation(const SimulationOptions& options, uint64_t seed, bool is_traced)
+    : scheduler(seed),
+      tracer(scheduler, is_traced),
+      network(scheduler, options.network),
+      cluster(network, options.cluster),
+      workload(network, cluster.get_manager_addresses(), options.workload),
+      checks_latency_(options.checks_latency) {
+  network.set_observer(std::bind_front(&Simulation::observe_frame, this));
+}
+
+void Simulation::start() {
+  Worker& loader = open_worker("");
+  wait_for_success(workload.create_table(loader, make_tracked_table_spec("table0")));
+  TrackedRows rows(workload.get_options().initial_row_count);
+  for (TrackedRow*& row : rows) row = workload.create_row();
+  wait_for_success(loader.push(rows));
+  wait_for_success(loader.close());
+  loader.crash();
+
+  const uint64_t counter_origin = workload.get_history().initial_step = cluster.get_options().counter_origin;
+  for (uint32_t index = 0; index < workload.get_options().worker_count; ++index) {
+    const std::string name = fmt::format("worker{}", index);
+    if (counter_origin != 0) set_session_counters(name, counter_origin);
+    workload.start_training(workload.start_worker(name));
+  }
+}
+
+void Simulation::finish() {
+  end_faults();
+  scheduler.run_for(kDrainDuration);
+  wait_for_repair();
+  workload.start_burst();
+  workload.stop_training();
+  History& history = workload.get_history();
+  if (cluster.is_repaired()) {
+    read_final_state();
+  } else {
+    record_probe("unavailable_range");
+    scheduler.run_for(2 * cluster.get_options().failure_timeout);
+    history.has_lost_range = true;
+  }
+  check_exactly_once(history);
+  check_freshness(history);
+  check_atomicity(history);
+  check_errors(history);
+  if (checks_latency_) check_latency(history);
+  if (history.has_lost_range) return;
+  wait_for_idle_replicas();
+  check_identical_replicas(cluster);
+}
+
+void Simulation::wait_until(std::string_view description, const Condition& condition) {
+  if (!scheduler.run_until(condition, kProgressTimeout)) throw Violation("progress: timeout before {}", description);
+}
+
+Status Simulation::wait_for_call(const Call& call) {
+  wait_until("the end of " + describe_call(call), [&] { return call.status.has_value(); });
+  return *call.status;
+}
+
+void Simulation::wait_for_success(const Call& call) {
+  if (!wait_for_call(call).is_ok()) throw Violation("{} failed: {}", describe_call(call), call.status->message);
+}
+
+std::optional<Delivery> Simulation::wait_for_frame(const FrameFilter& filter, Duration timeout) {
+  awaited_frame_filter_ = filter;
+  scheduler.run_until([this] { return awaited_delivery_.has_value(); }, timeout);
+  awaited_frame_filter_ = nullptr;
+  return std::exchange(awaited_delivery_, std::nullopt);
+}
+
+Worker& Simulation::open_worker(const std::string& name) {
+  Worker& worker = workload.start_worker(name);
+  wait_for_success(worker.get_record().get_open_call());
+  return worker;
+}
+
+void Simulation::observe_frame(const Host& source, const Host& destination, const Buffer& frame) {
+  if (Tracer::is_enabled() && !is_periodic_frame(frame))
+    write_trace("<- {}: {}", source.address, describe_frame(frame));
+  event_hash_ = mix_bits(event_hash_ + scheduler.get_time().time_since_epoch().count()) + get_header<uint64_t>(frame);
+  frame_monitor_.check_frame(frame);
+  if (awaited_frame_filter_ && awaited_frame_filter_(frame)) awaited_delivery_ = {&source, &destination};
+}
+
+void Simulation::set_session_counters(const std::string& worker_name, uint64_t value) {
+  const RequestHeader fence{.operation = Operation::kFence, .worker = hash_worker_name(worker_name), .ballot = {value}};
+  const RequestHeader resolve{
+      .operation = Operation::kResolve, .worker = fence.worker, .ballot = {value}, .commit = {value, value}};
+  const ClusterMap& map = cluster.get_map();
+  for (const RangeConfig& range : map.ranges) {
+    for (const Buffer& request : {encode_frame(fence, FenceRequest{.owner = 1}), make_request(resolve)}) {
+      while (raw_client.call_head(map, range, request) == ReplyCode::kRetry) scheduler.run_for(kPollInterval);
+    }
+  }
+}
+
+void Simulation::end_faults() {
+  write_trace("all faults end");
+  network.remove_all_rules();
+  for (VirtualProcess* process : network.list_processes()) process->end_faults();
+  for (SimulatedServer* server : cluster.list_live_servers()) server->memory.set_limit_bytes(SIZE_MAX);
+  cluster.get_store().is_available = true;
+  cluster.get_store().ambiguous_percent = 0;
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
+    if (!cluster.get_manager(index).is_alive()) cluster.restart_manager(index);
+  }
+  while (cluster.list_live_servers().size() < Cluster::kReplicaCount) cluster.add_server();
+}
+
+bool Simulation::may_stay_unavailable(const RangeConfig& range) {
+  return cluster.count_dead_participants(range) >= Cluster::kReplicaCount &&
+         std::ranges::none_of(range.members, [this](ServerId member) { return cluster.get_server(member).is_alive(); });
+}
+
+void Simulation::wait_for_repair() {
+  const auto is_settled = [this](const RangeConfig& range) {
+    return cluster.is_repaired(range) || may_stay_unavailable(range);
+  };
+  wait_for_ranges("the repair", is_settled);
+}
+
+void Simulation::wait_for_idle_replicas() {
+  wait_for_ranges("idle replicas", [this](const RangeConfig& range) {
+    return cluster.is_repaired(range) && std::ranges::all_of(range.members, [&](ServerId member) {
+             return cluster.get_server(member).find_role(range)->get_log()->get_retained_bytes() == 0;
+           });
+  });
+}
+
+void Simulation::wait_for_ranges(std::string_view description,
+                                 const std::function<bool(const RangeConfig&)>& condition) {
+  for (const TimePoint deadline = scheduler.get_time() + kProgressTimeout;; scheduler.run_for(kPollInterval)) {
+    const ClusterMap& map = cluster.get_map();
+    const auto range = std::ranges::find_if_not(map.ranges, condition);
+    if (range == map.ranges.end()) return;
+    if (scheduler.get_time() > deadline)
+      throw Violation("progress: timeout before {} of {}", description, describe_range(map, *range));
+  }
+}
+
+void Simulation::wait_for_pending_calls() {
+  std::vector<const Call*> calls;
+  for (const Worker* worker : workload.list_live_workers()) {
+    std::ranges::copy_if(worker->get_record().calls, std::back_inserter(calls),
+                         [](const Call* call) { return !call->status; });
+  }
+  for (const Call* call : calls) wait_for_call(*call);
+}
+
+void Simulation::read_final_state() {
+  wait_for_pending_calls();
+  Worker& auditor = open_worker("");
+  wait_for_success(auditor.sync());
+  History& history = workload.get_history();
+  TrackedRows rows;
+  for (TrackedRow& row : history.rows) rows.push_back(&row);
+  history.final_pull = &auditor.pull(rows);
+  wait_for_success(*history.final_pull);
+}
+
+}  // namespace chainps::simulation

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <string_view>
+
+#include "checkers/frame_monitor.h"
+#include "cluster/cluster.h"
+#include "cluster/raw_client.h"
+#include "runtime/trace.h"
+#include "workload/workload.h"
+
+namespace chainps::simulation {
+
+struct SimulationOptions {
+  ClusterOptions cluster;
+  WorkloadOptions workload;
+  NetworkOptions network;
+  bool checks_latency = false;  // Set it only if no fault prevents the replacement of a failed server.
+};
+
+struct Delivery {
+  const Host* source = nullptr;
+  const Host* destination = nullptr;
+};
+
+/// A cluster that trains on a virtual network. The caller injects faults between start() and finish().
+/// The options, the seed and those calls determine every event. Whatever advances time may throw a Violation.
+class Simulation {
+ public:
+  Simulation(const SimulationOptions& options, uint64_t seed, bool is_traced);
+  ~Simulation() { network.release_all_sockets(); }
+
+  /// Bootstraps the cluster, loads the initial rows and starts the workers.
+  void start();
+  /// Ends all faults except crashes of servers, requires the cluster to converge, and runs the checkers.
+  void finish();
+
+  /// Throws a Violation with `description` if `condition` does not become true within a minute.
+  void wait_until(std::string_view description, const Condition& condition);
+  Status wait_for_call(const Call& call);
+  void wait_for_success(const Call& call);
+  /// Waits for the calls of live workers that are pending now.
+  void wait_for_pending_calls();
+  /// Returns after the loop iteration that handles a matching frame, or nullopt after `timeout`.
+  std::optional<Delivery> wait_for_frame(const FrameFilter& filter, Duration timeout);
+  /// Waits until every range has three running members, or has lost more servers than it must tolerate.
+  void wait_for_repair();
+  /// Starts a worker that does not train, and waits until its session is open.
+  Worker& open_worker(const std::string& name);
+
+  /// Summarizes the time, the type and the size of every delivered frame.
+  [[nodiscard]] uint64_t get_event_hash() const { return event_hash_; }
+
+  Scheduler scheduler;
+  Tracer tracer;
+  VirtualNetwork network;
+  Cluster cluster;
+  Workload workload;
+  RawClient raw_client{network};
+
+ private:
+  void observe_frame(const Host& source, const Host& destination, const Buffer& frame);
+  void set_session_counters(const std::string& worker_name, uint64_t value);
+  void end_faults();
+  bool may_stay_unavailable(const RangeConfig& range);
+  void wait_for_idle_replicas();
+  void wait_for_ranges(std::string_view description, const std::function<bool(const RangeConfig&)>& condition);
+  void read_final_state();
+
+  bool checks_latency_;
+  FrameMonitor frame_monitor_;
+  uint64_t event_hash_ = 0;
+  FrameFilter awaited_frame_filter_;
+  std::optional<Delivery> awaited_delivery_;
+};
+
+}  // namespace chainps::simulation

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "chainps/client_options.h"
+#include "wire/request.h"
+
+// What the workers sent and received. The checkers see nothing else of a session.
+namespace chainps::simulation {
+
+struct Call;
+
+/// Totally orders the starts and ends of calls.
+using EventNumber = uint64_t;
+using PushOrder = std::vector<const Call*>;
+
+struct RowRead {
+  const Call* pull = nullptr;
+  PushOrder pushes;  // In the order in which the server applied them.
+};
+
+/// A row whose value encodes its complete history (workload/row_encoding.h).
+struct TrackedRow {
+  const TableRecord* table = nullptr;
+  uint64_t id = 0;
+  std::vector<const Call*> pushes;  // Push i writes column i.
+  std::vector<RowRead> reads;       // In the order of completion.
+};
+
+using TrackedRows = std::vector<TrackedRow*>;
+
+/// One worker process.
+struct WorkerRecord {
+  std::string address;
+  std::string name;  // Empty: anonymous.
+  Atomicity atomicity = Atomicity::kPush;
+  std::vector<const Call*> calls;
+
+  [[nodiscard]] const Call& get_open_call() const { return *calls.front(); }
+  [[nodiscard]] bool shares_name_with(const WorkerRecord& other) const {
+    return this != &other && !name.empty() && name == other.name;
+  }
+};
+
+enum class CallKind : uint8_t { kOpen, kTableRequest, kPush, kPull, kFlush, kSync, kClose, kVerify };
+
+struct Call {
+  const WorkerRecord* worker = nullptr;
+  CallKind kind{};
+  EventNumber start_event = 0;
+  TimePoint start_time;
+  EventNumber end_event = UINT64_MAX;
+  TimePoint end_time = TimePoint::max();
+  std::optional<Status> status;  // Empty until the call completes.
+  uint64_t step = 0;             // kPush: its step. kOpen: the last committed step that it reported.
+  TrackedRows rows;
+  bool uses_scratch_table = false;
+
+  [[nodiscard]] bool has_status(StatusCode code) const { return status && status->code == code; }
+  [[nodiscard]] bool is_successful() const { return has_status(StatusCode::kOk); }
+  [[nodiscard]] bool succeeded_before(const Call& other) const {
+    return is_successful() && end_event < other.start_event;
+  }
+};
+
+struct History {
+  std::deque<WorkerRecord> workers;
+  std::deque<Call> calls;
+  std::deque<TrackedRow> rows;
+  EventNumber last_event = 0;
+  uint64_t initial_step = 0;  // The last step of a worker name that has never pushed.
+  bool had_full_server = false;
+  bool has_lost_range = false;
+  /// Reads every row after all other calls have ended, so it is each row's last read. Null if a range is unavailable.
+  const Call* final_pull = nullptr;
+};
+
+std::string describe_call(const Call& call);
+std::string describe_row(const TrackedRow& row);
+
+}  // namespace chainps::simulation

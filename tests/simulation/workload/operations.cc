@@ -1,0 +1,61 @@
+#include "workload/operations.h"
+
+#include "runtime/trace.h"
+#include "workload/row_encoding.h"
+
+namespace chainps::simulation {
+namespace {
+
+constexpr const char* kScratchTableName = "scratch";
+
+void push_rows(Workload& workload, Worker& worker) { worker.push(workload.draw_rows_to_push()); }
+void pull_rows(Workload& workload, Worker& worker) { worker.pull(workload.draw_rows_to_pull()); }
+void push_no_rows(Workload& /*workload*/, Worker& worker) { worker.push({}); }
+void flush_pushes(Workload& /*workload*/, Worker& worker) { worker.flush(); }
+void sync_pushes(Workload& /*workload*/, Worker& worker) { worker.sync(); }
+void verify_replicas(Workload& /*workload*/, Worker& worker) { worker.verify_replicas(); }
+
+void overfill_push_window(Workload& workload, Worker& worker) {
+  for (uint64_t count = 0; count < kMaxPendingPushes + 2; ++count) push_rows(workload, worker);
+}
+
+void create_tracked_table(Workload& workload, Worker& worker) {
+  workload.create_table(worker,
+                        make_tracked_table_spec(fmt::format("table{}", workload.get_random().draw_integer(0, 4))));
+}
+
+void create_scratch_table(Workload& workload, Worker& worker) {
+  Random& random = workload.get_random();
+  workload.create_table(worker,
+                        {.name = kScratchTableName,
+                         .dim = static_cast<uint32_t>(random.draw_integer(1, 9)),
+                         .optimizer = random.draw_choice({Optimizer::make_sgd(0.1F), Optimizer::make_adagrad(0.1F),
+                                                          Optimizer::make_adam(0.1F), Optimizer::make_ftrl(0.1F)}),
+                         .initializer = Initializer::make_normal(0, 1)});
+}
+
+void drop_scratch_table(Workload& /*workload*/, Worker& worker) {
+  worker.request_tables(TableAction::kDrop, {.name = kScratchTableName}, [](const TableRecord& /*table*/) {});
+}
+
+void push_scratch_rows(Workload& workload, Worker& worker) {
+  Random& random = workload.get_random();
+  ScratchRows scratch_rows{workload.get_scratch_table(),
+                           random.draw_choice({SectionKind::kGradients, SectionKind::kAssign})};
+  scratch_rows.ids.resize(random.draw_integer(1, 6));
+  for (uint64_t& id : scratch_rows.ids) id = random.draw_integer(0, 30);
+  worker.push(workload.draw_rows_to_push(), scratch_rows);
+}
+
+}  // namespace
+
+const std::vector<WorkerOperation>& list_operations() {
+  static const std::vector<WorkerOperation> operations{
+      {100, push_rows},          {100, pull_rows},        {3, push_no_rows},         {8, flush_pushes},
+      {3, sync_pushes},          {1, verify_replicas},    {2, overfill_push_window}, {4, create_tracked_table},
+      {6, create_scratch_table}, {1, drop_scratch_table}, {30, push_scratch_rows},
+  };
+  return operations;
+}
+
+}  // namespace chainps::simulation

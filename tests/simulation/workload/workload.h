@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "workload/worker.h"
+
+namespace chainps::simulation {
+
+struct WorkloadOptions {
+  uint32_t worker_count = 3;
+  uint32_t initial_row_count = 60;
+  uint32_t active_row_count = 12;  // The rows that pushes contend for. A row without a free column is replaced.
+  uint32_t max_rows_per_call = 4;
+  uint32_t max_pending_call_count = 3;  // Per worker.
+  uint32_t new_row_percent = 10;
+  Duration max_call_interval = 100ms;
+  uint64_t operation_mask = UINT64_MAX;  // Bit i enables element i of list_operations().
+  bool coalesce = true;
+  Atomicity atomicity = Atomicity::kPush;
+};
+
+/// The workers, the tables and rows that they share, and their history.
+class Workload {
+ public:
+  Workload(VirtualNetwork& network, std::vector<std::string> manager_addresses, const WorkloadOptions& options);
+
+  [[nodiscard]] const WorkloadOptions& get_options() const { return options_; }
+  History& get_history() { return history_; }
+  Random& get_random() { return network_.get_scheduler().get_random(); }
+  std::vector<Worker*> list_live_workers();
+
+  /// An empty `name` starts an anonymous worker.
+  Worker& start_worker(const std::string& name);
+  /// Makes `worker` start random operations, from when its session is open until stop_training().
+  void start_training(Worker& worker);
+  /// Makes every training worker start an operation now, so that a fault meets requests in flight.
+  void start_burst();
+  void stop_training() { training_workers_.clear(); }
+
+  /// Once the call succeeds, all workers use the table. A response that contradicts an earlier one is a Violation.
+  const Call& create_table(Worker& worker, const TableSpec& spec);
+  /// The latest untracked table, which may have been dropped, or null.
+  [[nodiscard]] const TableRecord* get_scratch_table() const { return scratch_table_; }
+
+  /// Returns an unused row in `arc`, of a random tracked table.
+  TrackedRow* create_row(const Arc& arc = {});
+  TrackedRows draw_rows_to_push();
+  TrackedRows draw_rows_to_pull();
+
+ private:
+  void record_table(const TableRecord& table);
+  void schedule_operation(Worker& worker);
+  void start_operation(Worker& worker);
+
+  VirtualNetwork& network_;
+  std::vector<std::string> manager_addresses_;
+  WorkloadOptions options_;
+  History history_;
+  std::deque<TableRecord> tables_;
+  std::vector<const TableRecord*> tracked_tables_;
+  const TableRecord* scratch_table_ = nullptr;
+  TrackedRows active_rows_;
+  std::deque<Worker> workers_;
+  std::vector<Worker*> training_workers_;
+};
+
+}  // namespace chainps::simulation
