@@ -11,7 +11,7 @@ foreach(header boost/pfr.hpp CLI/CLI.hpp fmt/format.h nlohmann/json.hpp toml++/t
 endforeach()
 target_include_directories(chainps_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(chainps_dependencies INTERFACE
-  FMT_HEADER_ONLY XXH_INLINE_ALL $<$<BOOL:${CHAINPS_TEST_HOOKS}>:CHAINPS_TEST_HOOKS>)
+  XXH_INLINE_ALL $<$<BOOL:${CHAINPS_TEST_HOOKS}>:CHAINPS_TEST_HOOKS>)
 # Fused multiply-add contraction would make replicas on different CPUs diverge.
 target_compile_options(chainps_dependencies INTERFACE
   -Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno -fno-strict-aliasing
