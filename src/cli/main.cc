@@ -11,7 +11,9 @@ namespace {
 constexpr int kUsageExitCode = 2;
 
 int report_error(const std::exception& error, int exit_code) {
-  fmt::print(stderr, "chainps: {}\n", error.what());
+  constexpr std::string_view kPrefix = "chainps: ";
+  const std::string_view message = error.what();
+  fmt::print(stderr, "{}{}\n", message.starts_with(kPrefix) ? "" : kPrefix, message);
   return exit_code;
 }
 

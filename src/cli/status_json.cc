@@ -38,7 +38,6 @@ Json describe_range(const StatusResponse& response, const RangeConfig& range) {
   const StalledRange* stall = find_element(response.stalled_ranges, range.id, &StalledRange::range);
   return {{"id", range.id},
           {"epoch", range.epoch},
-          {"owner", format_id(range.owner)},
           {"members", make_array(range.members, format_id<ServerId>)},
           {"joiners", make_array(range.joiners, format_id<ServerId>)},
           {"standbys", make_array(range.standbys, [](const Standby& standby) { return format_id(standby.server); })},

@@ -1,0 +1,116 @@
+"""Drives real clusters through the `chainps` on PATH."""
+
+import contextlib
+import json
+import subprocess
+import time
+from pathlib import Path
+
+TIMEOUT_S = 60
+
+TABLES = [
+    {"name": "item", "rows": 20_000, "dim": 16, "rows_per_step": 64, "optimizer": "adagrad"},
+    {"name": "user", "rows": 20_000, "dim": 5, "rows_per_step": 32, "prefill": False},
+]
+
+
+def run_chainps(*arguments, expect_success=True, executable="chainps", **options):
+    command = [executable, *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=2 * TIMEOUT_S, **options)
+    assert result.returncode >= 0 and (result.returncode == 0) == expect_success, (
+        f"{command} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    )
+    return result
+
+
+def get_error(*arguments, **options):
+    """Runs a command that must fail with one line on stderr, and returns that line."""
+    (line,) = run_chainps(*arguments, expect_success=False, **options).stderr.splitlines()
+    return line
+
+
+def wait_until(get_value, is_expected=bool):
+    """Polls `get_value`, and returns its first expected result."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while not is_expected(value := get_value()):
+        assert time.monotonic() < deadline, f"after {TIMEOUT_S} s the value is still {value}"
+        time.sleep(0.05)
+    return value
+
+
+def list_pids(data_directory):
+    """Finds a cluster's processes by their command lines, independently of the launcher's record."""
+    pids = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if bytes(data_directory) in (process / "cmdline").read_bytes():
+                pids.append(int(process.name))
+    return pids
+
+
+def write_workload(path, **overrides):
+    """Writes a small workload file. A list of dictionaries becomes an array of tables."""
+
+    def format_keys(keys):
+        return "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items() if not isinstance(value, list))
+
+    workload = {"name": "test", "seed": 1, "servers": 3, "workers": 4, "duration_s": 2, "step_interval_ms": 20}
+    workload |= {"tables": TABLES, **overrides}
+    text = format_keys(workload)
+    for key, value in workload.items():
+        if isinstance(value, list):
+            text += "".join(f"[[{key}]]\n{format_keys(table)}" for table in value)
+    path.write_text(text)
+    return path
+
+
+def list_servers(status, state):
+    return sorted(server["name"] for server in status["servers"] if server["state"] == state)
+
+
+def is_in_ring_order(status):
+    """Checks that each chain is its head followed by the next two distinct heads clockwise."""
+    heads = [entry["members"][0] for entry in status["ranges"]]
+    return status["healthy"] and all(
+        entry["members"] == list(dict.fromkeys(heads[index:] + heads[:index]))[:3]
+        for index, entry in enumerate(status["ranges"])
+    )
+
+
+class Cluster:
+    def __init__(self, data_directory):
+        self.data_directory = data_directory
+        self.file = data_directory / "cluster.toml"
+        self.workload_keys = {}
+
+    def start(self, *arguments, servers=3, spares=0, ranges=12):
+        self.workload_keys = {"servers": servers, "spare_servers": spares, "ranges": ranges}
+        counts = ["--servers", servers, "--spares", spares, "--ranges", ranges]
+        run_chainps("up", "--detach", "--data-dir", self.data_directory, *counts, *arguments)
+
+    def stop(self):
+        run_chainps("down", "--data-dir", self.data_directory)
+
+    def run_command(self, *arguments, **options):
+        return run_chainps(*arguments, "--cluster", self.file, **options)
+
+    def control_nodes(self, action, *arguments):
+        return run_chainps("local", action, *arguments, "--data-dir", self.data_directory)
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json").stdout)
+
+    def wait_for_status(self, is_expected):
+        return wait_until(self.get_status, is_expected)
+
+    def write_workload(self, **overrides):
+        return write_workload(self.data_directory.parent / "workload.toml", **(self.workload_keys | overrides))
+
+    def run_bench(self, **overrides):
+        """Runs a workload that must show no violation, and returns its report."""
+        report_file = self.data_directory.parent / "report.json"
+        self.run_command("bench", self.write_workload(**overrides), "--keep-tables", "--report", report_file)
+        report = json.loads(report_file.read_text())
+        assert set(report["violations"].values()) == {0}
+        assert report["steps_completed"] > 0
+        return report

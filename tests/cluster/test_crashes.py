@@ -1,0 +1,93 @@
+"""Server crashes under load. The bench checks every pull, and finally every row of every replica."""
+
+import contextlib
+import itertools
+import os
+import signal
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import TABLES, is_in_ring_order, list_servers
+
+ROLES = ["head", "middle", "tail"]
+
+with_and_without_spares = pytest.mark.parametrize("has_spares", [True, False], ids=["spares", "no_spares"])
+
+
+@contextlib.contextmanager
+def run_load(cluster):
+    """Runs the body while workers train. Yields the servers of one chain by role."""
+
+    def is_training(status):  # Only training adds rows to the prefilled ones.
+        return sum(server["rows"] for server in status["servers"]) > 3 * TABLES[0]["rows"]
+
+    with ThreadPoolExecutor() as executor:
+        bench = executor.submit(cluster.run_bench)
+        status = cluster.wait_for_status(lambda status: bench.done() or is_training(status))
+        servers = {server["id"]: server for server in status["servers"]}
+        yield {role: servers[member] for role, member in zip(ROLES, status["ranges"][0]["members"], strict=True)}
+        has_ended_early = bench.done()
+        bench.result()
+        assert not has_ended_early
+
+
+def check_crashes(cluster, roles, has_spares, interval_s=0.0, thread_count=1):
+    spare_count = len(roles) if has_spares else 0
+    cluster.start("--threads", thread_count, servers=5, spares=spare_count, ranges=15)
+    with run_load(cluster) as chain:
+        for role in roles:
+            os.kill(chain[role]["pid"], signal.SIGKILL)
+            time.sleep(interval_s)
+    status = cluster.wait_for_status(is_in_ring_order)
+    survivors = {f"server-{index}" for index in range(5 + spare_count)} - {chain[role]["name"] for role in roles}
+    assert list_servers(status, "serving") == sorted(survivors)
+    if has_spares:
+        assert list(Counter(entry["members"][0] for entry in status["ranges"]).values()) == [3] * 5
+    assert "at least 3 replicas" in cluster.run_command("verify").stdout
+
+
+@with_and_without_spares
+@pytest.mark.parametrize("role", ROLES)
+def test_single_crash(cluster, role, has_spares):
+    check_crashes(cluster, [role], has_spares)
+
+
+@with_and_without_spares
+@pytest.mark.parametrize("roles", list(itertools.combinations(ROLES, 2)), ids="_and_".join)
+def test_simultaneous_crashes(cluster, roles, has_spares):
+    check_crashes(cluster, roles, has_spares)
+
+
+@with_and_without_spares
+@pytest.mark.parametrize("roles", list(itertools.permutations(ROLES, 2)), ids="_then_".join)
+def test_second_crash_during_failover(cluster, roles, has_spares):
+    check_crashes(cluster, roles, has_spares, interval_s=0.015)
+
+
+def test_crashes_of_multithreaded_servers(cluster):
+    check_crashes(cluster, ["head", "tail"], has_spares=True, thread_count=2)
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_restart_at_the_same_address(cluster, role):
+    cluster.start()
+    with run_load(cluster) as chain:
+        cluster.control_nodes("restart", chain[role]["name"])
+    status = cluster.wait_for_status(is_in_ring_order)
+    ids = {server["address"]: server["id"] for server in status["servers"] if server["state"] == "serving"}
+    assert ids[chain[role]["address"]] != chain[role]["id"]
+    assert "at least 3 replicas" in cluster.run_command("verify").stdout
+
+
+def test_last_server_serves_alone_until_others_are_added(cluster):
+    cluster.start()
+    with run_load(cluster) as chain:
+        cluster.control_nodes("kill", chain["head"]["name"], chain["tail"]["name"])
+        assert "at least 1 replicas" in cluster.run_command("verify").stdout
+        assert not cluster.get_status()["healthy"]
+        cluster.control_nodes("add-server")
+        cluster.control_nodes("add-server", "--spare")
+    cluster.wait_for_status(is_in_ring_order)
+    assert "at least 3 replicas" in cluster.run_command("verify").stdout

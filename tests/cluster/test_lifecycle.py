@@ -1,0 +1,90 @@
+"""Starting and stopping local clusters."""
+
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+from http.client import HTTPSConnection
+
+import pytest
+from harness import TIMEOUT_S, get_error, list_pids, list_servers, wait_until
+
+
+def test_down_ends_paused_restarted_and_added_nodes(cluster):
+    cluster.start(spares=1)
+    cluster.control_nodes("restart", "manager-1")
+    cluster.control_nodes("add-server")
+    cluster.control_nodes("pause", "server-0", "manager-0", "etcd-0")
+    assert len(list_pids(cluster.data_directory)) == 12  # The owner, 3 etcd members, 3 managers and 5 servers.
+    cluster.stop()
+    assert list_pids(cluster.data_directory) == []
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL], ids=lambda value: value.name)
+def test_foreground_cluster_ends_with_up(cluster, stop_signal):
+    with subprocess.Popen(["chainps", "up", "--data-dir", cluster.data_directory], stdout=subprocess.PIPE) as process:
+        try:
+            assert b"serving" in process.stdout.readline()
+            assert cluster.get_status()["healthy"]
+        finally:
+            process.send_signal(stop_signal)
+        assert process.wait(TIMEOUT_S) == (0 if stop_signal == signal.SIGINT else -signal.SIGKILL)
+    wait_until(lambda: list_pids(cluster.data_directory) == [])
+
+
+def test_directory_is_reusable_only_after_down(cluster):
+    cluster.start()
+    assert "already running" in get_error("up", "--detach", "--data-dir", cluster.data_directory)
+    assert cluster.get_status()["healthy"]
+    cluster.stop()
+    cluster.start(servers=4)
+    assert len(list_servers(cluster.get_status(), "serving")) == 4
+
+
+def test_up_keeps_files_that_it_did_not_create(cluster):
+    user_file = cluster.data_directory / "etcd" / "database"
+    user_file.parent.mkdir(parents=True)
+    user_file.write_text("content")
+    assert "contains 'etcd'" in get_error("up", "--data-dir", cluster.data_directory)
+    assert user_file.read_text() == "content"
+
+
+def test_missing_etcd_says_how_to_install_it(cluster, tmp_path):
+    options = {"executable": shutil.which("chainps"), "env": {"PATH": str(tmp_path)}}
+    assert "apt install etcd-server" in get_error("up", "--detach", "--data-dir", cluster.data_directory, **options)
+
+
+def test_failed_start_quotes_the_log_and_leaves_nothing_running(cluster, tmp_path):
+    etcd = tmp_path / "etcd"
+    etcd.write_text("#!/bin/sh\necho no space left\n")
+    etcd.chmod(0o700)
+    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    assert "no space left" in get_error("up", "--detach", "--data-dir", cluster.data_directory, env=environment)
+    wait_until(lambda: list_pids(cluster.data_directory) == [])
+
+
+def test_etcd_requires_the_client_certificate_on_both_ports(cluster):
+    def request_json(address, method, path):
+        connection = HTTPSConnection(address.removeprefix("https://"), context=context, timeout=TIMEOUT_S)
+        try:
+            connection.request(method, path, "{}")
+            return json.load(connection.getresponse())
+        finally:
+            connection.close()
+
+    cluster.start()
+    credentials = cluster.data_directory / "etcd"
+    assert (credentials / "etcd.key").stat().st_mode & 0o077 == 0
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(credentials / "etcd-ca.crt")
+    context.load_cert_chain(credentials / "etcd.crt", credentials / "etcd.key")
+    address = cluster.get_status()["etcd_members"][0]["address"]
+    member = request_json(address, "POST", "/v3/cluster/member/list")["members"][0]
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(credentials / "etcd-ca.crt")
+    for url in member["clientURLs"] + member["peerURLs"]:
+        with pytest.raises((ssl.SSLError, ConnectionResetError, BrokenPipeError)):
+            request_json(url, "GET", "/version")
