@@ -16,8 +16,6 @@ namespace chainps {
 namespace {
 
 constexpr size_t kBasePageBytes = 4 * kKiB;
-/// Without a hint, at most this much free memory is kept faulted in.
-constexpr size_t kMaxReserveBytes = 16 * kMiB;
 constexpr size_t kMaxPrefaultThreads = 4;
 constexpr size_t kPagesPerPrefaultThread = 32;
 /// Pages above the target that are not released. Each prefault thread can overshoot it by one.
@@ -45,6 +43,11 @@ std::byte* align_to_huge_page(std::byte* pointer) {
 }
 
 size_t get_extent_size(size_t byte_count) { return round_up(std::max<size_t>(byte_count, 1), kCacheLineBytes); }
+
+/// Returns the free memory to keep faulted in without a hint. It is less than one page while the pool is nearly empty.
+size_t get_reserve_bytes(size_t allocated_bytes) {
+  return std::min(2 * allocated_bytes, std::clamp(allocated_bytes / 64, 6 * kMiB, 64 * kMiB));
+}
 
 size_t subtract_saturating(size_t left, size_t right) { return left - std::min(left, right); }
 
@@ -95,7 +98,7 @@ void PagePool::set_prefault_hint(size_t total_bytes) {
 }
 
 size_t PagePool::get_target_free_page_count() const {
-  const size_t reserve_bytes = std::min(2 * allocated_bytes_, kMaxReserveBytes);  // No page while nearly empty.
+  const size_t reserve_bytes = get_reserve_bytes(allocated_bytes_);
   // The gaps in partly used pages count toward the hint, or prefaulting could take the pool past its limit.
   const size_t used_page_bytes = resident_bytes_ - free_.get_whole_page_count() * kHugePageBytes;
   return std::max(reserve_bytes, subtract_saturating(hint_bytes_, used_page_bytes)) / kHugePageBytes;

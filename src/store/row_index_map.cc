@@ -7,9 +7,9 @@
 namespace chainps {
 namespace {
 
-constexpr uint64_t kMigrationLoadPercent = 78;
-/// One segment migrates per this many insertions, so the last one reaches a load of 83%.
-constexpr uint32_t kInsertionsPerMigratedSegment = 256;
+constexpr uint64_t kMigrationLoadPercent = 70;
+/// One segment migrates per this many insertions, so the last one reaches a load of 76%.
+constexpr uint32_t kInsertionsPerMigratedSegment = 512;
 
 }  // namespace
 
@@ -26,15 +26,15 @@ void RowIndexMap::insert_index(uint64_t id, RowIndex index) {
     if (migrated_segment_count_ == 0) start_migration();
     migrate_segment();
   }
-  const uint64_t hash = hash_id(id);
+  const uint32_t hash = hash_id(id);
   store_entry(get_probe_sequence(hash), hash, index);
 }
 
-inline void RowIndexMap::store_entry(const ProbeSequence& probes, uint64_t hash, RowIndex index) {
+inline void RowIndexMap::store_entry(const ProbeSequence& probes, uint32_t hash, RowIndex index) {
   for (uint32_t distance = 0; distance < probes.bucket_count; ++distance) {
     Bucket& bucket = probes.get_bucket(distance);
-    if (bucket.entry_count == kBucketCapacity) continue;
-    const uint32_t slot = bucket.entry_count++;
+    if (bucket.is_full()) continue;
+    const uint32_t slot = std::countr_zero(bucket.match_slots(kEmptyHash));
     bucket.hashes[slot] = hash;
     bucket.indexes[slot] = index;
     return;
@@ -46,7 +46,7 @@ void RowIndexMap::start_migration() {
   if (current_.bucket_count < kMaxBucketCount) {
     next_ = {.segment_count = 1, .bucket_count = 2 * current_.bucket_count};
   } else {
-    next_ = {.segment_count = current_.segment_count + std::max(current_.segment_count / 4, 1U),
+    next_ = {.segment_count = current_.segment_count + std::max(current_.segment_count / 2, 1U),
              .bucket_count = kMaxBucketCount};
   }
   next_.segments.reserve(next_.segment_count);
@@ -59,7 +59,7 @@ void RowIndexMap::migrate_segment() {
     append_segment(next_);
   }
   for (const Bucket& bucket : std::span(current_.segments[source_index], current_.bucket_count)) {
-    for (uint32_t slot = 0; slot < bucket.entry_count; ++slot) {
+    for (uint32_t slot = 0; slot < kBucketCapacity && bucket.hashes[slot] != kEmptyHash; ++slot) {
       store_entry(next_.get_probe_sequence(bucket.hashes[slot]), bucket.hashes[slot], bucket.indexes[slot]);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <map>
 #include <vector>
@@ -12,9 +13,10 @@
 namespace chainps {
 
 /// A hash table from id to RowIndex that grows without a pause and never holds two copies of itself.
+/// An entry has a 32-bit hash instead of the id, so the caller confirms a match against the record.
 ///
 /// Segments divide the hash space evenly, and each is a linear-probing table of cache-line buckets. A single segment
-/// doubles until it has kMaxBucketCount buckets. After that the number of segments grows by a quarter at a time.
+/// doubles until it has kMaxBucketCount buckets. After that the number of segments grows by half at a time.
 /// Both generations are in hash order, so the migration is one sequential pass, spread over many insertions, that
 /// frees old segments as it allocates new ones.
 class RowIndexMap {
@@ -32,39 +34,48 @@ class RowIndexMap {
     __builtin_prefetch(&probes.get_bucket(1));
   }
 
-  /// Returns kNoRow if `id` is absent.
-  [[nodiscard]] RowIndex find_index(uint64_t id) const {
+  /// Returns an index whose entry has the hash of `id` and for which is_match(index) holds, or kNoRow.
+  template <class Predicate>
+  [[nodiscard]] RowIndex find_index(uint64_t id, Predicate is_match) const {
     if (entry_count_ == 0) return kNoRow;
-    const uint64_t hash = hash_id(id);
+    const uint32_t hash = hash_id(id);
     const ProbeSequence probes = get_probe_sequence(hash);
     for (uint32_t distance = 0; distance < probes.bucket_count; ++distance) {
       const Bucket& bucket = probes.get_bucket(distance);
-      if (const RowIndex index = bucket.find_index(hash); index != kNoRow) return index;
-      if (bucket.entry_count < kBucketCapacity) break;
+      for (uint32_t slots = bucket.match_slots(hash); slots != 0; slots &= slots - 1) {
+        if (const RowIndex index = bucket.indexes[std::countr_zero(slots)]; is_match(index)) return index;
+      }
+      if (!bucket.is_full()) break;
     }
-    const auto entry = overflow_.find(hash);
-    return entry == overflow_.end() ? kNoRow : entry->second;
+    for (auto [entry, end] = overflow_.equal_range(hash); entry != end; ++entry) {
+      if (is_match(entry->second)) return entry->second;
+    }
+    return kNoRow;
   }
 
   /// `id` must be absent.
   void insert_index(uint64_t id, RowIndex index);
 
  private:
-  static constexpr uint32_t kBucketCapacity = 5;
+  static constexpr uint32_t kBucketCapacity = 8;
+  static constexpr uint32_t kEmptyHash = 0;
   static constexpr uint32_t kMaxBucketCount = 1024;
 
   struct alignas(kCacheLineBytes) Bucket {
-    std::array<uint64_t, kBucketCapacity> hashes{};
-    std::array<RowIndex, kBucketCapacity> indexes{kNoRow, kNoRow, kNoRow, kNoRow, kNoRow};
-    uint32_t entry_count = 0;
+    std::array<uint32_t, kBucketCapacity> hashes{};  // Slots fill in order.
+    std::array<RowIndex, kBucketCapacity> indexes{};
 
-    /// Branch-free, because the matching slot is unpredictable. kNoRow is the identity of bitwise AND.
-    [[nodiscard]] RowIndex find_index(uint64_t hash) const {
-      RowIndex index = kNoRow;
+    [[nodiscard]] bool is_full() const { return hashes.back() != kEmptyHash; }
+
+    /// Returns a bit mask of the slots that have `hash`. This form of the loop vectorizes with SSE2.
+    [[nodiscard]] uint32_t match_slots(uint32_t hash) const {
+      static constexpr std::array<uint32_t, kBucketCapacity> kSlotBits{1, 2, 4, 8, 16, 32, 64, 128};
+      uint32_t slots = 0;
+#pragma GCC unroll 2
       for (uint32_t slot = 0; slot < kBucketCapacity; ++slot) {
-        index &= indexes[slot] | -static_cast<RowIndex>(hashes[slot] != hash);
+        slots |= kSlotBits[slot] & -static_cast<uint32_t>(hashes[slot] == hash);
       }
-      return index;
+      return slots;
     }
   };
 
@@ -84,23 +95,22 @@ class RowIndexMap {
     uint32_t bucket_count = 0;  // Per segment; a power of two.
 
     /// Maps `hash` to [0, segment_count), in fixed point with 32 fractional bits.
-    [[nodiscard]] uint64_t scale_hash(uint64_t hash) const { return (hash >> 32) * segment_count; }
-    [[nodiscard]] size_t get_segment_index(uint64_t hash) const { return scale_hash(hash) >> 32; }
-    [[nodiscard]] ProbeSequence get_probe_sequence(uint64_t hash) const {
+    [[nodiscard]] uint64_t scale_hash(uint32_t hash) const { return uint64_t{hash} * segment_count; }
+    [[nodiscard]] size_t get_segment_index(uint32_t hash) const { return scale_hash(hash) >> 32; }
+    [[nodiscard]] ProbeSequence get_probe_sequence(uint32_t hash) const {
       return {segments[get_segment_index(hash)], bucket_count,
               static_cast<uint32_t>(scale_hash(hash) * bucket_count >> 32)};
     }
   };
 
-  /// A bijection, so equal hashes mean equal ids. Ring positions add a nonzero offset to the id before mixing it,
-  /// which makes them independent of this hash.
-  static uint64_t hash_id(uint64_t id) { return mix_bits(id); }
+  /// Never kEmptyHash. Ring positions are independent of it, because they add a nonzero offset before mixing.
+  static uint32_t hash_id(uint64_t id) { return mix_bits(id) >> 32 | 1; }
 
-  [[nodiscard]] ProbeSequence get_probe_sequence(uint64_t hash) const {
+  [[nodiscard]] ProbeSequence get_probe_sequence(uint32_t hash) const {
     return (current_.get_segment_index(hash) < migrated_segment_count_ ? next_ : current_).get_probe_sequence(hash);
   }
 
-  void store_entry(const ProbeSequence& probes, uint64_t hash, RowIndex index);
+  void store_entry(const ProbeSequence& probes, uint32_t hash, RowIndex index);
   void start_migration();
   void migrate_segment();
   void append_segment(Generation& generation);
@@ -111,7 +121,7 @@ class RowIndexMap {
   Generation current_{.segment_count = 1, .bucket_count = 1};
   Generation next_;  // Has no segments between migrations.
   MemorySource& memory_;
-  std::map<uint64_t, RowIndex> overflow_;  // By hash: entries that met a full segment, which takes crafted ids.
+  std::multimap<uint32_t, RowIndex> overflow_;  // By hash: entries that met a full segment, which takes crafted ids.
 };
 
 }  // namespace chainps

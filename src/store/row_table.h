@@ -38,7 +38,7 @@ class RowTable {
   void assign_rows(std::span<const uint64_t> ids, const float* values, MissingRows missing);
 
   /// A record is a row's 8-byte id, its values and its optimizer state, without padding.
-  [[nodiscard]] size_t get_record_bytes() const { return sizeof(uint64_t) + rows_.get_row_bytes(); }
+  [[nodiscard]] size_t get_record_bytes() const { return rows_.get_record_bytes(); }
   void export_records(uint64_t first_row_index, size_t row_count, std::byte* records) const;
   /// Appends the records in order. A record whose id already has a row overwrites that row.
   void import_records(std::span<const std::byte> records);
@@ -49,8 +49,8 @@ class RowTable {
   /// Creates an uninitialized row for `id`, which must have none.
   float* append_row(uint64_t id);
 
-  template <class GetId, class OnMissing, class ProcessBatch>
-  void visit_rows(size_t id_count, size_t accessed_bytes, GetId get_id, OnMissing on_missing,
+  template <class OnMissing, class ProcessBatch>
+  void visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, OnMissing on_missing,
                   ProcessBatch process_batch) const;
 
   RowIndexMap row_indexes_;

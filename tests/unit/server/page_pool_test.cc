@@ -51,7 +51,7 @@ TEST(PagePoolTest, AllocatesPastTheLimitAndReportsIt) {
 TEST(PagePoolTest, PrefaultsAheadOfDemand) {
   PagePool pool(kGiB);
   pool.allocate(8 * kMiB);
-  ASSERT_TRUE(wait_until([&] { return pool.get_resident_bytes() >= 16 * kMiB; }));
+  ASSERT_TRUE(wait_until([&] { return pool.get_resident_bytes() >= 12 * kMiB; }));
   EXPECT_TRUE(is_resident(pool.allocate(kMiB)));
 }
 

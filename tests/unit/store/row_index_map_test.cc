@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/units.h"
 #include "store/heap_memory.h"
 
 namespace chainps {
@@ -14,14 +15,17 @@ void check_insertions(RowIndex count, const std::function<uint64_t(uint64_t)>& g
   HeapMemory memory;
   {
     RowIndexMap map(memory);
+    const auto find_index = [&](uint64_t id) {
+      return map.find_index(id, [&](RowIndex index) { return get_id(index) == id; });
+    };
     for (RowIndex index = 0; index < count; ++index) {
-      ASSERT_EQ(map.find_index(get_id(index)), kNoRow);
+      ASSERT_EQ(find_index(get_id(index)), kNoRow);
       map.insert_index(get_id(index), index);
       const RowIndex earlier_index = mix_bits(index) % (index + 1);
-      ASSERT_EQ(map.find_index(get_id(earlier_index)), earlier_index);
-      ASSERT_LE(memory.get_allocated_bytes(), 21 * size_t{index} + 128 * kKiB);
+      ASSERT_EQ(find_index(get_id(earlier_index)), earlier_index);
+      ASSERT_LE(memory.get_allocated_bytes(), 17 * size_t{index} + 128 * kKiB);
     }
-    for (RowIndex index = 0; index < count; ++index) ASSERT_EQ(map.find_index(get_id(index)), index);
+    for (RowIndex index = 0; index < count; ++index) ASSERT_EQ(find_index(get_id(index)), index);
   }
   EXPECT_EQ(memory.get_allocated_bytes(), 0U);
 }
@@ -35,12 +39,12 @@ TEST(RowIndexMapTest, StoresSequentialStridedAndHashedIds) {
 }
 
 TEST(RowIndexMapTest, FreesEverySegmentWhenDestroyedDuringAMigration) {
-  for (RowIndex count = 11'800; count < 13'000; count += 100) check_insertions(count, mix_bits);
+  for (RowIndex count = 17'000; count < 19'000; count += 250) check_insertions(count, mix_bits);
 }
 
 TEST(RowIndexMapTest, StoresIdsThatOverflowOneSegment) {
   std::vector<uint64_t> ids;
-  for (uint64_t id = 0; ids.size() < 13'000; ++id) {
+  for (uint64_t id = 0; ids.size() < 18'000; ++id) {
     if (mix_bits(id) >> 60 == 0) ids.push_back(id);
   }
   check_insertions(ids.size(), [&](uint64_t index) { return ids[index]; });

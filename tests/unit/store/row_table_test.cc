@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <unordered_map>
+
 #include "test_table.h"
 
 namespace chainps {
@@ -50,6 +52,20 @@ TEST(RowTableTest, KeepsRowsOfEveryWidthAcrossChunks) {
   }
 }
 
+TEST(RowTableTest, DistinguishesIdsWithTheSameIndexHash) {
+  std::unordered_map<uint32_t, uint64_t> ids_by_hash;
+  uint64_t id = 0;
+  while (ids_by_hash.emplace(mix_bits(id) >> 32, id).second) ++id;
+  const Ids ids{id, ids_by_hash.at(mix_bits(id) >> 32)};
+  TestTable table({"item", 1, Optimizer::make_sgd(1)});
+  table.apply_gradients({id}, {-1});
+  EXPECT_EQ(table.read_rows(ids), (Values{1, 0}));
+  EXPECT_FALSE(table.rows.contains_rows(ids));
+  table.apply_gradients(ids, {-10, -20});
+  EXPECT_EQ(table.read_rows(ids), (Values{11, 20}));
+  EXPECT_TRUE(table.rows.contains_rows(ids));
+}
+
 TEST(RowTableTest, RecordsAreUnpaddedAndInCreationOrder) {
   TestTable table({"item", 1, Optimizer::make_sgd(1)});
   table.apply_gradients({9, 4}, {-1, -2});
@@ -94,7 +110,7 @@ TEST(RowTableTest, MemoryIsProportionalToTheRowCountAndIsFreed) {
     for (uint64_t id = 1; id <= 400'000; ++id) {
       table.assign_rows({&id, 1}, row.data(), MissingRows::kCreate);
       const double ratio = static_cast<double>(memory.get_allocated_bytes()) / (id * row.size() * sizeof(float));
-      ASSERT_LE(ratio, id < 100'000 ? 1.3 : 1.125) << id << " rows";
+      ASSERT_LE(ratio, id < 100'000 ? 1.3 : 1.11) << id << " rows";
     }
   }
   EXPECT_EQ(memory.get_allocated_bytes(), 0U);
