@@ -91,3 +91,12 @@ def test_last_server_serves_alone_until_others_are_added(cluster):
         cluster.control_nodes("add-server", "--spare")
     cluster.wait_for_status(is_in_ring_order)
     assert "at least 3 replicas" in cluster.run_command("verify").stdout
+
+
+def test_head_crashes_with_the_etcd_leader_and_a_manager(cluster):
+    cluster.start(spares=1)
+    targets = ["etcd_leader", "manager", "head"]
+    cluster.run_bench(faults=[{"at_s": 0.5, "action": "kill", "target": target} for target in targets])
+    status = cluster.wait_for_status(is_in_ring_order)
+    assert "server-3" in list_servers(status, "serving")
+    assert [sum(node["running"] for node in status[role]) for role in ("managers", "etcd_members")] == [2, 2]

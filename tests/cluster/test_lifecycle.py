@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 from http.client import HTTPSConnection
@@ -88,3 +89,20 @@ def test_etcd_requires_the_client_certificate_on_both_ports(cluster):
     for url in member["clientURLs"] + member["peerURLs"]:
         with pytest.raises((ssl.SSLError, ConnectionResetError, BrokenPipeError)):
             request_json(url, "GET", "/version")
+
+
+def test_separate_server_joins_at_its_advertised_address(cluster):
+    cluster.start()
+    with socket.socket() as reservation:
+        reservation.bind(("127.0.0.1", 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        port = reservation.getsockname()[1]
+        addresses = ["--listen", f"127.0.0.1:{port}", "--advertise", f"localhost:{port}"]
+        with subprocess.Popen(["chainps", "server", "--cluster", cluster.file, "--spare", *addresses]) as server:
+            try:
+                cluster.control_nodes("kill", "server-0")
+                cluster.wait_for_status(lambda status: f"localhost:{port}" in list_servers(status, "serving"))
+                cluster.wait_for_status(lambda status: status["healthy"])
+            finally:
+                server.terminate()
+            assert server.wait(TIMEOUT_S) == 0
