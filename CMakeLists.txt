@@ -3,6 +3,7 @@ project(chainps VERSION 0.1.0 LANGUAGES CXX)
 
 option(CHAINPS_BUILD_TESTS "Build the C++ tests" OFF)
 option(CHAINPS_TEST_HOOKS "Compile in the seeded bugs and coverage probes of src/base/test_hooks.h" OFF)
+option(CMAKE_UNITY_BUILD "Compile source files in batches, which instantiates shared templates less often" ON)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -36,13 +37,18 @@ chainps_add_module(launcher chainps_client chainps_manager)
 chainps_add_module(bench chainps_launcher)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
-if(cli_sources)
-  add_executable(chainps ${cli_sources})
-  target_link_libraries(chainps PRIVATE chainps_bench chainps_server chainps_cli11)
-  target_compile_definitions(chainps PRIVATE CHAINPS_VERSION="${PROJECT_VERSION}")
-  chainps_link_portably(chainps)
-  chainps_use_precompiled_headers(chainps chainps_common_headers)
-endif()
+add_executable(chainps ${cli_sources})
+target_link_libraries(chainps PRIVATE chainps_bench chainps_server chainps_cli11)
+target_compile_definitions(chainps PRIVATE CHAINPS_VERSION="${PROJECT_VERSION}")
+chainps_link_portably(chainps)
+chainps_use_precompiled_headers(chainps chainps_common_headers)
+
+# Boost.Beast and CLI11 take the longest to compile, and neither is on the data path.
+target_compile_options(chainps_cli11 PRIVATE -O1)
+target_compile_options(chainps_manager PRIVATE -O1)
+set_target_properties(chainps_manager PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
+set_source_files_properties(src/base/fmt_library.cc src/manager/etcd_connection.cc
+  PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 if(CHAINPS_BUILD_TESTS)
   enable_testing()

@@ -9,7 +9,7 @@ run_tests() {
     api) run_ctest release tests/api "${@:2}" ;;
     simulation) run_ctest hooks tests/simulation "${@:2}" ;;
     asan) run_ctest asan tests "${@:2}" ;;
-    tsan) run_ctest tsan tests/unit "${@:2}" ;;
+    tsan) run_ctest tsan tests "${@:2}" ;;
     pytest) run_pytest "${@:2}" ;;
     lint) lint_files "${@:2}" ;;
     *) exit_with_error "unknown test group '$1'; expected unit, api, simulation, pytest, lint, asan or tsan" ;;

@@ -8,7 +8,7 @@
 namespace chainps {
 namespace {
 
-using Numbers = std::initializer_list<uint64_t>;
+using ServerNumbers = std::initializer_list<uint64_t>;
 
 /// Follows range 0, whose chain starts as s1, s2, s3. Each event returns a description of the range afterwards.
 class MapDecisionTest : public testing::Test {
@@ -36,21 +36,21 @@ class MapDecisionTest : public testing::Test {
     return range.is_lost ? text + " lost" : text;
   }
 
-  std::string fail_servers(Numbers servers, ServerState state) {
+  std::string fail_servers(ServerNumbers servers, ServerState state) {
     Observations observations;
     for (const ServerId server : make_ids(servers)) observations.failures.push_back({server, state});
     return apply_observations(observations);
   }
-  std::string crash_servers(Numbers servers) { return fail_servers(servers, ServerState::kCrashed); }
-  std::string evict_servers(Numbers servers) { return fail_servers(servers, ServerState::kEvicted); }
+  std::string crash_servers(ServerNumbers servers) { return fail_servers(servers, ServerState::kCrashed); }
+  std::string evict_servers(ServerNumbers servers) { return fail_servers(servers, ServerState::kEvicted); }
   std::string admit_server(uint64_t server) { return apply_observations({.candidates = {make_server(server)}}); }
-  std::string report_phase(Numbers servers, ReplicaPhase phase) {
+  std::string report_phase(ServerNumbers servers, ReplicaPhase phase) {
     Observations observations;
     for (const ServerId server : make_ids(servers))
       observations.reports.insert({RangeId{0}, get_range().epoch, server, phase});
     return apply_observations(observations);
   }
-  std::string report_caught_up(Numbers servers) { return report_phase(servers, ReplicaPhase::kCaughtUp); }
+  std::string report_caught_up(ServerNumbers servers) { return report_phase(servers, ReplicaPhase::kCaughtUp); }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const RangeConfig& get_range() const { return map_.ranges[0]; }
