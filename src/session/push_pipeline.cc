@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "session/backoff.h"
+#include "session/push_builder.h"
 
 namespace chainps {
 namespace {
@@ -52,11 +53,13 @@ void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {
     record_probe("worker_fenced");
     return start_recovery();
   }
-  if (!reply.status.is_ok()) {
+  if (!reply.status.is_ok() && push.outcome.is_ok()) {
     record_probe("push_refused");
     push.outcome = reply.status;
     // Another transmission of the refused fragment may be staged, so only recovery can declare the push failed.
     if (atomicity_ == Atomicity::kPush) return start_recovery();
+    // Some range must record the sequence before it is committed, or a successor of this process would reuse it.
+    send_fragment(push, build_push(*router_.get_routes().get_range_index(), {}).front());
   }
   if (!push.has_pending_requests()) advance_window();
 }
@@ -83,15 +86,17 @@ void PushPipeline::advance_window() {
 void PushPipeline::send_push(Push& push) {
   if (push.fragments.empty()) return;
   push.sequence = ++last_sequence_;
-  for (const Buffer& fragment : push.fragments) {
-    auto& header = get_header<RequestHeader>(fragment);
-    header.flags = atomicity_ == Atomicity::kRange ? kApplyOnArrival : 0;
-    header.ballot = recovery_.get_ballot();
-    header.sequence = push.sequence;
-    header.step = push.step;
-    push.send_request(fragment);
-  }
+  for (const Buffer& fragment : push.fragments) send_fragment(push, fragment);
   heartbeat_timer_.fire_within(kClientHeartbeatInterval);
+}
+
+void PushPipeline::send_fragment(Push& push, const Buffer& fragment) {
+  auto& header = get_header<RequestHeader>(fragment);
+  header.flags = atomicity_ == Atomicity::kRange ? kApplyOnArrival : 0;
+  header.ballot = recovery_.get_ballot();
+  header.sequence = push.sequence;
+  header.step = push.step;
+  push.send_request(fragment);
 }
 
 void PushPipeline::commit_push(const Push& push) {

@@ -39,6 +39,7 @@ class PushPipeline {
   [[nodiscard]] bool is_active() const { return is_open_ && stop_reason_.is_ok() && !recovery_.has_pending_requests(); }
   void advance_window();
   void send_push(Push& push);
+  void send_fragment(Push& push, const Buffer& fragment);
   void commit_push(const Push& push);
   void complete_first_push();
   void start_recovery();

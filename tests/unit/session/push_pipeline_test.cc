@@ -123,7 +123,9 @@ TEST_F(PushPipelineTest, RangeAtomicityNeedsNeitherCommitNorRecovery) {
   const auto stages = take_requests(kStage, 2);
   EXPECT_EQ(stages[0].header.flags, kApplyOnArrival);
   send_reply(stages[0], ReplyCode::kMemoryLimit, std::string("full"));
-  send_reply(stages[1]);
+  send_reply(stages[1], ReplyCode::kMemoryLimit, std::string("full"));
+  EXPECT_EQ(session_->get_commit(), Commit{}) << "no range has recorded the sequence yet";
+  EXPECT_EQ(answer_requests(kStage, 1)[0].header.sequence, 1U);
   EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kResourceExhausted));
   transport_.advance_time(1s);
   expect_no_request();
