@@ -15,8 +15,8 @@ These were weighed by argument; only the chosen ones were built.
 - **Tables in the map.** Servers would back them up for free, but thousands of definitions would travel to every worker
   in every failover.
 - **One catalog record.** Creating n tables writes O(n²) bytes, and etcd's 1.5 MiB request limit caps n.
-- **An append-only log in pages of 64 changes** (chosen). A creation is one read and one swap of a bounded record, and a
-  table's id is its position in the log. Servers keep a copy of the log and of the highest owner number, and state its
+- **An append-only log in pages of 64 changes** (chosen). A creation is one read and one swap of a bounded record.
+  Servers keep a copy of the log and of the highest owner number, and state its
   version in their heartbeats. A new manager answers no client until it has fetched whatever is newer, and proposes no map
   while a server reports a newer one.
 - **A watch on the map.** Not needed: the proposer sends a new map to the servers, whose heartbeats announce it to the
@@ -27,5 +27,14 @@ These were weighed by argument; only the chosen ones were built.
 With all three managers and all three etcd members killed and the etcd directories deleted, the restarted managers
 continued from the servers' map, repaired a later crash, and a new worker found its table and values.
 
-One window remains. A number or table issued in the last heartbeat interval before a rollback is known only to the
-manager that issued it, and is forgotten if that manager dies at the same moment.
+## Sequential ids failed
+
+At first, owner numbers were consecutive and a table's id was its position in the log. In 3 of 20,000 simulator seeds a
+manager that had not yet heard of the lost records issued them again: two workers received each other's replies, or two
+tables shared rows. No check can detect every rollback, so reissuing is now harmless instead. Each batch of owner numbers
+starts after a random gap, and a table's id is a hash of its definition. A manager also acts only while it hears a server
+that its map lists.
+
+Maps have no such remedy. If etcd is rolled back while every manager and server that knows a newer map is unreachable, the
+others can issue a second map of that version. Servers refuse a map whose lineage lacks their own, and managers ignore a
+server with such a map, so the fork is logged, but it is not repaired.

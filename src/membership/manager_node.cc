@@ -26,7 +26,7 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
       settings_(options.settings),
       start_time_(transport.get_time()),
       publisher_(transport, store, [this](bool is_proposer) { handle_new_map(is_proposer); }),
-      owners_(store, registry_),
+      owners_(transport, store, registry_),
       catalog_(store, registry_),
       detector_(settings_.failure_timeout, start_time_),
       channels_(transport, registry_),
@@ -56,6 +56,7 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   if (!is_valid_heartbeat(heartbeat)) return;
   channels_.answer_heartbeat(connection, heartbeat);
   if (channels_.is_rejected(connection)) return;
+  registry_.highest_owner = std::max(registry_.highest_owner, heartbeat.registry.highest_owner);
   recoveries_.record_reports(heartbeat.abandoned_workers, get_map());
   if (detector_.record_heartbeat(std::move(heartbeat), transport_.get_time())) decision_timer_.fire_within(0ms);
 }
@@ -163,6 +164,7 @@ void ManagerNode::reconfigure_cluster() {
 // Each response encodes the whole map, so a large batch is spread over many loop iterations.
 void ManagerNode::answer_opened_sessions() {
   constexpr int kAnswersPerIteration = 16;
+  channels_.broadcast_highest_owner();
   OpenSessionResponse response{.map = get_map()};
   for (int count = 0; count < kAnswersPerIteration && !opened_sessions_.empty(); ++count) {
     const OpenedSession& session = opened_sessions_.front();
@@ -176,20 +178,23 @@ void ManagerNode::answer_opened_sessions() {
 
 bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const {
   const TimePoint now = transport_.get_time();
-  bool has_any_reported = false;
+  bool hears_any = false;
   bool have_all_reported = true;
+  bool have_all_crashed = get_map().version > 0;
   for (const auto& [id, server] : detector_.get_servers()) {
-    if (server.is_heard_within(settings_.failure_timeout, now) &&
-        std::ranges::any_of(server.threads, is_ahead, &ThreadView::heartbeat)) {
-      return false;
-    }
-    has_any_reported = has_any_reported || server.has_reported();
+    if (!server.crash_reason.empty()) continue;
+    const bool is_heard = server.is_heard_within(settings_.failure_timeout, now);
+    if (is_heard && std::ranges::any_of(server.threads, is_ahead, &ThreadView::heartbeat)) return false;
+    // A server that the map does not list may have learned all that it knows from this manager.
+    if (get_map().version > 0 && !server.state) continue;
+    hears_any = hears_any || is_heard;
     have_all_reported = have_all_reported && (server.has_reported() || !server.is_available());
+    have_all_crashed = false;
   }
-  return has_any_reported && (have_all_reported || now - start_time_ >= kStartupPeriod);
+  return have_all_crashed || (hears_any && (have_all_reported || now - start_time_ >= kStartupPeriod));
 }
 
-Status ManagerNode::check_readiness() {
+Status ManagerNode::check_readiness() const {
   if (get_map().ranges.empty()) {
     const Status& store_status = publisher_.get_store_status();
     if (!store_status.is_ok()) return {StatusCode::kUnavailable, store_status.message};
@@ -198,8 +203,8 @@ Status ManagerNode::check_readiness() {
   const auto has_newer_registry = [&](const ServerHeartbeat& heartbeat) {
     return !registry_.get_version().includes(heartbeat.registry);
   };
-  has_restored_registry_ = has_restored_registry_ || is_up_to_date(has_newer_registry);
-  if (!has_restored_registry_) return {StatusCode::kUnavailable, "the manager has not heard from the servers yet"};
+  if (!is_up_to_date(has_newer_registry))
+    return {StatusCode::kUnavailable, "the manager has not caught up with the servers"};
   return {};
 }
 

@@ -58,14 +58,13 @@ class ManagerNode : public ConnectionHandler {
   void answer_opened_sessions();
   /// The store may have been rolled back, so a manager acts only once it knows all that the servers know.
   [[nodiscard]] bool is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const;
-  /// Returns kUnavailable until this manager may issue owner numbers and table ids.
-  Status check_readiness();
+  /// Returns kUnavailable unless this manager may issue owner numbers and table ids.
+  [[nodiscard]] Status check_readiness() const;
 
   Transport& transport_;
   ManagerSettings settings_;
   TimePoint start_time_;
   Registry registry_;
-  bool has_restored_registry_ = false;
   MapPublisher publisher_;
   OwnerAllocator owners_;
   TableCatalog catalog_;

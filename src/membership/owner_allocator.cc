@@ -12,8 +12,10 @@ void OwnerAllocator::allocate_owner(Callback callback) {
 }
 
 void OwnerAllocator::reserve_numbers() {
-  store_.compare_and_swap(kOwnersKey, stored_record_,
-                          encode_record(OwnerNumber{registry_.highest_owner + waiting_.size()}),
+  // The random gap keeps the numbers unique even after a rollback of the store that this manager cannot detect.
+  constexpr uint64_t kMaxGap = uint64_t{1} << 28;
+  const OwnerNumber highest_owner = registry_.highest_owner + transport_.generate_random() % kMaxGap + waiting_.size();
+  store_.compare_and_swap(kOwnersKey, stored_record_, encode_record(highest_owner),
                           std::bind_front(&OwnerAllocator::handle_result, this, waiting_.size()));
 }
 

@@ -6,6 +6,7 @@
 
 #include "membership/config_store.h"
 #include "wire/registry.h"
+#include "wire/transport.h"
 
 namespace chainps {
 
@@ -14,7 +15,8 @@ class OwnerAllocator {
  public:
   using Callback = std::function<void(const Status& status, OwnerNumber owner)>;
 
-  OwnerAllocator(ConfigStore& store, Registry& registry) : store_(store), registry_(registry) {}
+  OwnerAllocator(Transport& transport, ConfigStore& store, Registry& registry)
+      : transport_(transport), store_(store), registry_(registry) {}
 
   /// On success, `owner` is higher than every number that any manager issued before this call.
   void allocate_owner(Callback callback);
@@ -23,6 +25,7 @@ class OwnerAllocator {
   void reserve_numbers();
   void handle_result(size_t count, const Status& status, const std::string& record);
 
+  Transport& transport_;
   ConfigStore& store_;
   Registry& registry_;
   std::deque<Callback> waiting_;  // A swap is in flight while this is not empty.

@@ -8,6 +8,7 @@ namespace chainps {
 void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat) {
   Channel& channel = channels_[connection];
   channel.server_name = heartbeat.server.name;
+  channel.is_first_thread = heartbeat.thread_index == 0;
   if (map_version_ != 0 && heartbeat.map_version != 0 && heartbeat.cluster_id != cluster_id_) {
     reject_connection(connection, "it belongs to another cluster");
   }
@@ -16,7 +17,7 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
   channel.map_version = std::max(channel.map_version, heartbeat.map_version);
   send_map(connection, channel);
   request_map(connection, channel, heartbeat.map_version);
-  if (heartbeat.thread_index != 0) return;
+  if (!channel.is_first_thread) return;
   exchange_registry(connection, heartbeat.registry);
   const auto hint = prefault_hints_.find(heartbeat.server.id);
   const uint64_t prefault_bytes = hint == prefault_hints_.end() ? 0 : hint->second;
@@ -45,6 +46,14 @@ void ServerChannels::broadcast_map() {
   for (auto& [connection, channel] : channels_) send_map(connection, channel);
 }
 
+void ServerChannels::broadcast_highest_owner() {
+  if (std::exchange(broadcast_owner_, registry_.highest_owner) == registry_.highest_owner) return;
+  const Buffer frame = encode_message(RegistryUpdate{registry_.highest_owner});
+  for (const auto& [connection, channel] : channels_) {
+    if (channel.is_first_thread && !channel.is_rejected) transport_.send_frame(connection, frame);
+  }
+}
+
 void ServerChannels::send_map(ConnectionId connection, Channel& channel) {
   if (channel.is_rejected || channel.map_version >= map_version_) return;
   channel.map_version = map_version_;
@@ -64,7 +73,8 @@ void ServerChannels::exchange_registry(ConnectionId connection, const RegistryVe
   const RegistryVersion version = registry_.get_version();
   if (!server_version.includes(version))
     transport_.send_frame(connection, encode_message(registry_.make_update(server_version)));
-  if (!version.includes(server_version)) transport_.send_frame(connection, encode_message(RegistryRequest{version}));
+  if (version.change_count < server_version.change_count)
+    transport_.send_frame(connection, encode_message(RegistryRequest{version}));
 }
 
 }  // namespace chainps

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/hash.h"
 #include "membership/stored_record.h"
 
 namespace chainps {
@@ -108,7 +109,9 @@ void TableCatalog::handle_page(size_t page_index, const Status& status, const st
 
 std::optional<CatalogChange> TableCatalog::answer_calls() {
   for (; indexed_count_ < registry_.changes.size(); ++indexed_count_) {
-    latest_indexes_[registry_.changes[indexed_count_].table.spec.name] = indexed_count_;
+    const TableRecord& table = registry_.changes[indexed_count_].table;
+    latest_indexes_[table.spec.name] = indexed_count_;
+    used_ids_.insert(table.id);
   }
   while (batch_size_ > 0) {
     if (auto change = plan_change(calls_.front().request)) return change;
@@ -129,11 +132,22 @@ const CatalogChange* TableCatalog::find_latest_change(const std::string& name) c
   return entry == latest_indexes_.end() ? nullptr : &registry_.changes[entry->second];
 }
 
+// The id derives from the definition, so a creation that is repeated after an undetected rollback of the store finds
+// its own rows, and the creation of another table does not.
+TableId TableCatalog::select_table_id(const TableSpec& spec) const {
+  std::vector<std::byte> bytes(get_encoded_size(spec));
+  encode_value(spec, bytes.data());
+  for (uint64_t seed = 0;; ++seed) {
+    const auto id = static_cast<TableId>(1 + hash_bytes(bytes, seed) % INT32_MAX);
+    if (!used_ids_.contains(id)) return id;
+  }
+}
+
 std::optional<CatalogChange> TableCatalog::plan_change(const TableRequest& request) const {
   const CatalogChange* latest = find_latest_change(request.spec.name);
   const bool exists = latest != nullptr && !latest->is_drop;
   if (request.action == TableAction::kCreate && !exists) {
-    return CatalogChange{{static_cast<TableId>(registry_.changes.size() + 1), request.spec}};
+    return CatalogChange{{select_table_id(request.spec), request.spec}};
   }
   if (request.action == TableAction::kDrop && exists) return CatalogChange{.table = latest->table, .is_drop = true};
   return std::nullopt;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "membership/config_store.h"
@@ -14,8 +15,8 @@ namespace chainps {
 
 /// Serves linearizable table requests from an append-only log of changes.
 ///
-/// The store holds the log in pages, so a request costs the same whatever the number of tables. A table's id is the
-/// position of its creation in the log, counted from 1. Pages that the store has lost are rewritten from the registry.
+/// The store holds the log in pages, so a request costs the same whatever the number of tables. Pages that the
+/// store has lost are rewritten from the registry.
 class TableCatalog {
  public:
   using Callback = std::function<void(const TableResponse& response)>;
@@ -38,6 +39,7 @@ class TableCatalog {
   std::optional<CatalogChange> answer_calls();
   void finish_call(TableResponse response);
   [[nodiscard]] const CatalogChange* find_latest_change(const std::string& name) const;
+  [[nodiscard]] TableId select_table_id(const TableSpec& spec) const;
   [[nodiscard]] std::optional<CatalogChange> plan_change(const TableRequest& request) const;
   [[nodiscard]] TableResponse make_response(const TableRequest& request) const;
 
@@ -46,8 +48,9 @@ class TableCatalog {
   std::deque<Call> calls_;
   size_t batch_size_ = 0;     // The leading calls, which arrived before the current read of the log began.
   size_t stored_count_ = 0;   // The changes that this manager has seen in the store.
-  size_t indexed_count_ = 0;  // The changes that `latest_indexes_` reflects.
+  size_t indexed_count_ = 0;  // The changes that `latest_indexes_` and `used_ids_` reflect.
   std::map<std::string, size_t> latest_indexes_;
+  std::set<TableId> used_ids_;
 };
 
 }  // namespace chainps

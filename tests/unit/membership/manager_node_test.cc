@@ -85,14 +85,16 @@ TEST_F(ManagerNodeTest, BootstrapsAndPreparesTheSpare) {
 
 TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   const ClusterMap original = map;
-  EXPECT_EQ(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, 1);
+  call_manager<OpenSessionResponse>(OpenSessionRequest{});
+  EXPECT_GT(registry.highest_owner, 0);
+  const OwnerNumber highest_owner = registry.highest_owner += 1000;
   call_manager<TableResponse>(TableRequest{1, TableAction::kCreate, {"item", 4}});
   store.records.clear();
   restart_manager();
   EXPECT_EQ(call_manager<OpenSessionResponse>(OpenSessionRequest{}).status.code, StatusCode::kUnavailable);
   run_for(2s);
   EXPECT_EQ(store.records[kMapKey], encode_record(original));
-  EXPECT_EQ(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, 2);
+  EXPECT_GT(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, highest_owner);
   EXPECT_EQ(call_manager<TableResponse>(TableRequest{1, TableAction::kGet, {"item"}}).tables.size(), 1);
 }
 

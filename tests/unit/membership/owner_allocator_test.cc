@@ -4,6 +4,7 @@
 
 #include "membership/stored_record.h"
 #include "unit/membership/fake_store.h"
+#include "unit/session/fake_transport.h"
 
 namespace chainps {
 namespace {
@@ -20,11 +21,12 @@ struct OwnerAllocatorTest : testing::Test {
     }
   }
 
+  FakeTransport transport;
   FakeStore store;
   Registry first_registry;
   Registry second_registry;
-  OwnerAllocator first{store, first_registry};
-  OwnerAllocator second{store, second_registry};
+  OwnerAllocator first{transport, store, first_registry};
+  OwnerAllocator second{transport, store, second_registry};
   std::vector<OwnerNumber> owners;
   Status last_status;
 };
@@ -34,7 +36,7 @@ TEST_F(OwnerAllocatorTest, CompetingManagersIssueIncreasingNumbersInFewSwaps) {
   allocate_owners(second, 4000);
   store.run_operations();
   ASSERT_EQ(owners.size(), 8000);
-  for (size_t index = 0; index < owners.size(); ++index) ASSERT_EQ(owners[index], index + 1);
+  for (size_t index = 1; index < owners.size(); ++index) ASSERT_GT(owners[index], owners[index - 1]);
   EXPECT_LE(store.operation_count, 5);
 }
 
@@ -44,14 +46,23 @@ TEST_F(OwnerAllocatorTest, SkipsTheNumbersOfAnAmbiguousSwap) {
     allocate_owners(first, 1);
     store.run_operations();
   }
-  EXPECT_THAT(owners, ElementsAre(0, 2));
+  EXPECT_THAT(owners, ElementsAre(0, testing::Gt(1)));
 }
 
 TEST_F(OwnerAllocatorTest, ContinuesFromTheRegistryAfterAWipe) {
   first_registry.apply_update({.highest_owner = 41});
   allocate_owners(first, 1);
   store.run_operations();
-  EXPECT_THAT(owners, ElementsAre(42));
+  EXPECT_THAT(owners, ElementsAre(testing::Gt(41)));
+}
+
+TEST_F(OwnerAllocatorTest, UndetectedWipeRepeatsNoNumber) {
+  for (OwnerAllocator* allocator : {&first, &second}) {
+    allocate_owners(*allocator, 1);
+    store.run_operations();
+    store.records.clear();
+  }
+  EXPECT_NE(owners.at(0), owners.at(1));
 }
 
 TEST_F(OwnerAllocatorTest, LeavesARecordOfAnotherFormatUnchanged) {

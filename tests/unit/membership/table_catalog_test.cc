@@ -17,9 +17,9 @@ struct CatalogManager {
   uint32_t get_table_id(TableAction action, const std::string& name) {
     return to_underlying(call_catalog(action, name).tables.at(0).id);
   }
-  void create_tables(uint32_t first_id, uint32_t last_id) {
-    for (uint32_t id = first_id; id <= last_id; ++id)
-      ASSERT_EQ(get_table_id(TableAction::kCreate, std::to_string(id)), id);
+  void create_tables(int first_name, int last_name) {
+    for (int name = first_name; name <= last_name; ++name)
+      ASSERT_NE(get_table_id(TableAction::kCreate, std::to_string(name)), 0);
   }
 
   FakeStore& store;
@@ -38,9 +38,17 @@ TEST_F(TableCatalogTest, CreationIsIdempotentAcrossManagers) {
   EXPECT_EQ(first.call_catalog(TableAction::kCreate, "item").status.code, StatusCode::kUnavailable);
   store.loses_responses = false;
   first.catalog.handle_request({1, TableAction::kCreate, {"item", 4}}, [](const TableResponse&) {});
-  EXPECT_EQ(second.get_table_id(TableAction::kCreate, "user"), 2);
-  EXPECT_EQ(second.get_table_id(TableAction::kCreate, "item"), 1);
-  EXPECT_EQ(first.get_table_id(TableAction::kGet, "user"), 2);
+  const uint32_t user = second.get_table_id(TableAction::kCreate, "user");
+  EXPECT_NE(second.get_table_id(TableAction::kCreate, "item"), user);
+  EXPECT_EQ(first.get_table_id(TableAction::kGet, "user"), user);
+  EXPECT_EQ(first.registry.changes.size(), 2);
+}
+
+TEST_F(TableCatalogTest, UndetectedWipeChangesNoId) {
+  const uint32_t item = first.get_table_id(TableAction::kCreate, "item");
+  store.records.clear();
+  EXPECT_NE(second.get_table_id(TableAction::kCreate, "user"), item);
+  EXPECT_EQ(second.get_table_id(TableAction::kCreate, "item"), item);
 }
 
 TEST_F(TableCatalogTest, ErrorsNameTheirCause) {
@@ -52,12 +60,12 @@ TEST_F(TableCatalogTest, ErrorsNameTheirCause) {
 }
 
 TEST_F(TableCatalogTest, DroppedIdIsNotReused) {
-  first.call_catalog(TableAction::kCreate, "item");
-  EXPECT_EQ(second.get_table_id(TableAction::kDrop, "item"), 1);
-  EXPECT_EQ(second.get_table_id(TableAction::kDrop, "item"), 1);
+  const uint32_t item = first.get_table_id(TableAction::kCreate, "item");
+  EXPECT_EQ(second.get_table_id(TableAction::kDrop, "item"), item);
+  EXPECT_EQ(second.get_table_id(TableAction::kDrop, "item"), item);
   EXPECT_EQ(first.call_catalog(TableAction::kGet, "item").status.code, StatusCode::kNotFound);
   EXPECT_TRUE(first.call_catalog(TableAction::kList).tables.empty());
-  EXPECT_EQ(first.get_table_id(TableAction::kCreate, "item"), 3);
+  EXPECT_NE(first.get_table_id(TableAction::kCreate, "item"), item);
 }
 
 TEST_F(TableCatalogTest, CostPerTableIsConstant) {
@@ -83,6 +91,7 @@ TEST_F(TableCatalogTest, RestoresAWipedStoreFromAServersRegistry) {
     second.registry.apply_update(first.registry.make_update(second.registry.get_version()));
   }
   second.create_tables(1499, 1501);
+  EXPECT_EQ(CatalogManager{store}.call_catalog(TableAction::kList).tables.size(), 1501);
 }
 
 }  // namespace
