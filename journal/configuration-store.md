@@ -33,7 +33,8 @@ At first, owner numbers were consecutive and a table's id was its position in th
 manager that had not yet heard of the lost records issued them again: two workers received each other's replies, or two
 tables shared rows. No check can detect every rollback, so reissuing is now harmless instead. Each batch of owner numbers
 starts after a random gap, and a table's id is a hash of its definition. A manager also acts only while it hears a server
-that its map lists.
+that its map lists. The gap alone made a restarted worker lose to its predecessor's number in 11 of 24,694 seeds, so a
+manager now sends each new highest number to the servers before it answers the client.
 
 Maps have no such remedy. If etcd is rolled back while every manager and server that knows a newer map is unreachable, the
 others can issue a second map of that version. Servers refuse a map whose lineage lacks their own, and managers ignore a
