@@ -1,6 +1,7 @@
 #include "chain/joiner.h"
 
 #include "base/check.h"
+#include "base/test_hooks.h"
 
 namespace chainps {
 
@@ -33,7 +34,7 @@ void Joiner::continue_copy(const Buffer& frame) {
   switch (get_frame_type(frame)) {
     case FrameType::kRequest:
       CHAINPS_CHECK(log_->try_append(frame));
-      if (!config_.standbys.empty()) joiner_log_.append_entry(frame);
+      if (!config_.standbys.empty() && !is_bug_seeded("no_joiner_log")) joiner_log_.append_entry(frame);
       echo_timer_.fire_within(0s);
       break;
     case FrameType::kStreamFragment:

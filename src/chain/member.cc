@@ -137,6 +137,9 @@ void Member::sync_successor() {
 
 void Member::append_request(Buffer request) {
   auto& header = get_header<RequestHeader>(request);
+  if (is_bug_seeded("head_acknowledges_duplicate") && header.sequence != 0 && header.flags == kReplyThroughHead) {
+    server_.clients.refuse_request(request, {ReplyCode::kOk});
+  }
   header.epoch = messages_.epoch;
   header.index = log_->get_last_index() + 1;
   log_->try_append(std::move(request));

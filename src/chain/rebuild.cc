@@ -68,7 +68,8 @@ void RebuildTarget::merge_segment(const Buffer& segment) {
     const auto& header = *reinterpret_cast<const RequestHeader*>(segment.data() + offset);
     if (header.epoch >= eviction_epoch_ && header.index > standby_->get_applied_index()) {
       Buffer& entry = entries_[header.index];
-      if (entry.empty() || get_header<RequestHeader>(entry).epoch < header.epoch) {
+      if (entry.empty() ||
+          (get_header<RequestHeader>(entry).epoch < header.epoch && !is_bug_seeded("rebuild_keeps_stale_entry"))) {
         entry = segment.slice(offset, header.frame.size);
       }
     }

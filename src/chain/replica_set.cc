@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/test_hooks.h"
+
 namespace chainps {
 
 Replica* ReplicaSet::find_replica(RangeId range) const {
@@ -45,6 +47,9 @@ void ReplicaSet::route_request(Buffer request) {
   const Replica* replica = find_replica(header.range);
   if (replica != nullptr && replica->get_head() != nullptr && replica->get_config().arc == header.arc) {
     replica->get_head()->handle_request(std::move(request));
+  } else if (is_bug_seeded("pull_straight_to_tail") && header.operation == Operation::kPull && replica != nullptr &&
+             replica->get_config().has_member(server_.id)) {
+    server_.clients.try_send_reply(replica->get_role()->get_log()->get_state().tables.answer_pull(request));
   } else {
     server_.clients.refuse_request(request, {ReplyCode::kWrongRoute, server_.map.version});
   }
@@ -57,7 +62,8 @@ void ReplicaSet::route_link_frame(Link& link, Buffer frame) {
   if (is_entry ? frame.size() < sizeof(RequestHeader) : !is_valid_chain_message(frame)) return;
   const auto& header = get_header<ChainHeader>(frame);
   const Replica* replica = find_replica(header.range);
-  if (replica == nullptr || replica->get_role() == nullptr || replica->get_config().epoch != header.epoch) return;
+  if (replica == nullptr || replica->get_role() == nullptr) return;
+  if (replica->get_config().epoch != header.epoch && !is_bug_seeded("no_epoch_check")) return;
   replica->get_role()->handle_link_frame(link, std::move(frame));
 }
 

@@ -77,7 +77,8 @@ class RangePlanner {
     const bool is_copying = !next.joiners.empty();
     converge_members(next.members);
     add_joiners(next);
-    const size_t crash_count = current_.crash_count + count_crashed_servers(current_);
+    const size_t crash_count =
+        current_.crash_count + count_crashed_servers(current_) + is_bug_seeded("two_participants");
     if (next.members.size() + next.joiners.size() + crash_count < map_.replica_count) return std::nullopt;
 
     // Every new epoch restarts the copies, so only a repair may interrupt one.

@@ -42,12 +42,12 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment) {
   const SessionRecord& record = session->record;
   if (!record.is_open || record.ballot != request.ballot) {
     record_probe("fenced_worker");
-    return {ReplyCode::kStaleBallot, record.ballot};
+    if (!is_bug_seeded("no_ballot_check")) return {ReplyCode::kStaleBallot, record.ballot};
   }
   if (request.sequence <= record.commit.sequence ||
       std::ranges::binary_search(session->staged, request.sequence, {}, &StagedFragment::sequence)) {
     record_probe("duplicate_fragment");
-    return {};
+    if (!is_bug_seeded("no_duplicate_check")) return {};
   }
   if (request.sequence - record.commit.sequence > kMaxPendingPushes) return {ReplyCode::kRetry};
   if (Outcome outcome = tables_.check_sections(fragment); !outcome.is_ok()) return outcome;
@@ -151,11 +151,13 @@ std::vector<Buffer> SessionTable::list_fragments() const {
 }
 
 void SessionTable::restore_records(const std::vector<SessionRecord>& records, OwnerNumber owner_floor) {
+  if (is_bug_seeded("copy_without_sessions")) return;
   for (const SessionRecord& record : records) sessions_[record.worker].record = record;
   owner_floor_ = owner_floor;
 }
 
 void SessionTable::restore_fragment(Buffer fragment) {
+  if (is_bug_seeded("copy_without_sessions") || is_bug_seeded("copy_without_fragments")) return;
   Session* session = find_session(get_header<RequestHeader>(fragment).worker);
   CHAINPS_CHECK(session != nullptr);
   insert_fragment(*session, std::move(fragment));

@@ -52,7 +52,7 @@ void Recovery::resolve_pushes() {
   for (const auto& [sequence, push] : staged_) {
     if (sequence == commit_.sequence + 1 && push.row_count == push.total_row_count) {
       record_probe("recovery_completed_push");
-      commit_ = {sequence, push.step};
+      if (!is_bug_seeded("recovery_drops_staged_push")) commit_ = {sequence, push.step};
     } else if (sequence > commit_.sequence) {
       record_probe("recovery_dropped_push");
     }

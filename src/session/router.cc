@@ -156,6 +156,10 @@ void Router::transmit_request(PendingRequest& request) {
     header.worker = worker_;
     header.commit = commit_;
   }
+  if (is_bug_seeded("pull_straight_to_tail") && request.value_bytes > 0 && !route.members.back()->connections.empty()) {
+    request.minimum_index = 0;
+    return transport_.send_frame(route.members.back()->connections.front(), request.frame);
+  }
   transport_.send_frame(routes_.connect_route(route), request.frame);
 }
 

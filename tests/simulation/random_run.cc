@@ -1,5 +1,6 @@
 #include "random_run.h"
 
+#include "checkers/checkers.h"
 #include "faults/fault.h"
 #include "faults/frame_filters.h"
 #include "workload/operations.h"
@@ -12,6 +13,8 @@ ClusterOptions draw_cluster_options(Random& random) {
   ClusterOptions options{.server_count = random.draw_choice({3U, 4U, 4U, 5U, 5U, 6U}),
                          .spare_count = random.draw_choice({0U, 0U, 1U, 2U}),
                          .range_count = random.draw_choice({1U, 2U, 2U, 3U, 4U, 6U}),
+                         .replica_count = random.draw_boolean(90) ? 3 : random.draw_choice({1U, 2U}),
+                         .failure_domain_count = random.draw_choice({0U, 0U, 2U, 4U}),
                          .max_thread_count = random.draw_choice({1U, 1U, 1U, 3U}),
                          .failure_timeout = random.draw_choice({200ms, 200ms, 300ms, 500ms})};
   ServerLimits& limits = options.limits;
@@ -35,6 +38,7 @@ WorkloadOptions draw_workload_options(Random& random) {
           .max_rows_per_call = random.draw_choice({2U, 4U, 8U}),
           .max_pending_call_count = random.draw_choice({1U, 3U, 8U}),
           .new_row_percent = random.draw_choice({0U, 10U, 60U}),
+          .max_scratch_dim = random.draw_boolean(2) ? 20'000U : 9U,  // Wide rows fill blocks and log segments.
           .max_call_interval = random.draw_choice({100ms, 300ms, 300ms}),
           .operation_mask = random.draw_bits() | kPushAndPullMask,
           .coalesce = random.draw_boolean(85),
@@ -49,6 +53,7 @@ SimulationOptions draw_options(Random random) {
                             .checks_latency = random.draw_boolean(10)};
   if (options.checks_latency) {
     options.cluster.server_count = random.draw_integer(5, 6);
+    options.cluster.replica_count = 3;
     options.cluster.failure_timeout = ManagerSettings{}.failure_timeout;
     options.cluster.limits = {.copy_window_bytes = options.cluster.limits.copy_window_bytes};
   }
@@ -80,9 +85,21 @@ void wait_for_next_fault(FaultContext& context) {
   }
 }
 
+/// Strikes while the first map is in flight. These faults end by themselves, so the initial rows can still be loaded.
+void inject_bootstrap_faults(FaultContext& context) {
+  context.simulation.wait_until("the first map", [&] { return !context.cluster.get_map().ranges.empty(); });
+  for (const auto& faults : {list_process_faults(), list_network_faults()}) {
+    context.random.draw_weighted_element(faults, UINT64_MAX).inject(context);
+  }
+}
+
 void inject_arbitrary_faults(FaultContext& context) {
   static const std::vector<Fault> faults = list_faults();
   Random& random = context.random;
+  if (random.draw_boolean(40)) {
+    // Reorders frames across connections, so that neighbours adopt each epoch far apart.
+    context.simulation.network.add_rule({.effect = RuleEffect::kLose, .delay = random.draw_duration(20ms, 300ms)});
+  }
   uint64_t fault_mask = random.draw_bits();
   if (random.draw_boolean()) fault_mask &= random.draw_bits();
   for (uint32_t count = random.draw_choice({4, 8, 12, 24}); count > 0; --count) {
@@ -95,7 +112,7 @@ void inject_arbitrary_faults(FaultContext& context) {
   context.simulation.scheduler.run_for(context.draw_fault_duration() / 2);
 }
 
-/// Fails two servers and perhaps a manager permanently, which is the most for which calls are bounded.
+/// Fails two servers and perhaps a manager, which is the most for which the duration of calls is bounded.
 void inject_repairable_faults(FaultContext& context) {
   Random& random = context.random;
   context.simulation.scheduler.run_for(context.cluster.get_options().failure_timeout);
@@ -103,9 +120,11 @@ void inject_repairable_faults(FaultContext& context) {
   for (int count = 0; count < 2; ++count) {
     wait_for_next_fault(context);
     SimulatedServer& server = context.draw_server();
-    if (random.draw_boolean(30) || !context.try_crash_server(server)) server.pause();
+    const bool has_crashed = random.draw_boolean() && context.try_crash_server(server);
+    const Task undo = has_crashed ? [&] { context.cluster.restart_server(server); } : context.silence_server(server);
+    if (random.draw_boolean()) context.schedule_undo(undo);
   }
-  context.simulation.wait_for_repair();
+  context.simulation.scheduler.run_for(kMaxCallDuration + 100ms);
 }
 
 }  // namespace
@@ -113,8 +132,11 @@ void inject_repairable_faults(FaultContext& context) {
 uint64_t run_seed(uint64_t seed, bool is_traced) {
   const SimulationOptions options = draw_options(Random(~seed));
   Simulation simulation(options, seed, is_traced);
-  simulation.start();
   FaultContext context(simulation);
+  if (!options.checks_latency && options.cluster.counter_origin == 0 && context.random.draw_boolean(10)) {
+    inject_bootstrap_faults(context);
+  }
+  simulation.start();
   if (options.checks_latency) {
     inject_repairable_faults(context);
   } else {

@@ -61,6 +61,7 @@ void Simulation::finish() {
   check_errors(history);
   if (checks_latency_) check_latency(history);
   if (history.has_lost_range) return;
+  wait_until("every server has the latest map", [this] { return cluster.is_map_distributed(); });
   wait_for_idle_replicas();
   check_identical_replicas(cluster);
 }
@@ -83,6 +84,11 @@ std::optional<Delivery> Simulation::wait_for_frame(const FrameFilter& filter, Du
   scheduler.run_until([this] { return awaited_delivery_.has_value(); }, timeout);
   awaited_frame_filter_ = nullptr;
   return std::exchange(awaited_delivery_, std::nullopt);
+}
+
+void Simulation::exhaust_memory(SimulatedServer& server, size_t free_bytes) {
+  server.memory.set_limit_bytes(server.memory.get_allocated_bytes() + free_bytes);
+  workload.get_history().had_full_server = true;
 }
 
 Worker& Simulation::open_worker(const std::string& name) {
@@ -121,11 +127,11 @@ void Simulation::end_faults() {
   for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
     if (!cluster.get_manager(index).is_alive()) cluster.restart_manager(index);
   }
-  while (cluster.list_live_servers().size() < Cluster::kReplicaCount) cluster.add_server();
+  while (cluster.list_live_servers().size() < cluster.get_options().replica_count) cluster.add_server();
 }
 
 bool Simulation::may_stay_unavailable(const RangeConfig& range) {
-  return cluster.count_dead_participants(range) >= Cluster::kReplicaCount &&
+  return !cluster.must_survive(range) &&
          std::ranges::none_of(range.members, [this](ServerId member) { return cluster.get_server(member).is_alive(); });
 }
 

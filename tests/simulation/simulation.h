@@ -31,7 +31,9 @@ class Simulation {
 
   /// Bootstraps the cluster, loads the initial rows and starts the workers.
   void start();
-  /// Ends all faults except crashes of servers, requires the cluster to converge, and runs the checkers.
+  /// Ends all faults except the crashes of servers and workers.
+  void end_faults();
+  /// Calls end_faults(), requires the cluster to converge, and runs the checkers.
   void finish();
 
   /// Throws a Violation with `description` if `condition` does not become true within a minute.
@@ -44,6 +46,8 @@ class Simulation {
   std::optional<Delivery> wait_for_frame(const FrameFilter& filter, Duration timeout);
   /// Waits until every range has three running members, or has lost more servers than it must tolerate.
   void wait_for_repair();
+  /// Leaves `free_bytes` below the limit, and permits pushes to be refused from now on.
+  void exhaust_memory(SimulatedServer& server, size_t free_bytes = 0);
   /// Starts a worker that does not train, and waits until its session is open.
   Worker& open_worker(const std::string& name);
 
@@ -60,7 +64,6 @@ class Simulation {
  private:
   void observe_frame(const Host& source, const Host& destination, const Buffer& frame);
   void set_session_counters(const std::string& worker_name, uint64_t value);
-  void end_faults();
   bool may_stay_unavailable(const RangeConfig& range);
   void wait_for_idle_replicas();
   void wait_for_ranges(std::string_view description, const std::function<bool(const RangeConfig&)>& condition);

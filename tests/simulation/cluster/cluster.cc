@@ -4,6 +4,16 @@
 #include "ring/placement.h"
 
 namespace chainps::simulation {
+namespace {
+
+template <class T>
+T read_record(VirtualStore& store, const std::string& key) {
+  T value{};
+  throw_if_error(decode_record(key, {}, store.records[key], value));
+  return value;
+}
+
+}  // namespace
 
 SimulatedServer::SimulatedServer(VirtualNetwork& network, ServerNodeOptions options)
     : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count), info(options.info) {
@@ -41,7 +51,7 @@ Cluster::Cluster(VirtualNetwork& network, const ClusterOptions& options)
 void Cluster::store_initial_records() {
   std::vector<ServerInfo> servers(servers_.size());
   std::ranges::transform(servers_, servers.begin(), &SimulatedServer::info);
-  ClusterMap map = create_initial_map(servers, options_.range_count, kReplicaCount);
+  ClusterMap map = create_initial_map(servers, options_.range_count, options_.replica_count);
   map.cluster_id = ClusterId{1};
   map.version = options_.counter_origin;
   map.lineage = {0};
@@ -76,11 +86,14 @@ SimulatedServer& Cluster::restart_server(SimulatedServer& server) {
 
 SimulatedServer& Cluster::start_server(const std::string& address, bool is_spare) {
   Random& random = network_.get_scheduler().get_random();
-  const ServerInfo info{.id = ServerId{random.draw_bits()},
-                        .name = address,
-                        .address = address,
-                        .thread_count = static_cast<uint32_t>(random.draw_integer(1, options_.max_thread_count)),
-                        .starts_as_spare = is_spare};
+  ServerInfo info{.id = ServerId{random.draw_bits()},
+                  .name = address,
+                  .address = address,
+                  .thread_count = static_cast<uint32_t>(random.draw_integer(1, options_.max_thread_count)),
+                  .starts_as_spare = is_spare};
+  if (options_.failure_domain_count > 0) {
+    info.failure_domain = fmt::format("rack{}", random.draw_integer(1, options_.failure_domain_count));
+  }
   SimulatedServer& server =
       servers_.emplace_back(network_, ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
   servers_by_id_[info.id] = current_servers_[address] = &server;
@@ -90,13 +103,14 @@ SimulatedServer& Cluster::start_server(const std::string& address, bool is_spare
 void Cluster::restart_manager(uint32_t manager_index) {
   SimulatedManager*& manager = current_managers_[manager_index];
   if (manager != nullptr) manager->crash();
-  const ManagerSettings settings{options_.server_count, options_.range_count, kReplicaCount, options_.failure_timeout};
+  const ManagerSettings settings{options_.server_count, options_.range_count, options_.replica_count,
+                                 options_.failure_timeout};
   manager =
       &managers_.emplace_back(network_, store_, maps_, ManagerNodeOptions{settings, manager_addresses_, manager_index});
 }
 
 bool Cluster::is_repaired(const RangeConfig& range) {
-  return range.members.size() == kReplicaCount && range.joiners.empty() && range.standbys.empty() &&
+  return range.members.size() == options_.replica_count && range.joiners.empty() && range.standbys.empty() &&
          std::ranges::all_of(range.members, [&](ServerId member) {
            const Role* role = get_server(member).find_role(range);
            return role != nullptr && role->get_phase() == ReplicaPhase::kServing;
@@ -109,11 +123,27 @@ bool Cluster::is_repaired() {
          std::ranges::all_of(ranges, [this](const RangeConfig& range) { return is_repaired(range); });
 }
 
-size_t Cluster::count_dead_participants(const RangeConfig& range, const SimulatedServer* next_victim) {
-  return std::ranges::count_if(maps_.get_recent_participants(range.id), [&](ServerId participant) {
-    const SimulatedServer& server = get_server(participant);
-    return !server.is_alive() || &server == next_victim;
+bool Cluster::is_map_distributed() {
+  const auto has_map = [this](const auto& node) { return node.get_map().version == get_map().version; };
+  return std::ranges::all_of(managers_,
+                             [&](const auto& manager) { return !manager.is_alive() || has_map(manager.node); }) &&
+         std::ranges::all_of(servers_, [&](const auto& server) {
+           return !server.is_alive() || std::ranges::all_of(server.nodes, has_map);
+         });
+}
+
+bool Cluster::is_store_backed_up() {
+  if (!is_map_distributed() || read_record<ClusterMap>(store_, kMapKey).version > get_map().version) return false;
+  const RegistryVersion version{read_record<OwnerNumber>(store_, kOwnersKey),
+                                read_record<std::vector<CatalogChange>>(store_, get_catalog_page_key(0)).size()};
+  return std::ranges::all_of(list_live_servers(), [&](const SimulatedServer* server) {
+    return server->nodes.front().build_heartbeat().registry.includes(version);
   });
+}
+
+bool Cluster::must_survive(const RangeConfig& range, const SimulatedServer* next_victim) {
+  const auto is_dead = [&](ServerId id) { return !get_server(id).is_alive() || &get_server(id) == next_victim; };
+  return std::ranges::count_if(maps_.get_recent_participants(range.id), is_dead) < options_.replica_count;
 }
 
 }  // namespace chainps::simulation

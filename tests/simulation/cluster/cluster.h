@@ -16,7 +16,9 @@ struct ClusterOptions {
   uint32_t server_count = 5;
   uint32_t spare_count = 0;
   uint32_t range_count = 5;
-  uint32_t max_thread_count = 2;  // Each server process draws its own count.
+  uint32_t replica_count = 3;
+  uint32_t failure_domain_count = 0;  // 0: the servers have no labels.
+  uint32_t max_thread_count = 2;      // Each server process draws its own count.
   Duration failure_timeout = ManagerSettings{}.failure_timeout;
   ServerLimits limits{.copy_window_bytes = kKiB};  // A copy of a few rows then takes many round trips.
   /// If not 0, map versions, epochs, log indexes, owner numbers, ballots, sequences and steps start here.
@@ -45,7 +47,6 @@ struct SimulatedManager : VirtualProcess {
 class Cluster {
  public:
   static constexpr uint32_t kManagerCount = 3;
-  static constexpr uint32_t kReplicaCount = 3;
 
   Cluster(VirtualNetwork& network, const ClusterOptions& options);
 
@@ -66,12 +67,16 @@ class Cluster {
 
   /// The newest map that any manager has held.
   [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_latest_map(); }
-  /// Whether `range` has three members, all running and serving in its epoch, and no joiner or standby.
+  /// Whether `range` has replica_count members, all running and serving in its epoch, and no joiner or standby.
   bool is_repaired(const RangeConfig& range);
   bool is_repaired();
-  /// Counts the dead servers, and `next_victim`, among those that took part in `range` since it last had three members.
-  /// The range must survive while this is at most two.
-  size_t count_dead_participants(const RangeConfig& range, const SimulatedServer* next_victim = nullptr);
+  /// Whether every live server thread and manager holds get_map().
+  bool is_map_distributed();
+  /// Whether every live server holds the store's map, highest owner number and tables.
+  bool is_store_backed_up();
+  /// Whether fewer than replica_count are dead, counting `next_victim`, of the servers that took part in `range` since
+  /// it last had replica_count members.
+  bool must_survive(const RangeConfig& range, const SimulatedServer* next_victim = nullptr);
 
  private:
   SimulatedServer& start_server(const std::string& address, bool is_spare);

@@ -1,5 +1,8 @@
 #include "cluster/map_history.h"
 
+#include <algorithm>
+
+#include "base/test_hooks.h"
 #include "cluster/descriptions.h"
 #include "runtime/trace.h"
 
@@ -13,6 +16,9 @@ void MapHistory::record_map(const ClusterMap& map) {
     const RangeConfig* previous_range = previous_map.find_range(range.id);
     if (previous_range != nullptr && *previous_range == range) continue;
     if (Tracer::is_enabled()) write_trace("map {}: {}", map.version, describe_range(map, range));
+    const auto has_failed = [&](ServerId server) { return !map.is_available(server); };
+    if (previous_range != nullptr && std::ranges::any_of(previous_range->joiners, has_failed))
+      record_probe("joiner_failure");
     std::set<ServerId>& participants = recent_participants_[range.id];
     if (range.members.size() >= map.replica_count) participants.clear();
     for (const ServerId participant : range.list_participants()) participants.insert(participant);

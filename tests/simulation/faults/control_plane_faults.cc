@@ -23,8 +23,17 @@ void time_out_store_calls(FaultContext& context) {
   context.cluster.get_store().ambiguous_percent = context.random.draw_choice({20, 50});
 }
 
+/// The servers are the store's only backup, so a rollback is tolerated only while the managers can hear them.
 void roll_back_store(FaultContext& context) {
-  context.cluster.get_store().restore_snapshot(context.random.draw_element(context.store_snapshots));
+  Simulation& simulation = context.simulation;
+  VirtualStore& store = context.cluster.get_store();
+  simulation.end_faults();
+  simulation.scheduler.run_for(2 * kHeartbeatInterval);
+  if (!context.cluster.is_store_backed_up()) return;
+  store.restore_snapshot(context.random.draw_element(context.store_snapshots));
+  store.is_available = false;
+  simulation.scheduler.run_for(4 * kHeartbeatInterval);
+  store.is_available = true;
 }
 
 }  // namespace

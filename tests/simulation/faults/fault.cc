@@ -52,10 +52,20 @@ void FaultContext::add_temporary_rule(NetworkRule rule) {
   schedule_undo([this, id = simulation.network.add_rule(std::move(rule))] { simulation.network.remove_rule(id); });
 }
 
+Task FaultContext::silence_server(SimulatedServer& server) {
+  if (random.draw_boolean()) {
+    server.pause();
+    return [&server] { server.resume(); };
+  }
+  const RuleEffect effect = random.draw_choice({RuleEffect::kHold, RuleEffect::kRefuse});
+  const RuleId rule =
+      simulation.network.add_rule({.sources = {&server.get_host()}, .is_bidirectional = true, .effect = effect});
+  return [this, rule] { simulation.network.remove_rule(rule); };
+}
+
 bool FaultContext::try_crash_server(SimulatedServer& server) {
-  const bool is_tolerable = std::ranges::all_of(cluster.get_map().ranges, [&](const RangeConfig& range) {
-    return cluster.count_dead_participants(range, &server) < Cluster::kReplicaCount;
-  });
+  const bool is_tolerable = std::ranges::all_of(
+      cluster.get_map().ranges, [&](const RangeConfig& range) { return cluster.must_survive(range, &server); });
   if (!(is_tolerable || allows_data_loss_) || !server.is_alive() || cluster.list_live_servers().size() == 1)
     return false;
   server.crash(random.draw_boolean(power_loss_percent_) ? CrashKind::kPowerLoss : CrashKind::kProcessExit);

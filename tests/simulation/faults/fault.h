@@ -30,6 +30,8 @@ class FaultContext {
   void add_temporary_rule(NetworkRule rule);
   /// Does nothing and returns false if the crash would exceed what the cluster must tolerate, except in a few seeds.
   bool try_crash_server(SimulatedServer& server);
+  /// Pauses or isolates `server`, and returns the task that undoes that.
+  Task silence_server(SimulatedServer& server);
   void cancel_undo_tasks() { is_active_ = false; }
 
   Simulation& simulation;

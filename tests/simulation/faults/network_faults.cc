@@ -7,12 +7,12 @@ namespace {
 void add_random_rule(FaultContext& context, Hosts first_side, Hosts second_side) {
   Random& random = context.random;
   if (random.draw_boolean()) std::swap(first_side, second_side);
-  context.add_temporary_rule(
-      {.sources = std::move(first_side),
-       .destinations = std::move(second_side),
-       .is_bidirectional = random.draw_boolean(60),
-       .effect = random.draw_choice({RuleEffect::kHold, RuleEffect::kHold, RuleEffect::kRefuse, RuleEffect::kDelay}),
-       .delay = random.draw_duration(2ms, 1s)});
+  context.add_temporary_rule({.sources = std::move(first_side),
+                              .destinations = std::move(second_side),
+                              .is_bidirectional = random.draw_boolean(60),
+                              .effect = random.draw_choice({RuleEffect::kHold, RuleEffect::kHold, RuleEffect::kRefuse,
+                                                            RuleEffect::kDelay, RuleEffect::kLose}),
+                              .delay = random.draw_duration(2ms, 1s)});
 }
 
 void isolate_host(FaultContext& context) { add_random_rule(context, {&context.draw_process().get_host()}, {}); }

@@ -9,6 +9,14 @@ void pause_process(FaultContext& context) {
   context.schedule_undo([&process] { process.resume(); });
 }
 
+void pause_thread(FaultContext& context) {
+  SimulatedServer& server = context.draw_server();
+  const uint32_t thread_index = context.random.draw_integer(0, server.get_loop_count() - 1);
+  write_trace("pause thread {} of {}", thread_index, server.info.name);
+  server.get_loop(thread_index).set_paused(true);
+  context.schedule_undo([&server] { server.resume(); });
+}
+
 void slow_process(FaultContext& context) {
   VirtualProcess& process = context.draw_process();
   process.set_iteration_duration(context.random.draw_duration(1ms, 300ms));
@@ -24,7 +32,8 @@ void change_clock_rate(FaultContext& context) {
 }  // namespace
 
 std::vector<Fault> list_process_faults() {
-  return {{"pause_process", 12, pause_process},
+  return {{"pause_process", 10, pause_process},
+          {"pause_thread", 4, pause_thread},
           {"slow_process", 5, slow_process},
           {"step_clock", 4, step_clock},
           {"change_clock_rate", 2, change_clock_rate}};

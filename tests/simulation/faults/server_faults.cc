@@ -18,21 +18,9 @@ void restart_server(FaultContext& context) {
 void add_server(FaultContext& context) { context.cluster.add_server(context.random.draw_boolean()); }
 
 void exhaust_memory(FaultContext& context) {
-  HeapMemory& memory = context.draw_server().memory;
-  memory.set_limit_bytes(memory.get_allocated_bytes() + context.random.draw_choice<size_t>({0, kKiB}));
-  context.simulation.workload.get_history().had_full_server = true;
-  context.schedule_undo([&memory] { memory.set_limit_bytes(SIZE_MAX); });
-}
-
-/// Pauses or isolates `server`, and returns the task that undoes that.
-Task silence_server(FaultContext& context, SimulatedServer& server) {
-  if (context.random.draw_boolean()) {
-    server.pause();
-    return [&server] { server.resume(); };
-  }
-  VirtualNetwork& network = context.simulation.network;
-  const RuleId rule = network.add_rule({.sources = {&server.get_host()}, .is_bidirectional = true});
-  return [&network, rule] { network.remove_rule(rule); };
+  SimulatedServer& server = context.draw_server();
+  context.simulation.exhaust_memory(server, context.random.draw_choice<size_t>({0, kKiB}));
+  context.schedule_undo([&server] { server.memory.set_limit_bytes(SIZE_MAX); });
 }
 
 /// Turns a member into a standby, then removes the other members during the copy. Independent faults rarely do that.
@@ -40,7 +28,7 @@ void force_rebuild(FaultContext& context) {
   Scheduler& scheduler = context.simulation.scheduler;
   if (context.get_focus_range().members.empty()) return;
   const ServerId standby = context.random.draw_element(context.get_focus_range().members);
-  const Task restore_standby = silence_server(context, context.cluster.get_server(standby));
+  const Task restore_standby = context.silence_server(context.cluster.get_server(standby));
   const Duration timeout = 3 * context.cluster.get_options().failure_timeout;
   scheduler.run_until([&] { return !context.get_focus_range().has_member(standby); }, timeout);
   context.simulation.workload.start_burst();
@@ -49,7 +37,7 @@ void force_rebuild(FaultContext& context) {
   for (const ServerId id : context.get_focus_range().members) {
     SimulatedServer& member = context.cluster.get_server(id);
     if (context.random.draw_boolean() || !context.try_crash_server(member)) {
-      context.schedule_undo(silence_server(context, member));
+      context.schedule_undo(context.silence_server(member));
     }
   }
   restore_standby();
@@ -57,14 +45,26 @@ void force_rebuild(FaultContext& context) {
     scheduler.run_until([&] { return context.get_focus_range().members.empty(); }, timeout);
 }
 
+/// Slows the chain links and changes the epoch repeatedly, so that frames of one epoch arrive in a later one.
+void overlap_epochs(FaultContext& context) {
+  Hosts servers;
+  for (const SimulatedServer* server : context.cluster.list_live_servers()) servers.push_back(&server->get_host());
+  const Duration delay = context.random.draw_duration(10ms, 60ms);
+  context.add_temporary_rule(
+      {.sources = servers, .destinations = servers, .effect = RuleEffect::kDelay, .delay = delay});
+  for (int count = 0; count < 3; ++count) {
+    context.simulation.workload.start_burst();
+    crash_server(context);
+    context.simulation.scheduler.run_for(context.random.draw_duration(delay, 8 * delay));
+  }
+}
+
 }  // namespace
 
 std::vector<Fault> list_server_faults() {
-  return {{"crash_server", 10, crash_server},
-          {"restart_server", 6, restart_server},
-          {"add_server", 2, add_server},
-          {"exhaust_memory", 5, exhaust_memory},
-          {"force_rebuild", 8, force_rebuild}};
+  return {{"crash_server", 10, crash_server},  {"restart_server", 6, restart_server},
+          {"add_server", 2, add_server},       {"exhaust_memory", 5, exhaust_memory},
+          {"force_rebuild", 8, force_rebuild}, {"overlap_epochs", 6, overlap_epochs}};
 }
 
 }  // namespace chainps::simulation

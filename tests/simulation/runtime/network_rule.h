@@ -22,9 +22,10 @@ using Hosts = std::vector<const Host*>;
 using FrameFilter = std::function<bool(const Buffer& frame)>;
 
 enum class RuleEffect : uint8_t {
-  kHold,    // Packet loss under TCP: the connection stalls, and resumes in order when the rule is removed.
+  kHold,    // Total packet loss under TCP: the connection stalls, and resumes in order when the rule is removed.
   kRefuse,  // A firewall that answers with resets.
   kDelay,
+  kLose,  // Occasional packet loss: a few packets, and those behind them, arrive up to `delay` late.
 };
 
 /// Affects the packets from `sources` to `destinations`. An empty list matches every host.

@@ -10,6 +10,11 @@ namespace chainps::simulation {
 VirtualLoop::VirtualLoop(VirtualNetwork& network, VirtualProcess& process)
     : network_(network), scheduler_(network.get_scheduler()), process_(process) {}
 
+void VirtualLoop::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  request_iteration(scheduler_.get_time());
+}
+
 void VirtualLoop::post_task(Task task) {
   posted_tasks_.push_back(std::move(task));
   request_iteration(scheduler_.get_time());
@@ -17,12 +22,12 @@ void VirtualLoop::post_task(Task task) {
 
 void VirtualLoop::request_iteration(TimePoint time) {
   time = std::max({time, last_iteration_time_ + process_.get_iteration_duration(), scheduler_.get_time()});
-  if (time >= next_iteration_time_ || !process_.is_running()) return;
+  if (time >= next_iteration_time_ || is_paused_ || !process_.is_alive()) return;
   next_iteration_time_ = time;
   scheduler_.schedule_task(time - scheduler_.get_time(), [this] {
     if (next_iteration_time_ != scheduler_.get_time()) return;
     next_iteration_time_ = TimePoint::max();
-    if (process_.is_running()) run_iteration();
+    if (!is_paused_ && process_.is_alive()) run_iteration();
   });
 }
 

@@ -18,6 +18,9 @@ class VirtualLoop final : public Transport {
   ConnectionHandler* get_accept_handler() { return accept_handler_; }
   void set_accept_handler(ConnectionHandler& handler) { accept_handler_ = &handler; }
 
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  void set_paused(bool is_paused);
+
   /// Runs `task` in the next iteration, which a pause delays and a crash cancels.
   void post_task(Task task);
   /// `time` is on the scheduler's clock.
@@ -49,6 +52,7 @@ class VirtualLoop final : public Transport {
 
   TimePoint next_iteration_time_ = TimePoint::max();
   TimePoint last_iteration_time_{};
+  bool is_paused_ = false;
   bool is_iterating_ = false;
   std::vector<Task> posted_tasks_;
   std::vector<ConnectionId> polled_connections_;

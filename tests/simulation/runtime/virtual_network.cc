@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMinLatency = 20us;
 constexpr Duration kSynRetransmissionDelay = 1s;
 constexpr Duration kHandshakeTimeout = 5s;
+constexpr uint32_t kLossPercent = 8;
 
 ConnectionId get_peer(ConnectionId connection) { return ConnectionId{to_underlying(connection) ^ 1}; }
 bool is_accepted(ConnectionId connection) { return to_underlying(connection) % 2 == 1; }
@@ -52,7 +53,7 @@ void VirtualNetwork::remove_all_rules() {
 bool VirtualNetwork::is_reachable(const Host& first, const Host& second) const {
   return std::ranges::none_of(rules_, [&](const auto& item) {
     const NetworkRule& rule = item.second;
-    return rule.effect != RuleEffect::kDelay && !rule.frame_filter &&
+    return (rule.effect == RuleEffect::kHold || rule.effect == RuleEffect::kRefuse) && !rule.frame_filter &&
            (rule.matches_route(first, second) || rule.matches_route(second, first));
   });
 }
@@ -152,6 +153,13 @@ Duration VirtualNetwork::draw_latency() {
   return scheduler_.get_random().draw_duration(kMinLatency, options_.max_latency);
 }
 
+Duration VirtualNetwork::draw_rule_delay(ConnectionId receiver, const Buffer& frame) {
+  if (const NetworkRule* rule = find_rule(RuleEffect::kDelay, receiver, frame)) return rule->delay;
+  const NetworkRule* rule = find_rule(RuleEffect::kLose, receiver, frame);
+  Random& random = scheduler_.get_random();
+  return rule != nullptr && random.draw_boolean(kLossPercent) ? random.draw_duration(1ms, rule->delay) : 0s;
+}
+
 const NetworkRule* VirtualNetwork::find_rule(RuleEffect effect, ConnectionId receiver, const Buffer& frame) {
   for (const auto& [id, rule] : rules_) {
     if (rule.effect != effect) continue;
@@ -200,9 +208,7 @@ void VirtualNetwork::transmit_packet(ConnectionId sender, Packet packet) {
 void VirtualNetwork::enqueue_packet(ConnectionId receiver, Packet packet) {
   Socket& socket = get_socket(receiver);
   if (socket.loop == nullptr) return;
-  packet.arrival_time = scheduler_.get_time() + draw_latency();
-  if (const NetworkRule* rule = find_rule(RuleEffect::kDelay, receiver, packet.frame))
-    packet.arrival_time += rule->delay;
+  packet.arrival_time = scheduler_.get_time() + draw_latency() + draw_rule_delay(receiver, packet.frame);
   if (!std::exchange(socket.is_polled, true)) socket.loop->poll_connection(receiver);
   socket.loop->request_iteration(packet.arrival_time);
   socket.incoming_packets.push_back(std::move(packet));

@@ -86,6 +86,7 @@ class VirtualNetwork {
 
   Socket& get_socket(ConnectionId connection) { return sockets_[to_underlying(connection)]; }
   Duration draw_latency();
+  Duration draw_rule_delay(ConnectionId receiver, const Buffer& frame);
   const NetworkRule* find_rule(RuleEffect effect, ConnectionId receiver, const Buffer& frame = {});
   bool is_held(ConnectionId receiver, const Packet& packet);
   void attempt_connection(ConnectionId connection, uint32_t thread_index);

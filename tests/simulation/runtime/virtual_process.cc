@@ -28,13 +28,12 @@ void VirtualProcess::crash(CrashKind kind) {
 
 void VirtualProcess::pause() {
   write_trace("pause {}", host_.address);
-  is_paused_ = true;
+  for (VirtualLoop& loop : loops_) loop.set_paused(true);
 }
 
 void VirtualProcess::resume() {
   write_trace("resume {}", host_.address);
-  is_paused_ = false;
-  wake_loops();
+  for (VirtualLoop& loop : loops_) loop.set_paused(false);
 }
 
 void VirtualProcess::set_iteration_duration(Duration duration) {
@@ -60,7 +59,7 @@ void VirtualProcess::set_clock_rate(int64_t rate_percent) {
 void VirtualProcess::end_faults() {
   if (iteration_duration_ != kDefaultIterationDuration) set_iteration_duration(kDefaultIterationDuration);
   if (clock_rate_percent_ != 100) set_clock_rate(100);
-  if (is_paused_) resume();
+  if (!is_running()) resume();
 }
 
 TimePoint VirtualProcess::get_local_time() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "runtime/virtual_loop.h"
@@ -26,7 +27,7 @@ class VirtualProcess {
   VirtualLoop& get_loop(uint32_t thread_index = 0) { return loops_[thread_index]; }
   [[nodiscard]] size_t get_loop_count() const { return loops_.size(); }
   [[nodiscard]] bool is_alive() const { return host_.process == this; }
-  [[nodiscard]] bool is_running() const { return is_alive() && !is_paused_; }
+  [[nodiscard]] bool is_running() const { return is_alive() && std::ranges::none_of(loops_, &VirtualLoop::is_paused); }
 
   void crash(CrashKind kind = CrashKind::kProcessExit);
   void pause();
@@ -49,7 +50,6 @@ class VirtualProcess {
   Scheduler& scheduler_;
   Host& host_;
   std::deque<VirtualLoop> loops_;
-  bool is_paused_ = false;
   Duration iteration_duration_ = kDefaultIterationDuration;
 
   // The local clock read `local_origin_` when the scheduler's read `scheduler_origin_`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/test_hooks.h"
 #include "scenarios/scenario.h"
 #include "workload/row_encoding.h"
@@ -86,6 +88,31 @@ TEST(Copy, TheEpochChangesAgainBeforeSyncEnds) {
     scenario.train_for(1ms);
     head.crash();
   });
+}
+
+/// Delivers a whole copy stream after its epoch has ended, and withholds the stream of the next epoch.
+void deliver_stale_stream(Scenario& scenario) {
+  const RuleId rule = scenario.hold_frames(match_frames(FrameType::kStreamBegin));
+  for (int count = 0; count < 2; ++count) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    head.crash();
+    scenario.wait_for_eviction(head);
+    scenario.train_for(10ms);
+  }
+  scenario.hold_frames([epoch = scenario.get_range().epoch](const Buffer& frame) {
+    return get_frame_type(frame) == FrameType::kStreamBegin && get_header<ChainHeader>(frame).epoch == epoch;
+  });
+  scenario.network.remove_rule(rule);
+  scenario.wait_for_delivery(match_frames(FrameType::kStreamEnd));
+  EXPECT_EQ(scenario.get_joiner().find_role(scenario.get_range())->get_phase(), ReplicaPhase::kCopying);
+}
+
+TEST(Copy, AJoinerIgnoresTheStreamOfAnEarlierEpoch) {
+  static const SimulationOptions kOptions{.cluster = {.range_count = 1, .limits = {}}};
+  run_scenario(kOptions, deliver_stale_stream);
+  set_seeded_bug("no_epoch_check");
+  EXPECT_NONFATAL_FAILURE(run_scenario(kOptions, deliver_stale_stream, 1), "kCopying");
+  set_seeded_bug("");
 }
 
 }  // namespace

@@ -44,10 +44,10 @@ size_t Scenario::count_applied_pushes(Worker& worker, TrackedRow* row) {
   return row->reads.back().pushes.size();
 }
 
-void run_scenario(const SimulationOptions& options, const std::function<void(Scenario&)>& script) {
+void run_scenario(const SimulationOptions& options, const std::function<void(Scenario&)>& script, uint64_t seed_count) {
   const char* traced_seed = std::getenv("CHAINPS_SEED");
   const uint64_t first_seed = traced_seed != nullptr ? std::stoull(traced_seed) : 1;
-  const uint64_t seed_count = traced_seed != nullptr || options.workload.worker_count > 100 ? 1 : 10;
+  if (traced_seed != nullptr) seed_count = 1;
   const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("replay: CHAINPS_SEED={} simulation_test --gtest_filter={}.{}", seed,

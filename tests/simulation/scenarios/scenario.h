@@ -38,8 +38,9 @@ class Scenario : public Simulation {
   size_t count_applied_pushes(Worker& worker, TrackedRow* row);
 };
 
-/// Runs `script` between Simulation::start() and Simulation::finish(), once for each of a few seeds.
+/// Runs `script` between Simulation::start() and Simulation::finish(), once for each of `seed_count` seeds.
 /// If the environment variable CHAINPS_SEED is set, runs and traces only that seed.
-void run_scenario(const SimulationOptions& options, const std::function<void(Scenario&)>& script);
+void run_scenario(const SimulationOptions& options, const std::function<void(Scenario&)>& script,
+                  uint64_t seed_count = 10);
 
 }  // namespace chainps::simulation

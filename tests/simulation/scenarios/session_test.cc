@@ -24,7 +24,7 @@ TrackedRows push_first_step(Scenario& scenario, Worker& worker) {
 
 TEST(Session, TwoThousandWorkersRetryAfterLosingTheirAcknowledgements) {
   const WorkloadOptions workload{.worker_count = 2000, .max_call_interval = 1000h, .operation_mask = kPushAndPullMask};
-  run_scenario({.cluster = {.range_count = 1}, .workload = workload, .checks_latency = true}, [](Scenario& scenario) {
+  const auto script = [](Scenario& scenario) {
     scenario.expect_progress();
     const RuleId rule = scenario.hold_frames(match_frames(FrameType::kReply));
     for (Worker* worker : scenario.workload.list_live_workers()) worker->push(scenario.workload.draw_rows_to_push());
@@ -34,7 +34,8 @@ TEST(Session, TwoThousandWorkersRetryAfterLosingTheirAcknowledgements) {
     scenario.network.remove_rule(rule);
     scenario.expect_progress();
     EXPECT_GE(take_probe_counts()["duplicate_fragment"], 2000);
-  });
+  };
+  run_scenario({.cluster = {.range_count = 1}, .workload = workload, .checks_latency = true}, script, 1);
 }
 
 TEST(Session, AnOldPushIsRetriedOnceAJoinerHasBecomeTheHead) {
@@ -162,14 +163,30 @@ TEST(Session, APushThatIsRefusedForMemoryAffectsNoLaterPush) {
     Worker& worker = scenario.open_worker("writer");
     const TrackedRows rows = push_first_step(scenario, worker);
     scenario.wait_for_success(worker.flush());
-    scenario.get_member(kHead).memory.set_limit_bytes(0);
-    scenario.workload.get_history().had_full_server = true;
+    scenario.exhaust_memory(scenario.get_member(kHead));
 
     const Call& refused_push = worker.push({scenario.create_row(0), rows[1]});
     const Call& later_push = worker.push(rows);
     EXPECT_EQ(scenario.wait_for_call(refused_push).code, StatusCode::kResourceExhausted);
     scenario.wait_for_success(later_push);
     EXPECT_EQ(scenario.count_applied_pushes(worker, rows[1]), 2);
+  });
+}
+
+TEST(Session, WithRangeAtomicityALateCommitOfARefusedPushHidesNoPushOfTheNextProcess) {
+  run_scenario({.workload = {.atomicity = Atomicity::kRange}}, [](Scenario& scenario) {
+    Worker& old_process = scenario.open_worker("writer");
+    scenario.exhaust_memory(scenario.get_member(kHead));
+    EXPECT_EQ(scenario.wait_for_call(old_process.push({scenario.create_row(0)})).code, StatusCode::kResourceExhausted);
+    hold_requests(scenario, old_process, Operation::kPull);
+    old_process.pull({scenario.create_row(0)});
+
+    Worker& new_process = scenario.open_worker("writer");
+    scenario.end_faults();
+    scenario.train_for(10ms);
+    TrackedRow* row = scenario.create_row(0);
+    scenario.wait_for_success(new_process.push({row}));
+    EXPECT_EQ(scenario.count_applied_pushes(new_process, row), 1);
   });
 }
 

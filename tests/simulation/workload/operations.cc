@@ -28,7 +28,7 @@ void create_scratch_table(Workload& workload, Worker& worker) {
   Random& random = workload.get_random();
   workload.create_table(worker,
                         {.name = kScratchTableName,
-                         .dim = static_cast<uint32_t>(random.draw_integer(1, 9)),
+                         .dim = static_cast<uint32_t>(random.draw_integer(1, workload.get_options().max_scratch_dim)),
                          .optimizer = random.draw_choice({Optimizer::make_sgd(0.1F), Optimizer::make_adagrad(0.1F),
                                                           Optimizer::make_adam(0.1F), Optimizer::make_ftrl(0.1F)}),
                          .initializer = Initializer::make_normal(0, 1)});

@@ -13,6 +13,7 @@ struct WorkloadOptions {
   uint32_t max_rows_per_call = 4;
   uint32_t max_pending_call_count = 3;  // Per worker.
   uint32_t new_row_percent = 10;
+  uint32_t max_scratch_dim = 9;
   Duration max_call_interval = 100ms;
   uint64_t operation_mask = UINT64_MAX;  // Bit i enables element i of list_operations().
   bool coalesce = true;

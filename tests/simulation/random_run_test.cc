@@ -1,0 +1,52 @@
+#include "random_run.h"
+
+#include <gtest/gtest.h>
+
+#include "base/test_hooks.h"
+#include "seed_sweep.h"
+
+namespace chainps::simulation {
+namespace {
+
+TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
+  const SweepResult result = sweep_seeds({.seed_count = 4000});
+  EXPECT_EQ(result.failures, decltype(result.failures){});
+  for (const char* probe :
+       {"aborted_fragment", "ambiguous_store_call", "broken_stream", "duplicate_fragment", "entry_from_successor",
+        "fenced_worker", "head_retry", "joiner_failure", "manager_writes_map_back", "owner_number_replaced",
+        "push_refused", "push_resent_after_recovery", "rebuild", "recovery_completed_push", "recovery_dropped_push",
+        "recovery_preempted", "relayed_reply", "row_created_during_copy", "unavailable_range"}) {
+    EXPECT_TRUE(result.probe_seed_counts.contains(probe)) << "no seed reached " << probe;
+  }
+}
+
+TEST(RandomRun, ASeedDeterminesEveryEvent) {
+  std::vector<uint64_t> event_hashes(100);
+  for (uint64_t seed = 0; seed < event_hashes.size(); ++seed) event_hashes[seed] = run_seed(seed);
+  EXPECT_NE(event_hashes[0], event_hashes[1]);
+  // Another thread and the reverse order give other heap addresses.
+  std::jthread([&] {
+    for (uint64_t seed = event_hashes.size(); seed-- > 0;)
+      EXPECT_EQ(run_seed(seed), event_hashes[seed]) << "seed " << seed;
+  }).join();
+}
+
+class SeededBug : public testing::TestWithParam<const char*> {
+  void SetUp() override { set_seeded_bug(GetParam()); }
+  void TearDown() override { set_seeded_bug(""); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Protocol, SeededBug,
+                         testing::Values("head_acknowledges_duplicate", "pull_straight_to_tail",
+                                         "stale_caught_up_report", "copy_without_sessions", "copy_without_fragments",
+                                         "no_duplicate_check", "no_ballot_check", "no_joiner_log",
+                                         "rebuild_keeps_stale_entry", "recovery_drops_staged_push", "partial_resolve",
+                                         "two_participants", "refusal_confirms_crash", "lose_update", "double_update"),
+                         [](const auto& test) { return test.param; });
+
+TEST_P(SeededBug, IsCaught) {
+  EXPECT_FALSE(sweep_seeds({.seed_count = 20'000, .max_failure_count = 1}).failures.empty());
+}
+
+}  // namespace
+}  // namespace chainps::simulation
