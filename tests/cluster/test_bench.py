@@ -1,0 +1,90 @@
+"""The bench's own features: its workload schema, fault injection, shards and clean-up."""
+
+import json
+import os
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import TIMEOUT_S, get_error, list_pids, run_chainps, wait_until, write_workload
+
+OPTIMIZERS = ["sgd", "adagrad", "rowwise_adagrad", "adam", "ftrl"]
+
+
+def run_bench(directory, *arguments, expect_success=True, **overrides):
+    workload = write_workload(directory / "workload.toml", **({"ranges": 8} | overrides))
+    run_chainps("bench", workload, "--report", directory / "report.json", *arguments, expect_success=expect_success)
+    return json.loads((directory / "report.json").read_text())
+
+
+def test_every_optimizer_layout_and_tensor_is_checked(tmp_path):
+    variants = [
+        {"dim": 1, "key_layout": "hashed"},
+        {"dim": 7, "key_layout": "strided"},
+        {"dim": 33, "hot_set_drift_s": 0.3},
+        {"dim": 64, "distribution": "uniform"},
+        {"dim": 1024, "zipf_exponent": 2.5},
+    ]
+    tables = [
+        {"name": optimizer, "optimizer": optimizer, "rows": 1000, "rows_per_step": 8} | variant
+        for optimizer, variant in zip(OPTIMIZERS, variants, strict=True)
+    ]
+    tensors = [{"name": f"dense_{optimizer}", "optimizer": optimizer, "size": 5003} for optimizer in OPTIMIZERS]
+    report = run_bench(tmp_path, tables=tables, tensors=tensors, phase="aligned", pull_delay_ms=3, coalesce=True)
+    assert report["checked_rows"] > 5000
+    assert report["checked_pushes"] == report["steps_completed"] > 0
+
+
+@pytest.mark.parametrize("action", ["kill", "restart", "pause", "isolate"])
+def test_fault_of_a_server_and_of_workers(tmp_path, action):
+    faults = [
+        {"at_s": 0.3, "action": action, "target": "tail"},
+        {"at_s": 0.5, "action": action, "target": "workers", "count": 2, "duration_s": 0.3},
+    ]
+    report = run_bench(tmp_path, spare_servers=1, duration_s=3, faults=faults)
+    server_fault, worker_fault = report["faults"]
+    assert report["healthy"] and report["evictions"] == 1
+    assert server_fault["repair_s"] > 0 and server_fault["copied_bytes"] > 0
+    assert worker_fault["victims"] == ["worker-0", "worker-1"]
+
+
+def test_fault_without_a_target_fails_the_run(tmp_path):
+    report = run_bench(tmp_path, expect_success=False, faults=[{"at_s": 0.5, "action": "kill", "target": "joiner"}])
+    (error,) = report["errors"]
+    assert "target = joiner" in error
+
+
+def test_shards_are_merged_and_checked_run_after_run(cluster, tmp_path):
+    cluster.start()
+    workload = cluster.write_workload(workers=5, duration_s=1)
+    histories = [tmp_path / f"workload-{index}.history" for index in range(2)]
+    for _ in range(2):
+        with ThreadPoolExecutor() as executor:
+            runs = [
+                executor.submit(cluster.run_command, "bench", workload, "--shard", shard, cwd=tmp_path)
+                for shard in ("0/2", "1/2")
+            ]
+        for run in runs:
+            run.result()
+        cluster.run_command("bench-check", histories[1], histories[0], "--shard", "0/2")
+        cluster.run_command("bench-check", *histories, "--report", tmp_path / "report.json")
+        assert json.loads((tmp_path / "report.json").read_text())["steps_due"] == 5 * 50
+    assert "each shard exactly once" in get_error("bench-check", histories[0], "--cluster", cluster.file)
+    histories[1].write_bytes(histories[1].read_bytes()[:-1])
+    assert f"{histories[1]} is damaged" in get_error("bench-check", *histories, "--cluster", cluster.file)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_no_process_outlives_the_bench(tmp_path, signal_number):
+    command = ["chainps", "bench", write_workload(tmp_path / "workload.toml", duration_s=TIMEOUT_S)]
+    with subprocess.Popen(
+        command, stderr=subprocess.PIPE, text=True, env=os.environ | {"TMPDIR": str(tmp_path)}
+    ) as bench:
+        assert any("steps/s" in line for line in bench.stderr)
+        assert len(list_pids(tmp_path)) > 10
+        bench.send_signal(signal_number)
+        assert bench.wait(TIMEOUT_S) != 0
+    wait_until(lambda: not list_pids(tmp_path))
+    if signal_number == signal.SIGINT:
+        assert [path.name for path in tmp_path.iterdir()] == ["workload.toml"]
