@@ -12,6 +12,11 @@ Joiner::Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog
       tail_(server.acquire_link(config, config.members.back(), LinkDirection::kUpstream)),
       echo_timer_(server.transport, [this] { send_echo(); }) {}
 
+ReplicaPhase Joiner::get_phase() const {
+  if (is_caught_up_) return ReplicaPhase::kCaughtUp;
+  return server_.map.has_crashed(config_.members.back()) ? ReplicaPhase::kSourceCrashed : ReplicaPhase::kCopying;
+}
+
 void Joiner::handle_link_frame(Link& link, Buffer frame) {
   if (&link != tail_.get()) return;
   if (get_frame_type(frame) == FrameType::kStreamBegin) {
@@ -49,6 +54,7 @@ void Joiner::continue_copy(const Buffer& frame) {
       log_->apply_entries(header.index, [](const Buffer&, const Outcome&) {});
       break;
     case FrameType::kStreamEnd:
+      if (get_phase() == ReplicaPhase::kSourceCrashed) break;
       state.tables.set_missing_rows(MissingRows::kCreate);
       is_caught_up_ = true;
       server_.report_timer.fire_within(0s);

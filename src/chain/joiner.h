@@ -13,9 +13,7 @@ class Joiner final : public Role {
   Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog& joiner_log);
 
   void handle_link_frame(Link& link, Buffer frame) override;
-  [[nodiscard]] ReplicaPhase get_phase() const override {
-    return is_caught_up_ ? ReplicaPhase::kCaughtUp : ReplicaPhase::kCopying;
-  }
+  [[nodiscard]] ReplicaPhase get_phase() const override;
   [[nodiscard]] RangeLog* get_log() const override { return log_.get(); }
   std::unique_ptr<RangeLog> release_log() override { return is_caught_up_ ? std::move(log_) : nullptr; }
 

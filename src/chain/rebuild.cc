@@ -31,7 +31,8 @@ RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& con
   }
   for (const ServerId source : sources) {
     if (source != server.id) {
-      request_segment(sources_.emplace_back(Source{server.acquire_link(config, source, LinkDirection::kDownstream)}));
+      request_segment(
+          sources_.emplace_back(Source{source, server.acquire_link(config, source, LinkDirection::kDownstream)}));
       continue;
     }
     for (auto segment = joiner_log.read_segment(0); !segment.entries.empty();
@@ -55,6 +56,7 @@ void RebuildTarget::handle_link_open(Link& link) {
 void RebuildTarget::handle_link_frame(Link& link, Buffer frame) {
   const auto source = std::ranges::find(sources_, &link, [](const Source& item) { return item.link.get(); });
   if (source == sources_.end() || get_frame_type(frame) != FrameType::kJoinerLogBatch || !standby_) return;
+  if (server_.map.has_crashed(source->server)) return;
   const Buffer segment = get_chain_body(frame);
   merge_segment(segment);
   source->next_segment_number = get_header<ChainHeader>(frame).index;
@@ -78,6 +80,9 @@ void RebuildTarget::merge_segment(const Buffer& segment) {
 }
 
 ReplicaPhase RebuildTarget::get_phase() const {
+  for (const Source& source : sources_) {
+    if (!source.is_finished && server_.map.has_crashed(source.server)) return ReplicaPhase::kSourceCrashed;
+  }
   if (!std::ranges::all_of(sources_, &Source::is_finished)) return ReplicaPhase::kCopying;
   const bool is_complete =
       standby_ && (entries_.empty() || entries_.rbegin()->first == standby_->get_applied_index() + entries_.size());

@@ -41,6 +41,7 @@ class RebuildTarget final : public Role {
 
  private:
   struct Source {
+    ServerId server{};
     std::shared_ptr<Link> link;
     uint64_t next_segment_number = 0;
     bool is_finished = false;

@@ -22,7 +22,7 @@ constexpr int kWorkingServerTimeoutFactor = 10;
 
 bool needs_decision(const ReplicaReport& report) {
   return report.phase == ReplicaPhase::kCaughtUp || report.phase == ReplicaPhase::kStreamBroken ||
-         report.phase == ReplicaPhase::kRebuildFailed;
+         report.phase == ReplicaPhase::kRebuildFailed || report.phase == ReplicaPhase::kSourceCrashed;
 }
 
 }  // namespace

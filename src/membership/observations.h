@@ -31,7 +31,7 @@ using PhaseReports = std::set<PhaseReport>;
 struct Observations {
   std::vector<ServerFailure> failures;
   std::vector<ServerInfo> candidates;  // Reachable servers that the map lacks or lists as evicted.
-  PhaseReports reports;                // Only kCaughtUp, kStreamBroken and kRebuildFailed.
+  PhaseReports reports;                // Only the phases that call for a decision.
 
   bool operator==(const Observations&) const = default;
 };

@@ -176,8 +176,10 @@ class RangePlanner {
 
   [[nodiscard]] bool is_lost(const RangeConfig& range) const {
     const auto may_be_alive = [&](ServerId server) { return !map_.has_crashed(server); };
+    // The end of a copy, or the report of it, may still be in flight, and workers treat a loss as final.
     const auto may_be_complete = [&](ServerId server) {
-      return may_be_alive(server) && (!map_.is_available(server) || has_reported(server, ReplicaPhase::kCaughtUp));
+      return may_be_alive(server) && !has_reported(server, ReplicaPhase::kSourceCrashed) &&
+             !has_reported(server, ReplicaPhase::kRebuildFailed);
     };
     const auto may_be_rebuilt = [&](const Standby& standby) {
       return plan_rebuild(range, standby, may_be_alive).has_value();

@@ -59,6 +59,7 @@ enum class ReplicaPhase : uint32_t {
   kCaughtUp,       // A joiner or rebuild target that may become a member of the next epoch.
   kStreamBroken,   // A tail that lost a joiner's stream. Only a new epoch resumes the range.
   kRebuildFailed,  // A rebuild target whose sources do not cover its log.
+  kSourceCrashed,  // A joiner or rebuild target that will never catch up in this epoch, whatever is still in flight.
 };
 
 struct ReplicaReport {

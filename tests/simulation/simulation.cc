@@ -51,9 +51,7 @@ void Simulation::finish() {
   if (cluster.is_repaired()) {
     read_final_state();
   } else {
-    record_probe("unavailable_range");
-    scheduler.run_for(2 * cluster.get_options().failure_timeout);
-    history.has_lost_range = true;
+    wait_for_loss_errors();
   }
   check_exactly_once(history);
   check_freshness(history);
@@ -168,6 +166,15 @@ void Simulation::wait_for_pending_calls() {
                          [](const Call* call) { return !call->status; });
   }
   for (const Call* call : calls) wait_for_call(*call);
+}
+
+void Simulation::wait_for_loss_errors() {
+  record_probe("unavailable_range");
+  workload.get_history().has_lost_range = true;
+  scheduler.run_for(kMaxCallDuration);
+  // A range whose servers died silently is not reported lost, because they may return.
+  const auto is_decided = [this](const RangeConfig& range) { return range.is_lost || cluster.is_repaired(range); };
+  if (std::ranges::all_of(cluster.get_map().ranges, is_decided)) wait_for_pending_calls();
 }
 
 void Simulation::read_final_state() {

@@ -67,6 +67,7 @@ class Simulation {
   bool may_stay_unavailable(const RangeConfig& range);
   void wait_for_idle_replicas();
   void wait_for_ranges(std::string_view description, const std::function<bool(const RangeConfig&)>& condition);
+  void wait_for_loss_errors();
   void read_final_state();
 
   bool checks_latency_;

@@ -4,16 +4,6 @@
 #include "ring/placement.h"
 
 namespace chainps::simulation {
-namespace {
-
-template <class T>
-T read_record(VirtualStore& store, const std::string& key) {
-  T value{};
-  throw_if_error(decode_record(key, {}, store.records[key], value));
-  return value;
-}
-
-}  // namespace
 
 SimulatedServer::SimulatedServer(VirtualNetwork& network, ServerNodeOptions options)
     : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count), info(options.info) {
@@ -130,15 +120,6 @@ bool Cluster::is_map_distributed() {
          std::ranges::all_of(servers_, [&](const auto& server) {
            return !server.is_alive() || std::ranges::all_of(server.nodes, has_map);
          });
-}
-
-bool Cluster::is_store_backed_up() {
-  if (!is_map_distributed() || read_record<ClusterMap>(store_, kMapKey).version > get_map().version) return false;
-  const RegistryVersion version{read_record<OwnerNumber>(store_, kOwnersKey),
-                                read_record<std::vector<CatalogChange>>(store_, get_catalog_page_key(0)).size()};
-  return std::ranges::all_of(list_live_servers(), [&](const SimulatedServer* server) {
-    return server->nodes.front().build_heartbeat().registry.includes(version);
-  });
 }
 
 bool Cluster::must_survive(const RangeConfig& range, const SimulatedServer* next_victim) {

@@ -72,8 +72,6 @@ class Cluster {
   bool is_repaired();
   /// Whether every live server thread and manager holds get_map().
   bool is_map_distributed();
-  /// Whether every live server holds the store's map, highest owner number and tables.
-  bool is_store_backed_up();
   /// Whether fewer than replica_count are dead, counting `next_victim`, of the servers that took part in `range` since
   /// it last had replica_count members.
   bool must_survive(const RangeConfig& range, const SimulatedServer* next_victim = nullptr);

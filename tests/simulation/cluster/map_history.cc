@@ -16,6 +16,9 @@ void MapHistory::record_map(const ClusterMap& map) {
     const RangeConfig* previous_range = previous_map.find_range(range.id);
     if (previous_range != nullptr && *previous_range == range) continue;
     if (Tracer::is_enabled()) write_trace("map {}: {}", map.version, describe_range(map, range));
+    if (previous_range != nullptr && previous_range->is_lost && !range.is_lost) {
+      throw Violation("false loss: {} had been reported lost", describe_range(map, range));
+    }
     const auto has_failed = [&](ServerId server) { return !map.is_available(server); };
     if (previous_range != nullptr && std::ranges::any_of(previous_range->joiners, has_failed))
       record_probe("joiner_failure");

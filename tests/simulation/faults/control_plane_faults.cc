@@ -1,4 +1,5 @@
 #include "faults/fault.h"
+#include "membership/stored_record.h"
 
 namespace chainps::simulation {
 namespace {
@@ -29,7 +30,9 @@ void roll_back_store(FaultContext& context) {
   VirtualStore& store = context.cluster.get_store();
   simulation.end_faults();
   simulation.scheduler.run_for(2 * kHeartbeatInterval);
-  if (!context.cluster.is_store_backed_up()) return;
+  if (store.records[kMapKey] != encode_record(context.cluster.get_map()) || !context.cluster.is_map_distributed())
+    return;
+  write_trace("roll back the store");
   store.restore_snapshot(context.random.draw_element(context.store_snapshots));
   store.is_available = false;
   simulation.scheduler.run_for(4 * kHeartbeatInterval);

@@ -90,6 +90,29 @@ TEST(Copy, TheEpochChangesAgainBeforeSyncEnds) {
   });
 }
 
+TEST(Copy, ARangeIsNotReportedLostWhileTheReportOfACaughtUpJoinerIsInFlight) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamBegin));
+    scenario.hold_frames(match_frames(FrameType::kServerHeartbeat));
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamEnd));
+    scenario.crash_members();
+    scenario.train_for(100ms);
+    EXPECT_FALSE(scenario.get_range().is_lost);
+    scenario.end_faults();
+    scenario.expect_progress();
+  });
+}
+
+TEST(Copy, ARangeIsReportedLostIfEveryMemberCrashesBeforeTheCopyEnds) {
+  run_scenario(kSlowCopy, [](Scenario& scenario) {
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
+    scenario.crash_members();
+    scenario.wait_until("the report of the loss", [&] { return scenario.get_range().is_lost; });
+  });
+}
+
 /// Delivers a whole copy stream after its epoch has ended, and withholds the stream of the next epoch.
 void deliver_stale_stream(Scenario& scenario) {
   const RuleId rule = scenario.hold_frames(match_frames(FrameType::kStreamBegin));

@@ -83,7 +83,7 @@ TEST(Crash, AStandbyIsRebuiltAfterBothOtherMembersDieDuringTheCopy) {
                  TrackedRow* row = scenario.create_row();
                  scenario.wait_for_success(worker.push({row}));
 
-                 for (const ServerId member : scenario.get_range().members) scenario.cluster.get_server(member).crash();
+                 scenario.crash_members();
                  standby.resume();
                  EXPECT_EQ(scenario.count_applied_pushes(worker, row), 1);
                  EXPECT_TRUE(take_probe_counts().contains("rebuild"));

@@ -30,6 +30,10 @@ void Scenario::expect_progress(Duration timeout) {
   }
 }
 
+void Scenario::crash_members() {
+  for (const ServerId member : get_range().members) cluster.get_server(member).crash();
+}
+
 RuleId Scenario::isolate_process(const VirtualProcess& process, RuleEffect effect) {
   return network.add_rule({.sources = {&process.get_host()}, .is_bidirectional = true, .effect = effect});
 }

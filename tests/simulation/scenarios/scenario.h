@@ -28,6 +28,7 @@ class Scenario : public Simulation {
   /// Throws a Violation unless every call of every live worker that is pending now ends within `timeout`.
   void expect_progress(Duration timeout = 2s);
 
+  void crash_members();
   RuleId isolate_process(const VirtualProcess& process, RuleEffect effect = RuleEffect::kHold);
   /// Stalls each connection from `source` to `destination` at its first matching frame, by default at once.
   RuleId hold_frames(const VirtualProcess& source, const VirtualProcess& destination, FrameFilter filter = {});
