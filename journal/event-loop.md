@@ -61,3 +61,21 @@ messages, not a faster loop. io_uring was not tried.
   never lengthen an iteration of a server's loop.
 - **What counts as local.** A tunnel or a container's port proxy looks like loopback at both ends. Both ends therefore
   authenticate the socket addresses that they see, and use TLS if these differ.
+
+## Timed polling under load
+
+The first assembled cluster completed only 61-75% of the standard load, although its servers showed 70% CPU. The rest
+was softirq time, which this kernel does not charge to a process. A profile put 20% of the servers' time in waking the
+receiver of each message. Single 4 s runs of the standard shape with a tenth of the rows, on a busy machine:
+
+| Variant | Steps completed | Server / worker CPU per pair, without softirq |
+|---|---|---|
+| Block in epoll | 82% | 92 / 75 us |
+| Clear `TCP_QUICKACK` before each read | 80% | 91 / 71 us |
+| Sleep 250 us before blocking (kept) | 100% | 71 / 62 us |
+| Both | 100% | 71 / 58 us |
+| Both, with 500 us | 100% | 71 / 58 us |
+
+A wrong guess: a median of 40 ms suggested delayed acknowledgements, but it was only the queue of a nearly saturated
+server; at half the load it is 2.7 ms. The loop sleeps only after a poll with several events, so a lone client waits for
+no timer.

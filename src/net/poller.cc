@@ -3,10 +3,20 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/check.h"
 
 namespace chainps {
+namespace {
+
+// Waking a thread that blocks in epoll costs an inter-processor interrupt per message. A busy loop therefore polls at a
+// fixed interval instead, which also batches its writes. A lightly loaded one blocks, and adds no latency.
+constexpr size_t kBusyEventCount = 4;
+constexpr int kSleepCountAfterBusyPoll = 8;
+constexpr Duration kPollingInterval = 250us;
+
+}  // namespace
 
 Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)), timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
   if (!epoll_ || !timer_) throw_errno("cannot create an event loop");
@@ -35,6 +45,17 @@ void Poller::set_events(int descriptor, uint64_t token, uint32_t events) {
 void Poller::remove_descriptor(int descriptor) { change_registration(EPOLL_CTL_DEL, descriptor, 0, 0); }
 
 std::span<const epoll_event> Poller::wait_until(TimePoint deadline) {
+  std::span events = poll_events(remaining_sleep_count_ > 0 ? TimePoint::min() : deadline);
+  if (const TimePoint now = TimePoint::clock::now(); events.empty() && remaining_sleep_count_ > 0 && deadline > now) {
+    --remaining_sleep_count_;
+    std::this_thread::sleep_for(std::min(deadline - now, kPollingInterval));
+    events = poll_events(TimePoint::min());
+  }
+  if (events.size() >= kBusyEventCount) remaining_sleep_count_ = kSleepCountAfterBusyPoll;
+  return events;
+}
+
+std::span<const epoll_event> Poller::poll_events(TimePoint deadline) {
   const TimePoint now = TimePoint::clock::now();
   const bool may_block = deadline > now;
   // A pending timer is never postponed: one early return is cheaper than a system call for each change of deadline.

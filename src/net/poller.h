@@ -34,7 +34,9 @@ class Poller {
 
  private:
   bool change_registration(int operation, int descriptor, uint64_t token, uint32_t events);
+  std::span<const epoll_event> poll_events(TimePoint deadline);
 
+  int remaining_sleep_count_ = 0;
   FileDescriptor epoll_;
   FileDescriptor timer_;
   TimePoint timer_deadline_;
