@@ -19,6 +19,9 @@
 #include "base/time.h"
 #include "base/units.h"
 
+// glibc's alias of clone. ThreadSanitizer intercepts clone as if it were fork, and so aborts with CLONE_VM.
+extern "C" decltype(clone) __clone;  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace chainps {
 namespace {
 
@@ -86,7 +89,7 @@ pid_t start_child(const ProcessSpec& spec, ProcessLifetime lifetime) {
   }
 
   std::vector<std::byte> stack(64 * kKiB);
-  const pid_t pid = clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
+  const pid_t pid = __clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
   const int error_number = pid < 0 ? errno : context.error_number;
   if (error_number == 0) return pid;
   if (pid > 0) waitpid(pid, nullptr, 0);
