@@ -11,6 +11,9 @@ function(chainps_add_precompiled_headers target)
 endfunction()
 
 function(chainps_use_precompiled_headers target headers_target)
+  if(CMAKE_DISABLE_PRECOMPILE_HEADERS)
+    return()
+  endif()
   target_precompile_headers(${target} REUSE_FROM ${headers_target})
   # Executables default to -fPIE, with which GCC rejects headers that were precompiled with -fPIC.
   target_compile_options(${target} PRIVATE -fPIC)

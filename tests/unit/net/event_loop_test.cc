@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "network_fixture.h"
 
 namespace chainps {
