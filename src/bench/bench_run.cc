@@ -47,10 +47,12 @@ TimePoint BenchRun::start_workers(const Workload& workload) {
   injector_.reset();
   workers_.reset();
   spec_.workload_text = workload.text;
-  workers_.emplace(state_.emplace(spec_), WorkerPoolOptions{.cluster_file = testbed_.get_cluster_file(),
-                                                            .log_file = testbed_.get_log_directory() / "workers.log",
-                                                            .shard = shard_,
-                                                            .cpus = testbed_.get_worker_cpus()});
+  workers_.emplace(state_.emplace(spec_),
+                   WorkerPoolOptions{.cluster_file = testbed_.get_cluster_file(),
+                                     .log_file = testbed_.get_log_directory() / "workers.log",
+                                     .shard = shard_,
+                                     .cpus = testbed_.get_worker_cpus(),
+                                     .is_cluster_local = testbed_.get_local_cluster() != nullptr});
   workers_->start_processes();
   if (shard_.count > 1) wait_for_shards(client_, spec_, shard_);
   const TimePoint start_time = get_current_time() + kStartDelay;

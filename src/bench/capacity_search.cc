@@ -14,7 +14,7 @@ constexpr double kMinCompletedFraction = 0.99;
 constexpr double kProbeSeconds = 2;
 constexpr double kPrecision = 1.02;
 constexpr int kMaxProbeCount = 20;
-constexpr int kMaxFullRunCount = 6;
+constexpr int kMaxFullRunCount = 8;
 constexpr double kMinIntervalMs = 0.01;
 constexpr double kMaxStepsPerThreadSecond = 50'000;
 
@@ -85,13 +85,14 @@ History run_at_capacity(BenchRun& run, const Workload& workload) try {
   });
   for (int count = 1;; ++count) {
     History history = run.run_load(change_timing(workload, interval_ms, workload.duration_s));
-    if (judge_load(history).is_sustained) return history;
+    const ProbeResult result = judge_load(history);
+    if (result.is_sustained) return history;
     // A fault may leave the cluster changed, so a run with faults is not repeated.
     if (count == kMaxFullRunCount || !workload.faults.empty()) {
       history.errors.push_back(fmt::format("the full run did not sustain step_interval_ms = {:.3f}", interval_ms));
       return history;
     }
-    interval_ms *= std::pow(kPrecision, 2 * count);
+    interval_ms *= std::pow(kPrecision, 2 * count) / std::max(result.completed_fraction, 0.5);
   }
 } catch (FailedLoad& failure) {
   return std::move(failure.history);

@@ -14,6 +14,8 @@ namespace {
 
 /// How long a fault waits for its target to appear.
 constexpr double kTargetTimeoutSeconds = 3;
+/// A random schedule that has waited this long for a repair fails the run.
+constexpr double kRecoveryTimeoutSeconds = 60;
 
 bool is_repaired(const StatusResponse& status, const StatusResponse& initial_status) {
   const auto count_live_servers = [](const StatusResponse& snapshot) {
@@ -58,6 +60,12 @@ Duration FaultInjector::advance() {
 
 void FaultInjector::finish() {
   advance();
+  if (!pending_faults_.empty() && pending_faults_[0].waits_for_repair) {
+    const double blocked_s = std::max(pending_faults_[0].at_s, records_.empty() ? 0 : records_.back().fault.at_s);
+    if (blocked_s + kRecoveryTimeoutSeconds < workload_.duration_s) {
+      errors_.push_back(fmt::format("random faults stopped at {:.0f} s: the cluster did not recover", blocked_s));
+    }
+  }
   for (const Fault& fault : std::exchange(pending_faults_, {})) record_missing_target(fault);
   victims_.remove_if([&](const Victim& victim) {
     if (victim.fault.is_permanent() && !victim.victim_index) return false;

@@ -54,7 +54,9 @@ size_t WorkerPool::count_shared_processes(size_t worker_count) const {
   // Half of the descriptors are left for reconnecting.
   const size_t connection_count = workload.range_count + 1;
   const size_t max_per_process = std::max<size_t>(1, sysconf(_SC_OPEN_MAX) / 2 / connection_count);
-  return std::clamp(options_.cpus.size() / 2, divide_workers(max_per_process), worker_count);
+  // On one machine, a server pays for waking an idle worker thread, so few busy ones distort the result least.
+  const size_t preferred_count = options_.cpus.size() / (options_.is_cluster_local ? 4 : 1);
+  return std::clamp(preferred_count, divide_workers(max_per_process), worker_count);
 }
 
 void WorkerPool::start_processes() {
@@ -71,10 +73,10 @@ void WorkerPool::start_processes() {
 void WorkerPool::start_process(size_t process_index) {
   const std::scoped_lock lock(mutex_);
   Process& process = processes_[process_index];
-  ProcessSpec spec{
-      .arguments = {fmt::format("/proc/{}/exe", getpid()), kWorkerCommand, options_.cluster_file, run_.get_path()},
-      .log_file = options_.log_file,
-      .cpus = options_.cpus};
+  ProcessSpec spec{.arguments = {std::filesystem::read_symlink("/proc/self/exe"), kWorkerCommand, options_.cluster_file,
+                                 run_.get_path()},
+                   .log_file = options_.log_file,
+                   .cpus = options_.cpus};
   for (const uint32_t worker : process.workers) spec.arguments.push_back(std::to_string(worker));
   wait_for_exit(process.id);  // The shared state allows one writer.
   process.id = spawn_process(spec, ProcessLifetime::kEndsWithCaller);

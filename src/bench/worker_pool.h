@@ -15,6 +15,7 @@ struct WorkerPoolOptions {
   std::filesystem::path log_file;
   Shard shard;
   std::vector<int> cpus;
+  bool is_cluster_local = false;
 };
 
 /// The worker processes of one shard. They end with the pool, or with this process. Thread-safe.

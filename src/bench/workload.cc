@@ -131,8 +131,13 @@ Workload parse_workload(const std::string& text, std::string_view source_name) {
   for (TomlReader& table : reader.read_tables("tables")) workload.tables.push_back(read_table(table, workload));
   for (TomlReader& tensor : reader.read_tables("tensors")) workload.tables.push_back(read_tensor(tensor, workload));
   const double fault_interval_s = reader.read_float("random_fault_interval_s", 0.5, kMaxSeconds, 0);
-  if (fault_interval_s > 0) workload.faults = generate_random_faults(workload, fault_interval_s);
   for (TomlReader& fault : reader.read_tables("faults")) workload.faults.push_back(read_fault(fault, workload));
+  if (fault_interval_s > 0) {
+    if (!workload.faults.empty())
+      reader.reject_value("random_fault_interval_s",
+                          "cannot be combined with [[faults]], which --set 'faults=[]' removes");
+    workload.faults = generate_random_faults(workload, fault_interval_s);
+  }
   reader.reject_unknown_keys();
   if (workload.tables.empty()) {
     throw_error(StatusCode::kInvalidArgument, "{}: needs at least one [[tables]] or [[tensors]] entry", source_name);

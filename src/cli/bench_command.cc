@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include <fstream>
 #include <memory>
 #include <sstream>
 
@@ -67,7 +68,9 @@ void create_parent_directory(const std::filesystem::path& file) {
 
 void publish_report(const bench::Report& report, const std::filesystem::path& report_file) {
   fmt::print("{}", bench::format_summary(report));
-  if (!report_file.empty()) write_file_atomically(report_file, report.dump(2) + "\n");
+  if (!report_file.empty() && !(std::ofstream(report_file) << report.dump(2) << '\n' << std::flush)) {
+    throw_errno("cannot write {}", report_file.string());
+  }
   if (!bench::is_successful(report)) throw CLI::RuntimeError(1);
 }
 

@@ -176,7 +176,8 @@ TEST_P(HotRow, StaysExactAndRaisesNoFalseAlarm) {
   expect_violations(*model.observe_rows(), false, false);
 }
 
-INSTANTIATE_TEST_SUITE_P(Optimizers, HotRow, kOptimizers);
+INSTANTIATE_TEST_SUITE_P(KindsOfCounter, HotRow,
+                         testing::Values(OptimizerKind::kSgd, OptimizerKind::kRowWiseAdagrad, OptimizerKind::kFtrl));
 
 TEST(TablePlan, AWorkerRereadsARowOfALargeUniformTable) {
   const Model model({.name = "item", .row_count = 250'000'000, .dim = 4, .rows_per_step = 8, .prefill = false},
