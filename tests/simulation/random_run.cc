@@ -102,7 +102,7 @@ void inject_arbitrary_faults(FaultContext& context) {
   }
   uint64_t fault_mask = random.draw_bits();
   if (random.draw_boolean()) fault_mask &= random.draw_bits();
-  for (uint32_t count = random.draw_choice({4, 8, 12, 24}); count > 0; --count) {
+  for (uint32_t count = random.draw_boolean(1) ? 100 : random.draw_choice({4, 8, 12, 24}); count > 0; --count) {
     context.store_snapshots.push_back(context.cluster.get_store().records);
     wait_for_next_fault(context);
     const Fault& fault = random.draw_weighted_element(faults, fault_mask);

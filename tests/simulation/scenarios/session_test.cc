@@ -99,6 +99,19 @@ TEST(Session, AManagerCompletesTheFullyStagedPushOfASilentWorker) {
   });
 }
 
+TEST(Session, ASyncFailsOnceALostRangePreventsTheRecoveryThatItAwaits) {
+  run_scenario({}, [](Scenario& scenario) {
+    Worker& reader = scenario.open_worker("reader");
+    Worker& worker = scenario.open_worker("writer");
+    scenario.wait_for_success(worker.push({scenario.create_row(2)}));
+    worker.crash(CrashKind::kPowerLoss);
+    const Call& sync = reader.sync();
+    scenario.train_for(100ms);
+    scenario.crash_members();
+    EXPECT_EQ(scenario.wait_for_call(sync).code, StatusCode::kDataLoss);
+  });
+}
+
 TEST(Session, AWorkerDiesDuringRecovery) {
   for (const Operation operation : {Operation::kFence, Operation::kResolve}) {
     run_scenario({}, [operation](Scenario& scenario) {
