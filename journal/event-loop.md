@@ -64,11 +64,11 @@ messages, not a faster loop. io_uring was not tried.
 
 ## Timed polling under load
 
-The first assembled cluster completed only 61-75% of the standard load, although its servers showed 70% CPU. The rest
-was softirq time, which this kernel does not charge to a process. A profile put 20% of the servers' time in waking the
+The first assembled cluster completed only 61-75% of the standard load, although its servers showed 70% CPU.
+A profile put 20% of the servers' time in waking the
 receiver of each message. Single 4 s runs of the standard shape with a tenth of the rows, on a busy machine:
 
-| Variant | Steps completed | Server / worker CPU per pair, without softirq |
+| Variant | Steps completed | Server / worker CPU per pair |
 |---|---|---|
 | Block in epoll | 82% | 92 / 75 us |
 | Clear `TCP_QUICKACK` before each read | 80% | 91 / 71 us |
@@ -76,6 +76,19 @@ receiver of each message. Single 4 s runs of the standard shape with a tenth of 
 | Both | 100% | 71 / 58 us |
 | Both, with 500 us | 100% | 71 / 58 us |
 
-A wrong guess: a median of 40 ms suggested delayed acknowledgements, but it was only the queue of a nearly saturated
-server; at half the load it is 2.7 ms. The loop sleeps only after a poll with several events, so a lone client waits for
-no timer.
+The loop sleeps only after a poll with several events, so a lone client waits for no timer.
+
+## Priority for chain links made the ring unstable
+
+Even then the median push took 40 ms at 75% server CPU. Two guesses were wrong: delayed acknowledgements (at half the
+load the median was 2.7 ms), and softirq time missing from the CPU figure (a saturated bare chain shows 97%).
+
+The cause was the input budget: 2 MiB per chain link against 32 client events. A server with a backlog as a tail barely
+read its own clients, so the tails of its ranges idled, and then sent it more. Rybko and Stolyar described this for
+queueing networks with a cycle: priority for later stages is unstable below full utilization. Single 4 s runs with 2,000
+workers at 10,000 pairs/s per server, on a quiet machine:
+
+| Link budget, client events | Push p50 / p99 |
+|---|---|
+| 2 MiB, 32 | 36 / 49 ms |
+| 256 KiB, 128 (kept) | 2.8 / 7.0 ms |

@@ -5,11 +5,10 @@
 namespace chainps {
 namespace {
 
-// Input budgets of one iteration. A chain link may read more than all clients together, so that under overload the
-// requests that a head has admitted drain faster than new ones enter.
-constexpr size_t kClientBudgetBytes = 256 * kKiB;
+// Input budgets of one iteration. A chain link gets no larger one: a server that favoured its work as a tail would
+// starve the tails of the ranges that it heads, and the ring would alternate between idle and overloaded servers.
+constexpr size_t kConnectionBudgetBytes = 256 * kKiB;
 constexpr size_t kAllClientsBudgetBytes = 1 * kMiB;
-constexpr size_t kChainLinkBudgetBytes = 2 * kMiB;
 
 std::mt19937_64 create_random_engine() {
   const Secret entropy = generate_secret();
@@ -81,8 +80,8 @@ size_t EventLoop::serve_connection(ConnectionId id, uint32_t events) {
   if (events == EPOLLOUT) return 0;
   try {
     const std::shared_ptr connection = entry->second;
-    if (!connection->is_chain_link()) return connection->receive_frames(kClientBudgetBytes);
-    connection->receive_frames(kChainLinkBudgetBytes);
+    const size_t byte_count = connection->receive_frames(kConnectionBudgetBytes);
+    if (!connection->is_chain_link()) return byte_count;
   } catch (const ConnectionFailure& failure) {
     // An open connection that times out after a firewall's ICMP error reports ECONNREFUSED too.
     const bool is_refused = failure.get_reason() == CloseReason::kRefused;

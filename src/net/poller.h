@@ -14,8 +14,8 @@ namespace chainps {
 /// Level-triggered epoll with a deadline of nanosecond resolution. An event's `data.u64` is its descriptor's token.
 class Poller {
  public:
-  /// Keeps a saturated loop iteration under 1 ms. Larger batches save no CPU time.
-  static constexpr size_t kMaxEvents = 32;
+  /// Bounds the client input of a saturated loop iteration to about 1 ms.
+  static constexpr size_t kMaxEvents = 128;
   /// Marks events whose only purpose is to end a wait.
   static constexpr uint64_t kWakeupToken = 0;
 
