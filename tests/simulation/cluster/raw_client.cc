@@ -1,5 +1,6 @@
 #include "cluster/raw_client.h"
 
+#include "wire/admin_messages.h"
 #include "wire/codec.h"
 #include "wire/control_messages.h"
 
@@ -20,6 +21,10 @@ std::optional<ReplyCode> RawClient::call_head(const ClusterMap& map, const Range
   scheduler_.run_until([this] { return reply_code_.has_value(); }, kReplyTimeout);
   loop.close_connection(connection);
   return std::exchange(reply_code_, std::nullopt);
+}
+
+void RawClient::request_status(const std::string& manager_address) {
+  get_loop().send_frame(get_loop().open_connection({manager_address}, *this), encode_message(StatusRequest{}));
 }
 
 void RawClient::handle_frame(ConnectionId /*connection*/, Buffer frame) {

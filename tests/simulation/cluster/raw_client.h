@@ -18,6 +18,8 @@ class RawClient final : public VirtualProcess, private ConnectionHandler {
 
   /// Sends `request` to the head of `range` in `map`, and runs the simulation until the reply or kReplyTimeout.
   std::optional<ReplyCode> call_head(const ClusterMap& map, const RangeConfig& range, const Buffer& request);
+  /// Ignores the response.
+  void request_status(const std::string& manager_address);
 
  private:
   void handle_frame(ConnectionId connection, Buffer frame) override;

@@ -39,13 +39,20 @@ void roll_back_store(FaultContext& context) {
   store.is_available = true;
 }
 
+/// A manager must be able to describe any state without crashing.
+void request_status(FaultContext& context) {
+  for (const std::string& address : context.cluster.get_manager_addresses())
+    context.simulation.raw_client.request_status(address);
+}
+
 }  // namespace
 
 std::vector<Fault> list_control_plane_faults() {
   return {{"crash_managers", 5, crash_managers},
           {"stop_store", 2, stop_store},
           {"time_out_store_calls", 3, time_out_store_calls},
-          {"roll_back_store", 3, roll_back_store}};
+          {"roll_back_store", 3, roll_back_store},
+          {"request_status", 4, request_status}};
 }
 
 }  // namespace chainps::simulation

@@ -25,7 +25,17 @@ void duplicate_worker(FaultContext& context) {
   if (const Worker* worker = context.draw_worker()) start_training_worker(context, worker->get_record().name);
 }
 
-void start_anonymous_worker(FaultContext& context) { start_training_worker(context, ""); }
+/// The second worker opens and closes while the first is still opening, which invalidates the first's owner number.
+void start_anonymous_workers(FaultContext& context) {
+  Simulation& simulation = context.simulation;
+  Worker& first_worker = simulation.workload.start_worker("");
+  simulation.workload.start_training(first_worker);
+  context.add_temporary_rule(
+      {.sources = {&first_worker.get_host()}, .destinations = {&context.draw_server().get_host()}});
+  simulation.scheduler.run_for(10ms);
+  Worker& second_worker = simulation.workload.start_worker("");
+  if (simulation.scheduler.run_until([&] { return second_worker.is_open(); }, 100ms)) second_worker.close();
+}
 
 void replace_worker(FaultContext& context) {
   Worker* worker = context.draw_worker();
@@ -48,7 +58,7 @@ void disconnect_worker(FaultContext& context) {
 std::vector<Fault> list_worker_faults() {
   return {{"crash_worker", 10, crash_worker},
           {"duplicate_worker", 5, duplicate_worker},
-          {"start_anonymous_worker", 3, start_anonymous_worker},
+          {"start_anonymous_workers", 3, start_anonymous_workers},
           {"replace_worker", 4, replace_worker},
           {"disconnect_worker", 6, disconnect_worker}};
 }
