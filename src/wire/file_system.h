@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "chainps/status.h"
+
+// All that protocol code sees of a disk. No method blocks. Callbacks run on the caller's event loop, never from inside
+// a call. Operations on one path take effect in order. Errors name the path.
+namespace chainps {
+
+/// A file that is written sequentially. Destroying it cancels its callbacks, and may drop the bytes not yet synced.
+class OutputFile {
+ public:
+  virtual ~OutputFile() = default;
+
+  /// Queues `bytes` without copying them. The caller must not modify them afterwards.
+  virtual void append_bytes(Buffer bytes) = 0;
+  /// Calls back once the file's name and all bytes appended so far survive a power loss. After a failed write or
+  /// sync, every later sync fails too.
+  virtual void sync_bytes(std::function<void(const Status&)> callback) = 0;
+  /// The appended bytes that still wait for the disk. It drains without a sync.
+  [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
+};
+
+/// Destroying it cancels its callbacks.
+class InputFile {
+ public:
+  virtual ~InputFile() = default;
+
+  /// Reads the next bytes, as many as the implementation chooses. They are empty at the end of the file.
+  virtual void read_bytes(std::function<void(const Status&, Buffer)> callback) = 0;
+};
+
+/// Outlives its files. Destroying it cancels all callbacks.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  /// Also creates the missing parent directories. The first sync fails if `path` already existed.
+  virtual std::unique_ptr<OutputFile> create_file(const std::string& path) = 0;
+  virtual std::unique_ptr<InputFile> open_file(const std::string& path) = 0;
+  /// Best effort: the file may reappear after a power loss.
+  virtual void remove_file(const std::string& path) = 0;
+  /// Calls back with the sorted names of the entries. A missing directory has none.
+  virtual void list_directory(const std::string& path,
+                              std::function<void(const Status&, std::vector<std::string>)> callback) = 0;
+};
+
+}  // namespace chainps
