@@ -45,6 +45,37 @@ std::string read_file(const std::filesystem::path& path) {
   return content;
 }
 
+Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
+                       size_t byte_count) {
+  const Buffer bytes = Buffer::allocate(byte_count);
+  size_t read_bytes = 0;
+  while (read_bytes < byte_count) {
+    const auto position = static_cast<off_t>(offset + read_bytes);
+    const ssize_t size =
+        TEMP_FAILURE_RETRY(pread(file.get(), bytes.data() + read_bytes, byte_count - read_bytes, position));
+    if (size < 0) throw_errno("cannot read {}", path.native());
+    if (size == 0) break;
+    read_bytes += size;
+  }
+  return bytes.slice(0, read_bytes);
+}
+
+void write_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
+                      std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (size < 0) throw_errno("cannot write {}", path.native());
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+}
+
+void create_parent_directories(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path.parent_path(), error);
+  if (error) throw_error(StatusCode::kIoError, "cannot create {}: {}", path.parent_path().native(), error.message());
+}
+
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode) {
   std::string temporary_path = path.native() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));

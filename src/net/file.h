@@ -9,6 +9,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/buffer.h"
 #include "base/log.h"
 
 namespace chainps {
@@ -48,6 +49,12 @@ inline constexpr mode_t kPrivateFileMode = 0600;
 /// open(2) with O_CLOEXEC.
 FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mode = kPublicFileMode);
 std::string read_file(const std::filesystem::path& path);
+/// Returns fewer than `byte_count` bytes only at the end of the file.
+Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
+                       size_t byte_count);
+void write_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
+                      std::span<const std::byte> bytes);
+void create_parent_directories(const std::filesystem::path& path);
 /// After a crash or a power loss, `path` has either its old content or `content`. Returns once `content` is durable.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode = kPublicFileMode);
 

@@ -22,7 +22,7 @@ class OutputFile {
   /// Calls back once the file's name and all bytes appended so far survive a power loss. After a failed write or
   /// sync, every later sync fails too.
   virtual void sync_bytes(std::function<void(const Status&)> callback) = 0;
-  /// The appended bytes that still wait for the disk. It drains without a sync.
+  /// The appended bytes that wait for the disk, apart from a small batch. It drains without a sync.
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
 };
 
@@ -43,7 +43,9 @@ class FileSystem {
   /// Also creates the missing parent directories. The first sync fails if `path` already existed.
   virtual std::unique_ptr<OutputFile> create_file(const std::string& path) = 0;
   virtual std::unique_ptr<InputFile> open_file(const std::string& path) = 0;
-  /// Best effort: the file may reappear after a power loss.
+  /// Calls back once `content` is durable. After a power loss, `path` has either its old content or the new one.
+  virtual void replace_file(const std::string& path, Buffer content, std::function<void(const Status&)> callback) = 0;
+  /// Also removes an empty directory. Best effort: the file may reappear after a power loss.
   virtual void remove_file(const std::string& path) = 0;
   /// Calls back with the sorted names of the entries. A missing directory has none.
   virtual void list_directory(const std::string& path,

@@ -1,0 +1,74 @@
+#include "net/direct_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+namespace chainps {
+namespace {
+
+constexpr size_t kDiskBlockBytes = 4 * kKiB;
+
+std::span<std::byte> get_aligned_buffer() {
+  struct alignas(kDiskBlockBytes) AlignedBytes : std::array<std::byte, kMiB> {};
+  thread_local const auto bytes = std::make_unique<AlignedBytes>();
+  return {bytes->data(), bytes->size()};
+}
+
+}  // namespace
+
+DirectFile::DirectFile(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
+  create_parent_directories(path_);
+  file_ = open_file(path_, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode);
+  fcntl(file_.get(), F_SETFL, O_DIRECT);  // A file system that refuses it gets the same writes, buffered.
+}
+
+void DirectFile::append_buffers(std::span<const Buffer> buffers) {
+  const std::span<std::byte> aligned = get_aligned_buffer();
+  size_t used_bytes = std::ranges::copy(partial_block_, aligned.data()).out - aligned.data();
+  for (Buffer buffer : buffers) {
+    while (!buffer.empty()) {
+      const size_t byte_count = std::min(buffer.size(), aligned.size() - used_bytes);
+      std::copy_n(buffer.data(), byte_count, aligned.data() + used_bytes);
+      buffer.remove_prefix(byte_count);
+      used_bytes += byte_count;
+      if (used_bytes < aligned.size()) continue;
+      write_blocks(aligned.data(), used_bytes);
+      offset_ += std::exchange(used_bytes, 0);
+    }
+  }
+  const size_t whole_block_bytes = used_bytes - used_bytes % kDiskBlockBytes;
+  write_blocks(aligned.data(), whole_block_bytes);
+  offset_ += whole_block_bytes;
+  partial_block_.assign(aligned.data() + whole_block_bytes, aligned.data() + used_bytes);
+}
+
+void DirectFile::sync_file() {
+  if (!partial_block_.empty()) {
+    const std::span<std::byte> block = get_aligned_buffer().first(kDiskBlockBytes);
+    std::fill(std::ranges::copy(partial_block_, block.begin()).out, block.end(), std::byte{0});
+    write_blocks(block.data(), block.size());
+    if (ftruncate(file_.get(), static_cast<off_t>(offset_ + partial_block_.size())) != 0) {
+      throw_errno("cannot truncate {}", path_.native());
+    }
+  }
+  if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
+  if (!std::exchange(is_name_durable_, true)) sync_directories();
+}
+
+void DirectFile::write_blocks(const std::byte* blocks, size_t byte_count) const {
+  write_file_range(file_, path_, offset_, {blocks, byte_count});
+}
+
+// Any ancestor may be new, and the thread or process that created it may not have synced it yet.
+void DirectFile::sync_directories() const {
+  for (auto path = path_.parent_path(); access(path.c_str(), R_OK | W_OK) == 0; path = path.parent_path()) {
+    if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("cannot sync directory {}", path.native());
+    if (!path.has_relative_path()) break;
+  }
+}
+
+}  // namespace chainps

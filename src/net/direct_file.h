@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "net/file.h"
+
+namespace chainps {
+
+/// A new file that is appended to with O_DIRECT, so that it fills neither the page cache nor the writeback queue.
+/// The methods block, and throw an Error that names the path.
+class DirectFile {
+ public:
+  /// Creates the missing parent directories too. `path` must not exist.
+  explicit DirectFile(const std::filesystem::path& path);
+
+  void append_buffers(std::span<const Buffer> buffers);
+  /// Makes the content and the name durable.
+  void sync_file();
+
+ private:
+  void write_blocks(const std::byte* blocks, size_t byte_count) const;
+  void sync_directories() const;
+
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  uint64_t offset_ = 0;                   // Of `partial_block_`.
+  std::vector<std::byte> partial_block_;  // The end of the content.
+  bool is_name_durable_ = false;
+};
+
+}  // namespace chainps

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "runtime/virtual_loop.h"
+#include "wire/file_system.h"
+
+namespace chainps::simulation {
+
+/// The files and the faults of one disk. It outlives the processes that use it.
+struct VirtualDisk {
+  struct File {
+    std::vector<std::byte> content;
+    size_t synced_bytes = 0;
+    bool is_name_synced = false;
+  };
+
+  /// Drops, truncates or corrupts what was not synced. Crash the processes that use the disk first.
+  void lose_power(Random& random);
+  [[nodiscard]] size_t count_used_bytes() const;
+
+  std::map<std::string, std::shared_ptr<File>> files;  // By path.
+  size_t capacity_bytes = SIZE_MAX;
+  Duration min_latency = 50us;
+  Duration max_latency = 2ms;
+};
+
+/// One thread's access to a VirtualDisk. Operations on different paths are reordered, and a crash cancels them.
+class VirtualFileSystem final : public FileSystem {
+ public:
+  VirtualFileSystem(VirtualDisk& disk, Scheduler& scheduler, VirtualLoop& loop)
+      : disk_(disk), scheduler_(scheduler), loop_(loop) {}
+
+  std::unique_ptr<OutputFile> create_file(const std::string& path) override;
+  std::unique_ptr<InputFile> open_file(const std::string& path) override;
+  void replace_file(const std::string& path, Buffer content, std::function<void(const Status&)> callback) override;
+  void remove_file(const std::string& path) override;
+  void list_directory(const std::string& path,
+                      std::function<void(const Status&, std::vector<std::string>)> callback) override;
+
+ private:
+  class Output;
+  class Input;
+
+  void schedule_operation(const std::string& path, Task operation);
+  [[nodiscard]] Status check_capacity(const std::string& path, size_t byte_count) const;
+
+  VirtualDisk& disk_;
+  Scheduler& scheduler_;
+  VirtualLoop& loop_;
+  std::map<std::string, TimePoint> last_operation_times_;
+};
+
+}  // namespace chainps::simulation
