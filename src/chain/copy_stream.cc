@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "chain/stream_messages.h"
 
 namespace chainps {
 namespace {
@@ -36,18 +37,10 @@ void CopyStream::advance_stream() {
 }
 
 void CopyStream::send_snapshot() {
-  const RangeState& state = log_.get_state();
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
   initial_last_index_ = log_.get_last_index();
-  compensated_bytes_ = state.tables.get_created_bytes();
-
-  const RangeSnapshot snapshot = state.take_snapshot();
-  Buffer message = messages_.allocate_message(FrameType::kStreamBegin, sent_index_, get_encoded_size(snapshot));
-  encode_value(snapshot, get_chain_body(message).data());
-  link_->send_frame(std::move(message));
-  for (const Buffer& fragment : state.sessions.list_fragments()) {
-    link_->send_frame(messages_.build_message(FrameType::kStreamFragment, 0, fragment.get_bytes()));
-  }
+  compensated_bytes_ = log_.get_state().tables.get_created_bytes();
+  for (Buffer& message : build_snapshot_messages(messages_, log_)) link_->send_frame(std::move(message));
 }
 
 void CopyStream::send_entries() {
@@ -80,10 +73,7 @@ void CopyStream::send_rows() {
 size_t CopyStream::send_chunk(size_t byte_limit) {
   const auto chunk = scan_.take_chunk(log_.get_state().tables, byte_limit);
   if (!chunk) return 0;
-  Buffer message = messages_.allocate_message(FrameType::kStreamChunk, sent_chunk_number_, chunk->get_byte_count());
-  get_header<ChainHeader>(message).table = chunk->table;
-  chunk->export_records(get_chain_body(message).data());
-  link_->send_frame(std::move(message));
+  link_->send_frame(build_chunk_message(messages_, *chunk, sent_chunk_number_));
   return chunk->get_byte_count();
 }
 

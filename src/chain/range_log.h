@@ -6,11 +6,27 @@
 
 namespace chainps {
 
+/// Follows a replica from outside its roles, and so through every epoch.
+class LogFollower {
+ public:
+  virtual ~LogFollower() = default;
+
+  virtual void handle_applied_entry(const Buffer& entry) = 0;
+  /// The log is being destroyed.
+  virtual void handle_log_end() = 0;
+};
+
 /// A range's state at its applied index, and the retained entries that follow it.
 class RangeLog {
  public:
   RangeLog(MemorySource& memory, LogIndex applied_index, const RangeSnapshot& snapshot = {})
       : state_(memory, snapshot), applied_index_(applied_index) {}
+  ~RangeLog() {
+    if (follower_ != nullptr) follower_->handle_log_end();
+  }
+
+  /// Null detaches the follower.
+  void set_follower(LogFollower* follower) { follower_ = follower; }
 
   [[nodiscard]] RangeState& get_state() { return state_; }
   [[nodiscard]] const RangeState& get_state() const { return state_; }
@@ -46,6 +62,7 @@ class RangeLog {
       retained_bytes_ -= entry.size();
       ++applied_index_;
       observer(entry, state_.apply_entry(entry));
+      if (follower_ != nullptr) follower_->handle_applied_entry(entry);
     }
   }
 
@@ -60,6 +77,7 @@ class RangeLog {
   LogIndex applied_index_;
   std::deque<Buffer> retained_;
   size_t retained_bytes_ = 0;
+  LogFollower* follower_ = nullptr;
 };
 
 }  // namespace chainps

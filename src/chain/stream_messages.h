@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "chain/role.h"
+#include "range/row_scan.h"
+
+// The frames that copy a range's state, to a joiner or to a file.
+namespace chainps {
+
+/// Returns a kStreamBegin, then a kStreamFragment for each staged fragment: all but the rows, as of the applied index.
+std::vector<Buffer> build_snapshot_messages(const RangeEpoch& messages, const RangeLog& log);
+Buffer build_chunk_message(const RangeEpoch& messages, const RowChunk& chunk, uint64_t chunk_number = 0);
+
+}  // namespace chainps
