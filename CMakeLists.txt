@@ -50,6 +50,8 @@ set_target_properties(chainps_manager PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 set_source_files_properties(src/base/fmt_library.cc src/manager/etcd_connection.cc
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
+add_subdirectory(python)
+
 if(CHAINPS_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -1,6 +1,8 @@
 # Links `target` so that it runs on any machine with glibc: with a static C++ runtime, and without an RPATH.
 function(chainps_link_portably target)
-  target_link_options(${target} PRIVATE -static-libstdc++ -static-libgcc)
+  # A shared object must use the process's unwinder.
+  target_link_options(${target} PRIVATE
+    -static-libstdc++ $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-static-libgcc>)
   set_target_properties(${target} PROPERTIES SKIP_BUILD_RPATH ON)
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
     # conda's GCC adds -rpath to link_command in its installed specs file. Restore the built-in definition.

@@ -17,10 +17,10 @@ build_targets() (
     cmake --build "$build_directory" --parallel "$(get_job_count 1 1536)" --target "${@:2}"
 )
 
-# Ninja reruns CMake when a CMake file changes, but does not notice a new compiler, preset or checkout path.
+# Ninja reruns CMake when a CMake file changes, but does not notice a new compiler, Python, preset or checkout path.
 configure_preset() {
   local preset=$1 stamp_file=$2/configuration.stamp configuration
-  configuration="$root $CXX $(cksum <"$root/CMakePresets.json")"
+  configuration="$root $CXX $(type -P python || true) $(cksum <"$root/CMakePresets.json")"
   if [[ -f $stamp_file && $(<"$stamp_file") == "$configuration" ]]; then return; fi
   cmake -S "$root" --preset "$preset" --fresh --log-level WARNING >/dev/null
   echo "$configuration" >"$stamp_file"

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -82,6 +83,10 @@ void add_up_commands(CLI::App& app) {
   add_count_option(up, "--spares", options.spare_count, 0, kMaxSpareCount, "Idle servers that replace failed ones");
   add_server_resource_options(up, options.thread_count, options.memory_limit_bytes);
   up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");
+  up.add_flag_callback(
+        "--stop-with-parent", [] { prctl(PR_SET_PDEATHSIG, SIGTERM); },
+        "Stop the cluster when the thread that started this command exits")
+      ->excludes("--detach");
   up.callback([arguments] { run_up(*arguments); });
 
   CLI::App& down = *app.add_subcommand("down", "Stop a cluster that 'up' started");

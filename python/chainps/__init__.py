@@ -1,0 +1,58 @@
+"""The client of chainps, a sharded, chain-replicated parameter server. `chainps.torch` holds the PyTorch modules."""
+
+from chainps import _native
+from chainps.client import Client, connect
+from chainps.errors import (
+    ArgumentTypeError,
+    ClosedError,
+    ConflictError,
+    DataLossError,
+    Error,
+    InvalidArgumentError,
+    NotFoundError,
+    PushTimeoutError,
+    ResourceExhaustedError,
+    SupersededError,
+    TimeoutError,
+    UnauthenticatedError,
+    WrongClusterError,
+)
+from chainps.future import Future
+from chainps.initializers import Constant, Initializer, Normal, Uniform, Zeros
+from chainps.local_cluster import LocalCluster
+from chainps.optimizers import SGD, Adagrad, Adam, Ftrl, Optimizer, RowWiseAdagrad
+from chainps.table import Table
+
+__version__ = _native.VERSION
+
+__all__ = [
+    "SGD",
+    "Adagrad",
+    "Adam",
+    "ArgumentTypeError",
+    "Client",
+    "ClosedError",
+    "ConflictError",
+    "Constant",
+    "DataLossError",
+    "Error",
+    "Ftrl",
+    "Future",
+    "Initializer",
+    "InvalidArgumentError",
+    "LocalCluster",
+    "Normal",
+    "NotFoundError",
+    "Optimizer",
+    "PushTimeoutError",
+    "ResourceExhaustedError",
+    "RowWiseAdagrad",
+    "SupersededError",
+    "Table",
+    "TimeoutError",
+    "UnauthenticatedError",
+    "Uniform",
+    "WrongClusterError",
+    "Zeros",
+    "connect",
+]

@@ -1,0 +1,97 @@
+"""Converts callers' arguments to the exact types of the extension module, which checks their meaning."""
+
+import numbers
+import operator
+import sys
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from chainps.errors import ArgumentTypeError, InvalidArgumentError
+
+Value = TypeVar("Value")
+
+_MAX_TIMEOUT_S = 1e9  # Fits 64 bits of nanoseconds.
+
+
+def check_type(parameter: str, value: Value, expected_type: Any, description: str) -> Value:
+    if not isinstance(value, expected_type):
+        raise ArgumentTypeError(f"{parameter} must be {description}, got {value!r:.80}")
+    return value
+
+
+def convert_string(parameter: str, value: str) -> str:
+    try:
+        check_type(parameter, value, str, "a string").encode()
+    except UnicodeEncodeError:
+        raise InvalidArgumentError(f"{parameter} must be valid Unicode, got {value!r:.80}") from None
+    return value
+
+
+def convert_integer(parameter: str, value: Any, minimum: int = 0, maximum: int = 2**64 - 1) -> int:
+    try:
+        integer = operator.index(value)
+    except TypeError:
+        raise ArgumentTypeError(f"{parameter} must be an integer, got {value!r:.80}") from None
+    if not minimum <= integer <= maximum:
+        raise InvalidArgumentError(f"{parameter} must be from {minimum} to {maximum}, got {integer}")
+    return integer
+
+
+def convert_float(parameter: str, value: Any) -> float:
+    if getattr(value, "ndim", None) == 0:
+        value = value.item()
+    return float(check_type(parameter, value, (float, numbers.Real), "a number"))
+
+
+def convert_step(step: int | None) -> int | None:
+    return None if step is None else convert_integer("step", step, minimum=1)
+
+
+def convert_timeout(timeout: float | None) -> float | None:
+    if timeout is None:
+        return None
+    seconds = convert_float("timeout", timeout)
+    if not seconds >= 0:
+        raise InvalidArgumentError(f"timeout must be at least 0 seconds, got {timeout}")
+    return min(seconds, _MAX_TIMEOUT_S)
+
+
+def convert_ids(ids: ArrayLike) -> NDArray[np.uint64]:
+    """Returns `ids` modulo 2**64. A contiguous array of 64-bit integers is not copied."""
+    array = _convert_array("ids", ids)
+    if array.dtype == np.int64:
+        array = array.view(np.uint64)
+    elif array.dtype == object or (array.dtype.kind == "f" and not hasattr(ids, "dtype")):
+        # NumPy rounds a list to float64 if it mixes small integers with ones above 2**63.
+        elements = np.asarray(ids, dtype=object).flat
+        integers = [convert_integer("each of ids", element, minimum=-(2**63)) % 2**64 for element in elements]
+        array = np.array(integers, dtype=np.uint64).reshape(array.shape)
+    elif array.dtype.kind not in "iu" and array.size > 0:
+        raise ArgumentTypeError(f"ids must have an integer dtype, got {array.dtype}")
+    return _make_contiguous(array, np.uint64)
+
+
+def convert_values(parameter: str, values: ArrayLike, expected_shape: tuple[int, ...]) -> NDArray[np.float32]:
+    """Returns `values` as float32. A contiguous float32 array is not copied."""
+    array = _convert_array(parameter, values)
+    if array.dtype.kind not in "fiu":
+        raise ArgumentTypeError(f"{parameter} must have a floating-point or integer dtype, got {array.dtype}")
+    if array.shape != expected_shape and not (array.shape == (0,) and 0 in expected_shape):
+        raise InvalidArgumentError(f"{parameter} must have shape {expected_shape}, got {array.shape}")
+    return _make_contiguous(array, np.float32)
+
+
+def _make_contiguous(array: NDArray[Any], dtype: type[np.generic]) -> NDArray[Any]:
+    return array.astype(dtype, order="C", copy=not array.flags.aligned)
+
+
+def _convert_array(parameter: str, value: Any) -> NDArray[Any]:
+    torch = sys.modules.get("torch")  # PyTorch is optional, and slow to import.
+    try:
+        if torch is not None and isinstance(value, torch.Tensor):
+            value = (value.float() if value.is_floating_point() else value).numpy(force=True)
+        return np.asarray(value)
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise InvalidArgumentError(f"{parameter} must be a dense, rectangular array: {error}") from None

@@ -1,0 +1,204 @@
+"""A worker's session with a cluster."""
+
+import logging
+import os
+import weakref
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NoReturn, Self, TypeAlias
+
+from numpy.typing import ArrayLike
+
+from chainps import _native
+from chainps._arguments import (
+    Value,
+    check_type,
+    convert_integer,
+    convert_step,
+    convert_string,
+    convert_timeout,
+)
+from chainps.errors import ArgumentTypeError, Error
+from chainps.future import Future
+from chainps.initializers import Initializer, Zeros
+from chainps.optimizers import SGD, Optimizer
+from chainps.table import Ids, Rows, Table
+
+Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
+LearningRates: TypeAlias = float | Mapping[Table, float] | None
+
+_DEFAULT_TIMEOUT_S = 60.0
+_FINALIZER_TIMEOUT_S = 5.0
+
+
+def connect(
+    cluster_file: str | os.PathLike[str],
+    worker_id: str | None = None,
+    *,
+    timeout: float | None = None,
+    max_pending_bytes: int = 256 << 20,
+) -> "Client":
+    """Opens a session with the cluster that `cluster_file` describes.
+
+    Args:
+        worker_id: Names the worker across restarts, so that it can resume after `last_step`. A newer client with the
+            same id supersedes this one.
+        timeout: The default timeout of every blocking call, this one included, in seconds. None selects 60.
+        max_pending_bytes: While incomplete calls hold more memory than this, a new call waits.
+    """
+    native = _native.Client.connect(
+        os.fsencode(check_type("cluster_file", cluster_file, str | bytes | os.PathLike, "a path")),
+        "" if worker_id is None else convert_string("worker_id", worker_id),
+        convert_timeout(_DEFAULT_TIMEOUT_S if timeout is None else timeout),
+        convert_integer("max_pending_bytes", max_pending_bytes),
+    )
+    return Client(native)
+
+
+class Client:
+    """A session, as returned by `connect`. It retries through failovers by itself.
+
+    Methods are thread-safe, release the GIL while they wait, and keep no reference to their inputs. Timeouts are in
+    seconds; None selects the one given to `connect`.
+    """
+
+    def __init__(self, native: _native.Client) -> None:
+        self._native = native
+        weakref.finalize(self, _close_abandoned_client, native)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        if exception_type is None:
+            self.close()
+        else:
+            _close_abandoned_client(self._native)
+
+    def __reduce__(self) -> NoReturn:
+        raise ArgumentTypeError("a Client cannot be pickled or copied: call chainps.connect() in each process")
+
+    @property
+    def last_step(self) -> int:
+        """The last acknowledged step, and 0 for a new worker id."""
+        return self._native.get_last_step()
+
+    def create_table(
+        self,
+        name: str,
+        dim: int,
+        optimizer: Optimizer = SGD(),
+        initializer: Initializer = Zeros(),
+        *,
+        timeout: float | None = None,
+    ) -> Table:
+        """Creates a sparse table, or returns the existing one. Raises ConflictError if its definition differs."""
+        dim = convert_integer("dim", dim, minimum=1, maximum=_native.MAX_DIM)
+        spec = _native.TableSpec(convert_string("name", name), dim, *_convert_rules(optimizer, initializer))
+        return Table(self, self._native.create_table(spec, convert_timeout(timeout)))
+
+    def create_tensor(
+        self,
+        name: str,
+        shape: int | Sequence[int],
+        optimizer: Optimizer = SGD(),
+        initializer: Initializer = Zeros(),
+        *,
+        timeout: float | None = None,
+    ) -> Table:
+        """Like `create_table`, for a dense tensor."""
+        sizes = [convert_integer("each of shape", size) for size in (shape if isinstance(shape, Iterable) else [shape])]
+        native = self._native.create_tensor(
+            convert_string("name", name), sizes, *_convert_rules(optimizer, initializer), convert_timeout(timeout)
+        )
+        return Table(self, native)
+
+    def get_table(self, name: str, *, timeout: float | None = None) -> Table:
+        """Returns a table or tensor. Raises NotFoundError if there is none."""
+        return Table(self, self._native.get_table(convert_string("name", name), convert_timeout(timeout)))
+
+    def list_tables(self, *, timeout: float | None = None) -> list[Table]:
+        return [Table(self, native) for native in self._native.list_tables(convert_timeout(timeout))]
+
+    def drop_table(self, name: str, *, timeout: float | None = None) -> None:
+        """Deletes a table and its rows. After a timeout, call it again to finish."""
+        self._native.drop_table(convert_string("name", name), convert_timeout(timeout))
+
+    def pull(self, ids: Mapping[Table, Ids], *, timeout: float | None = None) -> dict[Table, Rows]:
+        """Reads rows of several tables in one round trip. They reflect every push acknowledged to this worker."""
+        pulls, rows = _make_pulls(ids)
+        self._native.pull(pulls, convert_timeout(timeout))
+        return rows
+
+    def pull_async(self, ids: Mapping[Table, Ids]) -> Future[dict[Table, Rows]]:
+        pulls, rows = _make_pulls(ids)
+        return Future(self._native.pull_async(pulls), rows, self)
+
+    def push(
+        self, updates: Updates, step: int | None = None, *, lr: LearningRates = None, timeout: float | None = None
+    ) -> None:
+        """Applies one optimizer step to each row, exactly once and atomically. Returns when that is acknowledged.
+
+        Args:
+            updates: Maps each table to `(ids, gradients)`, with gradients of shape `ids.shape + (dim,)`.
+            step: Identifies the push; by default, the highest submitted step plus 1. Repeating a pending step or the
+                last one waits for the original and applies nothing. An older step, or other data, is a ConflictError.
+            lr: Overrides the learning rate of all tables, or of some, for this push.
+
+        Raises:
+            PushTimeoutError: The push is still in flight. Until it is awaited or repeated, `step` is required.
+        """
+        self._native.push(_make_pushes(updates, "gradients", lr), convert_step(step), convert_timeout(timeout))
+
+    def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
+        """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
+        return Future(self._native.push_async(_make_pushes(updates, "gradients", lr), convert_step(step)), None, self)
+
+    def assign(self, updates: Updates, step: int | None = None, *, timeout: float | None = None) -> None:
+        """A push of `(ids, values)` that overwrites rows and resets their optimizer state."""
+        self._native.assign(_make_pushes(updates, "values", None), convert_step(step), convert_timeout(timeout))
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Waits until all workers see this one's pushes. Raises the error of a failed push that nobody awaited."""
+        self._native.flush(convert_timeout(timeout))
+
+    def sync(self, timeout: float | None = None) -> None:
+        """Flushes, then waits until this worker sees every push that was acknowledged to any worker before the call."""
+        self._native.sync(convert_timeout(timeout))
+
+    def close(self, timeout: float | None = None) -> None:
+        """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
+        self._native.close(convert_timeout(timeout))
+
+
+def _close_abandoned_client(native: _native.Client) -> None:
+    """Closes a client without delaying exit for long or masking another exception."""
+    try:
+        native.close(_FINALIZER_TIMEOUT_S)
+    except Error as error:
+        logging.getLogger("chainps").warning("closing a chainps client failed: %s", error)
+
+
+def _convert_rules(optimizer: Optimizer, initializer: Initializer) -> tuple[_native.Optimizer, _native.Initializer]:
+    check_type("optimizer", optimizer, Optimizer, "an optimizer such as chainps.SGD(lr=0.1)")
+    check_type("initializer", initializer, Initializer, "an initializer such as chainps.Zeros()")
+    return optimizer._to_native(), initializer._to_native()
+
+
+def _check_table_keys(parameter: str, mapping: Mapping[Table, Value]) -> None:
+    for table in check_type(parameter, mapping, Mapping, "a dictionary whose keys are tables"):
+        check_type(f"each key of {parameter}", table, Table, "a chainps.Table")
+
+
+def _make_pulls(ids: Mapping[Table, Ids]) -> tuple[list["_native.Pull"], dict[Table, Rows]]:
+    _check_table_keys("ids", ids)
+    pulls = [table._make_pull(table_ids) for table, table_ids in ids.items()]
+    return pulls, {table: rows for table, (_, _, rows) in zip(ids, pulls, strict=True)}
+
+
+def _make_pushes(updates: Updates, parameter: str, lr: LearningRates) -> list["_native.Push"]:
+    _check_table_keys("updates", updates)
+    if not isinstance(lr, Mapping):
+        return [table._make_push(update, parameter, lr) for table, update in updates.items()]
+    _check_table_keys("lr", lr)
+    lr_by_name = {table.name: value for table, value in lr.items()}
+    return [table._make_push(update, parameter, lr_by_name.get(table.name)) for table, update in updates.items()]

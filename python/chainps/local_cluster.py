@@ -1,0 +1,167 @@
+"""A cluster on this machine, controlled through the `chainps` command."""
+
+import concurrent.futures
+import json
+import os
+import shutil
+import subprocess
+import sysconfig
+import tempfile
+import threading
+import time
+import weakref
+from pathlib import Path
+from typing import Any, Self
+
+from chainps.client import Client, connect
+from chainps.errors import Error, InvalidArgumentError, NotFoundError, TimeoutError
+
+_USAGE_EXIT_CODE = 2
+_POLL_INTERVAL_S = 0.05
+
+
+class LocalCluster:
+    """Runs `chainps up`, and returns when the cluster serves. It ends with `stop`, or with this process.
+
+    Args:
+        data_dir: Receives the cluster file and the logs. By default it is temporary, and `stop` deletes it.
+        options: Other options of `chainps up`, such as `memory_limit="1GiB"`.
+
+    Nodes are named `server-N`, `manager-N` and `etcd-N`, from 0.
+    """
+
+    def __init__(
+        self,
+        data_dir: str | os.PathLike[str] | None = None,
+        *,
+        servers: int = 3,
+        spares: int = 0,
+        ranges: int = 64,
+        **options: object,
+    ) -> None:
+        self.data_dir = Path(tempfile.mkdtemp(prefix="chainps-") if data_dir is None else data_dir).absolute()
+        self.cluster_file = self.data_dir / "cluster.toml"
+        options |= {"data_dir": self.data_dir, "servers": servers, "spares": spares, "ranges": ranges}
+        process = _start_process(_make_command("up", stop_with_parent=True, **options))
+        temporary_directory = self.data_dir if data_dir is None else None
+        self._finalizer = weakref.finalize(process, _stop_process, process, os.getpid(), temporary_directory)
+        try:
+            _wait_until_serving(process)
+        except BaseException:
+            self._finalizer()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def connect(self, worker_id: str | None = None, **options: Any) -> Client:
+        """Calls `chainps.connect` with this cluster's file."""
+        return connect(self.cluster_file, worker_id, **options)
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns the output of `chainps status --json`."""
+        return dict(json.loads(_run_command("status", cluster=self.cluster_file, json=True)))
+
+    def wait_until_healthy(self, timeout: float = 60.0) -> None:
+        """Waits until every range has all its replicas."""
+        deadline = time.monotonic() + timeout
+        while not self.get_status()["healthy"]:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the cluster is not healthy after {timeout} s")
+            time.sleep(_POLL_INTERVAL_S)
+
+    def verify_replicas(self) -> None:
+        """Raises Error unless the replicas of every range are identical."""
+        _run_command("verify", cluster=self.cluster_file)
+
+    def kill_node(self, name: str) -> None:
+        _run_command("local kill", name, data_dir=self.data_dir)
+
+    def pause_node(self, name: str) -> None:
+        _run_command("local pause", name, data_dir=self.data_dir)
+
+    def resume_node(self, name: str) -> None:
+        _run_command("local resume", name, data_dir=self.data_dir)
+
+    def restart_node(self, name: str) -> None:
+        _run_command("local restart", name, data_dir=self.data_dir)
+
+    def add_server(self, *, spare: bool = False) -> str:
+        """Starts one more server, and returns its name."""
+        return _run_command("local add-server", data_dir=self.data_dir, spare=spare).strip()
+
+    def stop(self) -> None:
+        """Stops every node. Idempotent."""
+        if result := self._finalizer():
+            _check_exit_code(*result)
+
+
+def _make_command(subcommand: str, *operands: str, **options: object) -> list[str]:
+    # A wheel installs the command beside the interpreter, which need not be on PATH.
+    executable = shutil.which("chainps", path=os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()]))
+    if executable is None:
+        raise NotFoundError("the chainps command is not on PATH")
+    flags = [
+        "--" + name.replace("_", "-") + ("" if value is True else f"={value}")
+        for name, value in options.items()
+        if value is not None and value is not False
+    ]
+    return [executable, *subcommand.split(), *flags, *(["--", *operands] if operands else [])]
+
+
+def _check_exit_code(exit_code: int, output: str) -> None:
+    if exit_code != 0:
+        error_class = InvalidArgumentError if exit_code == _USAGE_EXIT_CODE else Error
+        raise error_class(output.strip() or f"chainps exited with code {exit_code}")
+
+
+def _run_command(subcommand: str, *operands: str, **options: object) -> str:
+    result = subprocess.run(_make_command(subcommand, *operands, **options), capture_output=True, errors="replace")
+    _check_exit_code(result.returncode, result.stdout + result.stderr)
+    return result.stdout
+
+
+def _start_process(command: list[str]) -> subprocess.Popen[str]:
+    """Starts `command` from a thread that outlives it: Linux sends the parent-death signal when that thread exits."""
+    started: concurrent.futures.Future[subprocess.Popen[str]] = concurrent.futures.Future()
+
+    def run_process() -> None:
+        try:
+            # In its own session, the cluster survives a Ctrl-C that the caller handles.
+            process = subprocess.Popen(
+                command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace", start_new_session=True
+            )
+        except Exception as error:
+            started.set_exception(error)
+        else:
+            started.set_result(process)
+            process.wait()
+
+    threading.Thread(target=run_process, name="chainps up", daemon=True).start()
+    return started.result()
+
+
+def _wait_until_serving(process: subprocess.Popen[str]) -> None:
+    assert process.stdout is not None
+    output = ""
+    for line in process.stdout:
+        if line.startswith("The cluster is serving"):
+            return
+        output += line
+    _check_exit_code(process.wait() or 1, output)
+
+
+def _stop_process(
+    process: subprocess.Popen[str], owner_pid: int, temporary_directory: Path | None
+) -> tuple[int, str] | None:
+    """Returns the exit code and the remaining output. Does nothing in a forked child."""
+    if os.getpid() != owner_pid:
+        return None
+    process.terminate()
+    output, _ = process.communicate()
+    if temporary_directory is not None:
+        shutil.rmtree(temporary_directory)
+    return process.returncode, output

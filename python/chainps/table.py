@@ -1,0 +1,95 @@
+"""Handles of sparse tables and dense tensors."""
+
+from typing import TYPE_CHECKING, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from chainps import _native
+from chainps._arguments import convert_float, convert_ids, convert_timeout, convert_values
+from chainps.errors import ArgumentTypeError
+from chainps.future import Future
+
+if TYPE_CHECKING:
+    from chainps.client import Client
+
+Ids: TypeAlias = ArrayLike | None
+Rows: TypeAlias = NDArray[np.float32]
+
+_WHOLE_TENSOR = np.empty(0, np.uint64)
+
+
+class Table:
+    """A sparse table with a row of `dim` float32 values for every 64-bit id, or a dense tensor.
+
+    Ids are integers in an array, tensor or list of any shape. They are taken modulo 2**64, so a hash selects the same
+    row as int64 and as uint64. The ids `None` select the whole of a dense tensor. The methods are shorthands for those
+    of `Client`.
+    """
+
+    def __init__(self, client: "Client", native: _native.Table) -> None:
+        spec = native.get_spec()
+        self._native = native
+        self.client = client
+        self.name = spec.name
+        self.dim = spec.dim
+        self.lr = spec.optimizer.learning_rate
+        self.shape = tuple(spec.tensor_shape) or None  # None for a sparse table.
+
+    def __repr__(self) -> str:
+        size = f"shape={self.shape}" if self.shape else f"dim={self.dim}"
+        return f"Table({self.name!r}, {size})"
+
+    def pull(self, ids: Ids = None, *, timeout: float | None = None) -> Rows:
+        """Returns a new array of shape `ids.shape + (dim,)`."""
+        return self.client.pull({self: ids}, timeout=timeout)[self]
+
+    def pull_async(self, ids: Ids = None) -> Future[Rows]:
+        *_, rows = pull = self._make_pull(ids)
+        return Future(self.client._native.pull_async([pull]), rows, self.client)
+
+    def pull_optimizer_state(self, ids: ArrayLike, *, timeout: float | None = None) -> Rows:
+        """Returns each row's optimizer state, in the layout that include/chainps/table_spec.h specifies."""
+        id_array = convert_ids(ids)
+        state = np.empty((*id_array.shape, self._native.get_spec().get_state_dim()), np.float32)
+        self.client._native.pull_optimizer_state([(self._native, id_array, state)], convert_timeout(timeout))
+        return state
+
+    def push(
+        self,
+        ids: Ids,
+        gradients: ArrayLike,
+        *,
+        step: int | None = None,
+        lr: float | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        self.client.push({self: (ids, gradients)}, step=step, lr=lr, timeout=timeout)
+
+    def push_async(
+        self, ids: Ids, gradients: ArrayLike, *, step: int | None = None, lr: float | None = None
+    ) -> Future[None]:
+        return self.client.push_async({self: (ids, gradients)}, step=step, lr=lr)
+
+    def assign(self, ids: Ids, values: ArrayLike, *, step: int | None = None, timeout: float | None = None) -> None:
+        self.client.assign({self: (ids, values)}, step=step, timeout=timeout)
+
+    def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:
+        """Returns the converted ids and the shape of their values."""
+        if ids is not None:
+            id_array = convert_ids(ids)
+            return id_array, (*id_array.shape, self.dim)
+        if self.shape is None:
+            raise ArgumentTypeError(f"ids of the sparse table {self.name!r} must be integers, got None")
+        return _WHOLE_TENSOR, self.shape
+
+    def _make_pull(self, ids: Ids) -> "_native.Pull":
+        id_array, shape = self._select_rows(ids)
+        return self._native, id_array, np.empty(shape, np.float32)
+
+    def _make_push(self, update: tuple[Ids, ArrayLike], parameter: str, lr: float | None) -> "_native.Push":
+        if not isinstance(update, tuple | list) or len(update) != 2:
+            raise ArgumentTypeError(f"table {self.name!r} requires a pair (ids, {parameter}), got {update!r:.80}")
+        id_array, shape = self._select_rows(update[0])
+        values = convert_values(f"{parameter} of table {self.name!r}", update[1], shape)
+        return self._native, id_array, values, None if lr is None else convert_float("lr", lr)

@@ -1,0 +1,171 @@
+// chainps._native: the C++ client, one function per method. The Python package converts and checks the arguments.
+
+#include <pybind11/chrono.h>
+#include <pybind11/numpy.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include "chainps/client.h"
+#include "gil.h"
+
+namespace chainps {
+namespace {
+
+namespace py = pybind11;
+
+template <class Element>
+using Array = py::array_t<Element, py::array::c_style>;
+using Pulls = std::vector<std::tuple<Table, Array<uint64_t>, Array<float>>>;
+using Pushes = std::vector<std::tuple<Table, Array<uint64_t>, Array<float>, std::optional<float>>>;
+using WithoutGil = py::call_guard<GilRelease>;
+
+/// A future that owns the outputs of its call, and cancels the call before it releases them.
+class OwningFuture : public Future {
+ public:
+  explicit OwningFuture(Future future, Pulls pulls = {}) : Future(std::move(future)), pulls_(std::move(pulls)) {}
+  OwningFuture(const OwningFuture&) = delete;
+  OwningFuture& operator=(const OwningFuture&) = delete;
+  ~OwningFuture() { cancel(); }
+
+ private:
+  Pulls pulls_;
+};
+
+std::vector<TablePull> convert_pulls(Pulls& pulls) {
+  std::vector<TablePull> result;
+  for (auto& [table, ids, output] : pulls) {
+    result.push_back({table, std::span(ids.data(), ids.size()), std::span(output.mutable_data(), output.size())});
+  }
+  return result;
+}
+
+template <auto kMethod>
+void call_pull(Client& client, Pulls pulls, Timeout timeout) {
+  const std::vector<TablePull> arguments = convert_pulls(pulls);
+  const GilRelease release;
+  (client.*kMethod)(arguments, timeout);
+}
+
+std::unique_ptr<OwningFuture> call_pull_async(Client& client, Pulls pulls) {
+  const std::vector<TablePull> arguments = convert_pulls(pulls);
+  const GilRelease release;
+  return std::make_unique<OwningFuture>(client.pull_async(arguments), std::move(pulls));
+}
+
+std::vector<TablePush> convert_pushes(const Pushes& pushes) {
+  std::vector<TablePush> result;
+  for (const auto& [table, ids, values, learning_rate] : pushes) {
+    result.push_back(
+        {table, std::span(ids.data(), ids.size()), std::span(values.data(), values.size()), learning_rate});
+  }
+  return result;
+}
+
+template <auto kMethod>
+void call_push(Client& client, const Pushes& pushes, std::optional<uint64_t> step, Timeout timeout) {
+  const std::vector<TablePush> arguments = convert_pushes(pushes);
+  const GilRelease release;
+  (client.*kMethod)(arguments, {step, timeout});
+}
+
+std::unique_ptr<OwningFuture> call_push_async(Client& client, const Pushes& pushes, std::optional<uint64_t> step) {
+  const std::vector<TablePush> arguments = convert_pushes(pushes);
+  const GilRelease release;
+  return std::make_unique<OwningFuture>(client.push_async(arguments, {.step = step}));
+}
+
+Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
+                      size_t max_pending_bytes) {
+  return Client::connect(cluster_file, {.worker_id = worker_id,
+                                        .timeout = timeout,
+                                        .max_pending_bytes = max_pending_bytes,
+                                        .check_interrupt = check_signals});
+}
+
+void set_python_error(const Error& error, std::unique_ptr<OwningFuture> future) {
+  const py::object make_error = py::module_::import("chainps.errors").attr("make_error");
+  const py::object exception = make_error(error.get_code(), py::bytes(error.what()), std::move(future));
+  PyErr_SetObject(py::type::handle_of(exception).ptr(), exception.ptr());
+}
+
+void translate_exception(std::exception_ptr exception) {
+  try {
+    if (exception) std::rethrow_exception(std::move(exception));
+  } catch (const PushTimeoutError& error) {
+    set_python_error(error, std::make_unique<OwningFuture>(error.get_future()));
+  } catch (const Error& error) {
+    set_python_error(error, nullptr);
+  }
+}
+
+void bind_errors(py::module_& module) {
+  py::enum_<StatusCode>(module, "StatusCode")
+      .value("INVALID_ARGUMENT", StatusCode::kInvalidArgument)
+      .value("NOT_FOUND", StatusCode::kNotFound)
+      .value("CONFLICT", StatusCode::kConflict)
+      .value("RESOURCE_EXHAUSTED", StatusCode::kResourceExhausted)
+      .value("TIMEOUT", StatusCode::kTimeout)
+      .value("SUPERSEDED", StatusCode::kSuperseded)
+      .value("WRONG_CLUSTER", StatusCode::kWrongCluster)
+      .value("UNAUTHENTICATED", StatusCode::kUnauthenticated)
+      .value("DATA_LOSS", StatusCode::kDataLoss)
+      .value("CLOSED", StatusCode::kClosed);
+  py::register_local_exception_translator(translate_exception);
+}
+
+void bind_tables(py::module_& module) {
+  py::class_<Optimizer>(module, "Optimizer")
+      .def_static("make_sgd", &Optimizer::make_sgd)
+      .def_static("make_adagrad", &Optimizer::make_adagrad)
+      .def_static("make_rowwise_adagrad", &Optimizer::make_rowwise_adagrad)
+      .def_static("make_adam", &Optimizer::make_adam)
+      .def_static("make_ftrl", &Optimizer::make_ftrl)
+      .def_readonly("learning_rate", &Optimizer::learning_rate);
+  py::class_<Initializer>(module, "Initializer")
+      .def_static("make_constant", &Initializer::make_constant)
+      .def_static("make_uniform", &Initializer::make_uniform)
+      .def_static("make_normal", &Initializer::make_normal);
+  py::class_<TableSpec>(module, "TableSpec")
+      .def(py::init<std::string, uint32_t, Optimizer, Initializer>())
+      .def_readonly("name", &TableSpec::name)
+      .def_readonly("dim", &TableSpec::dim)
+      .def_readonly("optimizer", &TableSpec::optimizer)
+      .def_readonly("tensor_shape", &TableSpec::tensor_shape)
+      .def("get_state_dim", &get_state_dim);
+  py::class_<Table>(module, "Table").def("get_spec", &Table::get_spec);
+}
+
+void bind_client(py::module_& module) {
+  py::class_<OwningFuture>(module, "Future")
+      .def("is_ready", &Future::is_ready)
+      .def("get_step", &Future::get_step)
+      .def("wait", &Future::wait, WithoutGil());
+  py::class_<Client>(module, "Client")
+      .def_static("connect", &connect_client, WithoutGil())
+      .def("create_table", &Client::create_table, WithoutGil())
+      .def("create_tensor", &Client::create_tensor, WithoutGil())
+      .def("get_table", &Client::get_table, WithoutGil())
+      .def("list_tables", &Client::list_tables, WithoutGil())
+      .def("drop_table", &Client::drop_table, WithoutGil())
+      .def("pull", &call_pull<&Client::pull>)
+      .def("pull_optimizer_state", &call_pull<&Client::pull_optimizer_state>)
+      .def("pull_async", &call_pull_async)
+      .def("push", &call_push<&Client::push>)
+      .def("assign", &call_push<&Client::assign>)
+      .def("push_async", &call_push_async)
+      .def("flush", &Client::flush, WithoutGil())
+      .def("sync", &Client::sync, WithoutGil())
+      .def("close", &Client::close, WithoutGil())
+      .def("get_last_step", &Client::get_last_step);
+}
+
+}  // namespace
+}  // namespace chainps
+
+PYBIND11_MODULE(_native, module) {
+  module.attr("VERSION") = CHAINPS_VERSION;
+  module.attr("MAX_DIM") = chainps::kMaxDim;
+  chainps::bind_errors(module);
+  chainps::bind_tables(module);
+  chainps::bind_client(module);
+}
