@@ -3,6 +3,10 @@
 #include <algorithm>
 
 namespace chainps {
+namespace {
+/// The limit on the backlog of all clients, in units of the limit for one.
+constexpr size_t kTotalQueueLimitFactor = 8;
+}  // namespace
 
 void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& hello) {
   connections_[connection] = hello.client;
@@ -32,23 +36,43 @@ bool ClientRegistry::is_active(ClientId client) const {
   return found != clients_.end() && transport_.get_time() - found->second.last_frame_time < kOwnerSilenceTimeout;
 }
 
+bool ClientRegistry::is_congested(ClientId client) {
+  const auto found = clients_.find(client);
+  return found == clients_.end() ||
+         is_backlog_excessive(transport_.get_queued_bytes(found->second.get_reply_connection()));
+}
+
+bool ClientRegistry::is_backlog_excessive(size_t queued_bytes) {
+  if (queued_bytes > queue_limit_bytes_) return true;
+  const size_t total_limit_bytes = kTotalQueueLimitFactor * queue_limit_bytes_;
+  if (queued_bytes <= Buffer::kBlockBytes || total_queued_bytes_ <= total_limit_bytes) return false;
+  if (std::exchange(recount_time_, transport_.get_time()) != transport_.get_time()) {
+    total_queued_bytes_ = 0;
+    for (const auto& [connection, client] : connections_)
+      total_queued_bytes_ += transport_.get_queued_bytes(connection);
+  }
+  return total_queued_bytes_ > total_limit_bytes;
+}
+
 bool ClientRegistry::try_send_reply(const Buffer& reply) {
   const auto found = clients_.find(get_header<ReplyHeader>(reply).client);
   if (found == clients_.end()) return false;
   Client& client = found->second;
-  const ConnectionId connection = client.connections[client.reply_count++ % client.connections.size()];
+  const ConnectionId connection = client.get_reply_connection();
+  ++client.reply_count;
   const size_t queued_bytes = transport_.get_queued_bytes(connection);
-  if (queued_bytes > 2 * queue_limit_bytes_ + kMaxFrameBytes) {
+  if (queued_bytes > queue_limit_bytes_ + 2 * kMaxRequestBytes) {
     transport_.close_connection(connection);
     remove_connection(connection);
     return true;
   }
   Buffer frame = reply;
   if (ReplyHeader header = get_header<ReplyHeader>(reply);
-      queued_bytes > queue_limit_bytes_ && header.operation == Operation::kPull) {
+      header.operation == Operation::kPull && is_backlog_excessive(queued_bytes)) {
     header.code = ReplyCode::kRetry;
     frame = allocate_frame(header, 0);
   }
+  total_queued_bytes_ += frame.size();
   // A small frame in a backlog would pin a whole block.
   transport_.send_frame(connection, queued_bytes > Buffer::kBlockBytes ? frame.compact() : std::move(frame));
   return true;

@@ -21,6 +21,10 @@ class ClientRegistry {
   bool record_activity(ConnectionId connection);
   /// Whether `client` is connected and has sent a frame within kOwnerSilenceTimeout.
   [[nodiscard]] bool is_active(ClientId client) const;
+  [[nodiscard]] bool is_connected(ClientId client) const { return clients_.contains(client); }
+  /// Whether `client` can receive no rows now: it is disconnected, its backlog exceeds `queue_limit_bytes`, or it has a
+  /// backlog while that of all clients is too large.
+  [[nodiscard]] bool is_congested(ClientId client);
 
   /// Returns false if the reply's client is not connected. A client that does not read gets RETRY instead of rows,
   /// and finally loses its connection.
@@ -34,10 +38,16 @@ class ClientRegistry {
     boost::container::small_vector<ConnectionId, 2> connections;
     uint32_t reply_count = 0;
     TimePoint last_frame_time;
+
+    [[nodiscard]] ConnectionId get_reply_connection() const { return connections[reply_count % connections.size()]; }
   };
+
+  bool is_backlog_excessive(size_t queued_bytes);
 
   Transport& transport_;
   size_t queue_limit_bytes_;
+  size_t total_queued_bytes_ = 0;  // An upper bound: the sum at `recount_time_`, plus the replies since then.
+  TimePoint recount_time_;
   boost::unordered_flat_map<ClientId, Client> clients_;
   boost::unordered_flat_map<ConnectionId, ClientId> connections_;
 };

@@ -174,8 +174,20 @@ void Member::apply_entries(LogIndex index) {
     }
     if (is_bug_seeded("drop_reply") && request.operation == Operation::kPull && request.commit.sequence == 7) return;
     if (!is_tail() && request.operation != Operation::kDigest) return;
-    send_reply(log_->get_state().answer_entry(entry, outcome, server_.id), (request.flags & kReplyThroughHead) != 0);
+    const bool is_relayed = (request.flags & kReplyThroughHead) != 0;
+    const bool is_refused =
+        request.operation == Operation::kPull && is_reply_path_congested(request.client, is_relayed);
+    send_reply(is_refused ? encode_reply(entry, {ReplyCode::kRetry})
+                          : log_->get_state().answer_entry(entry, outcome, server_.id),
+               is_relayed);
   });
+}
+
+bool Member::is_reply_path_congested(ClientId client, bool is_relayed) const {
+  if (!is_head() && (is_relayed || !server_.clients.is_connected(client))) {
+    return predecessor_->get_queued_bytes() > server_.limits.client_queue_bytes;
+  }
+  return server_.clients.is_congested(client);
 }
 
 void Member::send_reply(const Buffer& reply, bool is_relayed) {

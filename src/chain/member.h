@@ -36,6 +36,8 @@ class Member final : public Role {
  private:
   [[nodiscard]] bool is_tail() const { return !successor_; }
   [[nodiscard]] bool is_memory_full() const;
+  /// Whether send_reply() would discard the rows of a reply, which then need not be read.
+  [[nodiscard]] bool is_reply_path_congested(ClientId client, bool is_relayed) const;
 
   void handle_predecessor_frame(Buffer frame);
   void handle_successor_frame(Buffer frame);

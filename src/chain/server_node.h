@@ -23,6 +23,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
 
   void handle_frame(ConnectionId connection, Buffer frame) override;
   void handle_close(ConnectionId connection, CloseReason reason) override;
+  [[nodiscard]] size_t get_max_frame_bytes() const override { return kMaxRequestBytes; }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }

@@ -23,7 +23,7 @@ size_t Connection::receive_frames(size_t byte_budget) {
     reader_.commit_read(size);
     byte_count += size;
     while (is_open()) {
-      Buffer frame = reader_.take_frame();
+      Buffer frame = reader_.take_frame(is_chain_link() ? kMaxFrameBytes : handler_.get_max_frame_bytes());
       if (frame.empty()) break;
       handler_.handle_frame(id_, std::move(frame));
     }

@@ -30,7 +30,7 @@ void FrameReader::commit_read(size_t size) {
   unparsed_bytes_ += size - partial_frame_bytes;
 }
 
-Buffer FrameReader::take_frame() {
+Buffer FrameReader::take_frame(size_t max_frame_bytes) {
   if (missing_bytes_ > 0) return {};
   if (!partial_frame_.empty()) return std::exchange(partial_frame_, {});
 
@@ -40,10 +40,10 @@ Buffer FrameReader::take_frame() {
     return {};
   }
   const size_t size = reinterpret_cast<const FrameHeader*>(unparsed)->size;
-  if (!is_valid_frame_size(size)) {
+  if (!is_valid_frame_size(size, max_frame_bytes)) {
     throw ConnectionFailure(CloseReason::kMalformed,
                             fmt::format("frame size {} is not a multiple of {} from {} to {}", size, kFrameAlignment,
-                                        sizeof(FrameHeader), kMaxFrameBytes));
+                                        sizeof(FrameHeader), max_frame_bytes));
   }
   if (size > unparsed_bytes_) {
     begin_partial_frame(size);

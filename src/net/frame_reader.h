@@ -32,7 +32,7 @@ class FrameReader {
   ReceiveRegions prepare_read();
   void commit_read(size_t size);
   /// Throws a ConnectionFailure if the next frame has an invalid size.
-  Buffer take_frame();
+  Buffer take_frame(size_t max_frame_bytes = kMaxFrameBytes);
 
  private:
   void begin_partial_frame(size_t frame_size);

@@ -22,7 +22,8 @@ uint64_t hash_metadata(const RangeState& state) {
   for (const Buffer& fragment : state.sessions.list_fragments()) {
     // The header's routing fields differ between replicas that received the entry in different epochs.
     const auto& header = get_header<RequestHeader>(fragment);
-    const std::vector fields{to_underlying(header.worker), header.sequence, header.step, header.total_row_count};
+    const std::vector<uint64_t> fields{to_underlying(header.worker), header.sequence, header.step,
+                                       header.total_row_count, header.fragment_index};
     digest = hash_bytes(get_body<RequestHeader>(fragment), hash_value(fields, digest));
   }
   return digest;

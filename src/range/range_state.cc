@@ -25,7 +25,10 @@ RangeState::RangeState(MemorySource& memory, const RangeSnapshot& snapshot) : ta
 Outcome RangeState::apply_entry(const Buffer& entry) {
   const auto& request = get_header<RequestHeader>(entry);
   if (is_bug_seeded("stale_pull") && request.operation == Operation::kPull && request.commit.sequence == 7) return {};
-  if (request.operation != Operation::kResolve) sessions.advance_commit(request.worker, request.commit);
+  if (request.operation != Operation::kResolve &&
+      !sessions.advance_commit(request.worker, request.commit, kMaxExtraFragmentsPerEntry)) {
+    return {ReplyCode::kApplying};
+  }
   switch (request.operation) {
     case Operation::kStage:
       return sessions.stage_fragment(entry);
@@ -52,6 +55,7 @@ Outcome RangeState::apply_entry(const Buffer& entry) {
 }
 
 Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, ServerId server) const {
+  if (!outcome.is_ok()) return encode_reply(entry, outcome);
   switch (get_header<RequestHeader>(entry).operation) {
     case Operation::kPull:
       return tables.answer_pull(entry);

@@ -17,22 +17,28 @@ SessionTable::Session* SessionTable::find_session(WorkerId worker) {
 }
 
 void SessionTable::insert_fragment(Session& session, Buffer fragment) {
-  const uint64_t sequence = get_header<RequestHeader>(fragment).sequence;
+  const auto& header = get_header<RequestHeader>(fragment);
   staged_bytes_ += fragment.size();
-  session.staged.insert(std::ranges::upper_bound(session.staged, sequence, {}, &StagedFragment::sequence),
-                        StagedFragment{sequence, std::move(fragment)});
+  session.staged.insert(std::ranges::upper_bound(session.staged, header.sequence, {}, &StagedFragment::sequence),
+                        StagedFragment{header.sequence, std::move(fragment), header.fragment_index});
 }
 
-void SessionTable::advance_commit(WorkerId worker, const Commit& commit) {
+bool SessionTable::advance_commit(WorkerId worker, const Commit& commit, size_t max_extra_fragment_count) {
   Session* session = find_session(worker);
-  if (session == nullptr || commit.sequence <= session->record.commit.sequence) return;
-  session->record.commit = commit;
+  if (session == nullptr) return true;
+  if (commit.sequence > session->record.commit.sequence) session->record.commit = commit;
+  const auto end =
+      std::ranges::upper_bound(session->staged, session->record.commit.sequence, {}, &StagedFragment::sequence);
   auto fragment = session->staged.begin();
-  for (; fragment != session->staged.end() && fragment->sequence <= commit.sequence; ++fragment) {
+  for (size_t extra_fragment_count = 0; fragment != end; ++fragment) {
+    if (fragment->fragment_index > 0 && ++extra_fragment_count > max_extra_fragment_count) break;
     tables_.apply_fragment(fragment->frame);
     staged_bytes_ -= fragment->frame.size();
   }
+  const bool is_complete = fragment == end;
+  if (!is_complete) record_probe("commit_spans_entries");
   session->staged.erase(session->staged.begin(), fragment);
+  return is_complete;
 }
 
 Outcome SessionTable::stage_fragment(const Buffer& fragment) {
@@ -44,8 +50,10 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment) {
     record_probe("fenced_worker");
     if (!is_bug_seeded("no_ballot_check")) return {ReplyCode::kStaleBallot, record.ballot};
   }
-  if (request.sequence <= record.commit.sequence ||
-      std::ranges::binary_search(session->staged, request.sequence, {}, &StagedFragment::sequence)) {
+  const auto is_original = [&](const StagedFragment& staged) {
+    return staged.sequence == request.sequence && staged.fragment_index == request.fragment_index;
+  };
+  if (request.sequence <= record.commit.sequence || std::ranges::any_of(session->staged, is_original)) {
     record_probe("duplicate_fragment");
     if (!is_bug_seeded("no_duplicate_check")) return {};
   }
@@ -91,7 +99,7 @@ Outcome SessionTable::resolve_session(const RequestHeader& request) {
   if (session == nullptr) return {ReplyCode::kNoSession};
   if (session->record.ballot != request.ballot) return {ReplyCode::kStaleBallot, session->record.ballot};
   if (session->record.is_open) return {};
-  advance_commit(request.worker, request.commit);
+  if (!advance_commit(request.worker, request.commit, kMaxExtraFragmentsPerEntry)) return {ReplyCode::kApplying};
   for (const StagedFragment& fragment : session->staged) {
     record_probe("aborted_fragment");
     if (is_bug_seeded("partial_resolve")) tables_.apply_fragment(fragment.frame);

@@ -10,6 +10,9 @@
 
 namespace chainps {
 
+/// Spreads the application of a large push over several log entries, so that none blocks the event loop for long.
+inline constexpr size_t kMaxExtraFragmentsPerEntry = 2;
+
 struct SessionRecord {
   WorkerId worker{};
   OwnerNumber owner = 0;
@@ -24,7 +27,9 @@ class SessionTable {
   /// Committed fragments are applied to `tables`.
   explicit SessionTable(TableSet& tables) : tables_(tables) {}
 
-  void advance_commit(WorkerId worker, const Commit& commit);
+  /// Applies the worker's fragments up to `commit`, of which at most `max_extra_fragment_count` with a nonzero
+  /// fragment_index. Returns false if committed fragments remain staged; the next call continues with them.
+  bool advance_commit(WorkerId worker, const Commit& commit, size_t max_extra_fragment_count = SIZE_MAX);
   Outcome stage_fragment(const Buffer& fragment);
   Outcome fence_session(const RequestHeader& request, OwnerNumber owner);
   Outcome resolve_session(const RequestHeader& request);
@@ -51,6 +56,7 @@ class SessionTable {
   struct StagedFragment {
     uint64_t sequence = 0;
     Buffer frame;  // Only the header, if the fragment was applied on arrival.
+    uint32_t fragment_index = 0;
     uint32_t sweep_count = 0;
 
     [[nodiscard]] bool awaits_commit() const { return frame.size() > sizeof(RequestHeader); }

@@ -5,8 +5,6 @@
 namespace chainps {
 namespace {
 
-/// Bounds the time for which one request occupies a server's event loop.
-constexpr size_t kMaxRequestedBytes = 1 * kMiB;
 /// Bounds the replies that one pull can queue on the servers.
 constexpr size_t kWindowBytes = 16 * kMiB;
 
@@ -35,14 +33,12 @@ void PullCall::send_requests() {
     const RowPartition::Fragment& fragment = partition.get_fragments()[next_fragment_];
     const size_t fragment_end = fragment.first_row + fragment.row_count;
     const size_t first_row = next_row_;
-    size_t byte_count = 0;
-    while (next_row_ < fragment_end && byte_count < kMaxRequestedBytes) {
-      byte_count += partition.get_row_bytes(rows[next_row_++]);
-    }
+    const auto request_rows =
+        partition.get_row_prefix(rows.subspan(first_row, fragment_end - first_row), kTargetRequestBytes);
+    next_row_ += request_rows.size();
     if (next_row_ == fragment_end) ++next_fragment_;
-    requested_bytes_ += byte_count;
-    send_request(partition.build_request({.operation = Operation::kPull, .arc = fragment.arc},
-                                         rows.subspan(first_row, next_row_ - first_row)),
+    for (const RowPartition::Row& row : request_rows) requested_bytes_ += partition.get_row_bytes(row);
+    send_request(partition.build_request({.operation = Operation::kPull, .arc = fragment.arc}, request_rows),
                  first_row);
   }
 }

@@ -27,9 +27,9 @@ RowPartition partition_rows(const RangeIndex& ranges, std::span<const PushPart> 
 void check_push_size(const RowPartition& partition) {
   size_t byte_count = 0;
   for (const Row& row : partition.get_rows()) byte_count += partition.get_row_bytes(row);
-  if (byte_count > kMaxPayloadBytes) {
+  if (byte_count > kMaxPushBytes) {
     throw_error(StatusCode::kInvalidArgument, "the push has {} bytes of distinct ids and values, and the limit is {}",
-                byte_count, kMaxPayloadBytes);
+                byte_count, kMaxPushBytes);
   }
 }
 
@@ -59,6 +59,21 @@ void check_values(const Section& section, const PushPart& part) {
               part.table->spec.name, location, section.values[*index]);
 }
 
+Buffer build_fragment(const RowPartition& partition, const RequestHeader& header, std::span<const Row> rows,
+                      std::span<const PushPart> parts) {
+  Buffer request = partition.build_request(header, rows);
+  for_each_section(request, [&](const Section& section) {
+    const PushPart& part = parts[rows.front().part_index];
+    const size_t dim = section.header.dim;
+    for (size_t index = 0; index < section.ids.size(); ++index) {
+      merge_row(partition, rows[index], part, section.values.subspan(index * dim, dim));
+    }
+    check_values(section, part);
+    rows = rows.subspan(section.ids.size());
+  });
+  return request;
+}
+
 Buffer build_placeholder(const RangeIndex& ranges) {
   const uint64_t id = 0;
   const RowPartition::Part part{{.table = kPlaceholderTable, .kind = SectionKind::kGradients}, {&id, 1}};
@@ -70,7 +85,7 @@ Buffer build_placeholder(const RangeIndex& ranges) {
 
 }  // namespace
 
-std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts) {
+std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts, size_t target_request_bytes) {
   const RowPartition partition = partition_rows(ranges, parts);
   if (partition.get_rows().empty()) return {build_placeholder(ranges)};
   check_push_size(partition);
@@ -79,17 +94,14 @@ std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPar
   requests.reserve(partition.get_fragments().size());
   for (const RowPartition::Fragment& fragment : partition.get_fragments()) {
     std::span<const Row> rows = partition.get_rows().subspan(fragment.first_row, fragment.row_count);
-    requests.push_back(partition.build_request(
-        {.operation = Operation::kStage, .arc = fragment.arc, .total_row_count = partition.get_rows().size()}, rows));
-    for_each_section(requests.back(), [&](const Section& section) {
-      const PushPart& part = parts[rows.front().part_index];
-      const size_t dim = section.header.dim;
-      for (size_t index = 0; index < section.ids.size(); ++index) {
-        merge_row(partition, rows[index], part, section.values.subspan(index * dim, dim));
-      }
-      check_values(section, part);
-      rows = rows.subspan(section.ids.size());
-    });
+    RequestHeader header{.operation = Operation::kStage,
+                         .arc = fragment.arc,
+                         .total_row_count = static_cast<uint32_t>(partition.get_rows().size())};
+    for (; !rows.empty(); ++header.fragment_index) {
+      const auto request_rows = partition.get_row_prefix(rows, target_request_bytes);
+      requests.push_back(build_fragment(partition, header, request_rows, parts));
+      rows = rows.subspan(request_rows.size());
+    }
   }
   return requests;
 }

@@ -20,6 +20,7 @@ struct PushPart {
 
 /// Returns the kStage requests of one push, with duplicate ids merged. Keeps no reference to its arguments, and may
 /// run on any thread. `ranges` may be outdated. Throws kInvalidArgument for an invalid value or too many bytes.
-std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts);
+std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts,
+                               size_t target_request_bytes = kTargetRequestBytes);
 
 }  // namespace chainps

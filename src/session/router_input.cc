@@ -82,6 +82,9 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
     case ReplyCode::kRetry:
       if (request.is_in_flight()) schedule_retry(request);
       return true;
+    case ReplyCode::kApplying:
+      if (request.is_in_flight()) transmit_request(request);
+      return true;
     case ReplyCode::kWrongRoute:
       return dispatch_body<MapVersion>(body, [&](MapVersion version) {
         map_fetcher_.handle_announcement(connection, version);

@@ -53,6 +53,13 @@ class RowPartition {
     for (uint32_t index = next[row.id_index]; index != kNoIndex; index = next[index]) visitor(index);
   }
 
+  /// Returns the shortest prefix of `rows` that has at least `byte_count` bytes of ids and values, or all of them.
+  [[nodiscard]] std::span<const Row> get_row_prefix(std::span<const Row> rows, size_t byte_count) const {
+    size_t row_count = 0;
+    for (size_t size = 0; row_count < rows.size() && size < byte_count;) size += get_row_bytes(rows[row_count++]);
+    return rows.first(row_count);
+  }
+
   /// Returns a request with one section for each part in `rows`. The caller fills in the values.
   [[nodiscard]] Buffer build_request(const RequestHeader& header, std::span<const Row> rows) const;
 

@@ -11,9 +11,8 @@ namespace chainps {
 static_assert(std::endian::native == std::endian::little, "frames are little-endian structs");
 
 inline constexpr uint32_t kProtocolVersion = 1;
-/// The limit on the ids and values of one push, and on the values of one reply.
-inline constexpr size_t kMaxPayloadBytes = 256 * kMiB;
-inline constexpr size_t kMaxFrameBytes = kMaxPayloadBytes + 4 * kMiB;
+/// Only metadata, such as the session records of a range, can make a frame larger than kMaxRequestBytes.
+inline constexpr size_t kMaxFrameBytes = 256 * kMiB;
 inline constexpr size_t kFrameAlignment = 8;
 
 enum class FrameType : uint32_t {
@@ -69,8 +68,8 @@ struct FrameHeader {
   FrameType type{};
 };
 
-constexpr bool is_valid_frame_size(size_t size) {
-  return size >= sizeof(FrameHeader) && size <= kMaxFrameBytes && size % kFrameAlignment == 0;
+constexpr bool is_valid_frame_size(size_t size, size_t max_size = kMaxFrameBytes) {
+  return size >= sizeof(FrameHeader) && size <= max_size && size % kFrameAlignment == 0;
 }
 
 /// Views the start of `frame`, whose size the caller has checked, as a fixed-layout struct.

@@ -15,10 +15,10 @@ Status validate_section_header(const SectionHeader& header, Operation operation,
     return make_status(kInvalid, "section kind {} is not valid in operation {}", to_underlying(header.kind),
                        to_underlying(operation));
   }
-  if (size_t{header.row_count} * header.dim > kMaxPayloadBytes / sizeof(float) ||
+  if (size_t{header.row_count} * header.dim > kMaxRequestBytes / sizeof(float) ||
       header.get_section_bytes() > remaining_bytes) {
-    return make_status(kInvalid, "section with row_count {} and dim {} does not fit its frame", header.row_count,
-                       header.dim);
+    return make_status(kInvalid, "section with row_count {} and dim {} exceeds its frame or the limit of {} bytes",
+                       header.row_count, header.dim, kMaxRequestBytes);
   }
   return validate_learning_rate(header.learning_rate);
 }
@@ -51,8 +51,8 @@ Status validate_sections(const Buffer& frame) {
     value_bytes += sizeof(float) * header.row_count * header.dim;
     remaining = remaining.subspan(header.get_section_bytes());
   }
-  if (value_bytes <= kMaxPayloadBytes) return {};
-  return make_status(kInvalid, "request covers {} bytes of values; the limit is {}", value_bytes, kMaxPayloadBytes);
+  if (value_bytes <= kMaxRequestBytes) return {};
+  return make_status(kInvalid, "request covers {} bytes of values; the limit is {}", value_bytes, kMaxRequestBytes);
 }
 
 struct EmptyBody {};

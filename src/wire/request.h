@@ -16,8 +16,13 @@ namespace chainps {
 
 /// A push may be staged only if its sequence is at most this far beyond the commit that the range knows.
 inline constexpr uint64_t kMaxPendingPushes = 16;
-/// Leaves room to wrap a request in a chain message.
-inline constexpr size_t kMaxRequestBytes = kMaxFrameBytes - kKiB;
+/// The limit on the distinct ids and values of one push.
+inline constexpr size_t kMaxPushBytes = 256 * kMiB;
+/// A client starts another request once one covers this many bytes of ids and values. A much larger request would
+/// occupy a link or an event loop for so long that a healthy server would be evicted.
+inline constexpr size_t kTargetRequestBytes = 1 * kMiB;
+/// A server's limit on a request, and on the values of its reply.
+inline constexpr size_t kMaxRequestBytes = 4 * kMiB;
 
 /// Every operation first applies the request's `commit`, if the worker has a session record.
 enum class Operation : uint16_t {
@@ -56,7 +61,8 @@ struct RequestHeader {
   // kStage only:
   uint64_t sequence = 0;
   uint64_t step = 0;
-  uint64_t total_row_count = 0;  // Over all fragments of the push.
+  uint32_t total_row_count = 0;  // Over all fragments of the push.
+  uint32_t fragment_index = 0;   // Among the fragments that the push sends to this range.
 };
 static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representations_v<RequestHeader>);
 
@@ -71,6 +77,7 @@ enum class ReplyCode : uint16_t {
   kDroppedTable,    // Body: TableId.
   kInvalidRequest,  // Body: a std::string that names the cause.
   kMemoryLimit,     // The fragment would create rows on a full server. Body: a std::string that names the cause.
+  kApplying,        // The entry only applied some of the worker's committed fragments. Send the request again at once.
 };
 
 struct ReplyHeader {

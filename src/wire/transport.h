@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/time.h"
+#include "wire/frame.h"
 
 namespace chainps {
 
@@ -47,6 +48,8 @@ class ConnectionHandler {
   virtual void handle_frame(ConnectionId connection, Buffer frame) = 0;
   /// The last event of a connection or of a failed attempt. Not called after Transport::close_connection().
   virtual void handle_close(ConnectionId connection, CloseReason reason) = 0;
+  /// A larger frame closes its connection before memory is allocated for it. Chain links are exempt.
+  [[nodiscard]] virtual size_t get_max_frame_bytes() const { return kMaxFrameBytes; }
 };
 
 /// All that protocol code sees of the outside: ordered connections, a monotonic clock, timers and random numbers.

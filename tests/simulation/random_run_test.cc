@@ -11,11 +11,26 @@ namespace {
 TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
   const SweepResult result = sweep_seeds({.seed_count = 4000});
   EXPECT_EQ(result.failures, decltype(result.failures){});
-  for (const char* probe :
-       {"aborted_fragment", "ambiguous_store_call", "broken_stream", "duplicate_fragment", "entry_from_successor",
-        "fenced_worker", "head_retry", "joiner_failure", "manager_writes_map_back", "owner_number_replaced",
-        "push_refused", "push_resent_after_recovery", "rebuild", "recovery_completed_push", "recovery_dropped_push",
-        "recovery_preempted", "relayed_reply", "row_created_during_copy", "unavailable_range"}) {
+  for (const char* probe : {"aborted_fragment",
+                            "ambiguous_store_call",
+                            "broken_stream",
+                            "commit_spans_entries",
+                            "duplicate_fragment",
+                            "entry_from_successor",
+                            "fenced_worker",
+                            "head_retry",
+                            "joiner_failure",
+                            "manager_writes_map_back",
+                            "owner_number_replaced",
+                            "push_refused",
+                            "push_resent_after_recovery",
+                            "rebuild",
+                            "recovery_completed_push",
+                            "recovery_dropped_push",
+                            "recovery_preempted",
+                            "relayed_reply",
+                            "row_created_during_copy",
+                            "unavailable_range"}) {
     EXPECT_TRUE(result.probe_seed_counts.contains(probe)) << "no seed reached " << probe;
   }
 }

@@ -18,7 +18,7 @@ BOOST_DESCRIBE_ENUM(FrameType, kClientHello, kConnectionError, kMapNotice, kMapR
 BOOST_DESCRIBE_ENUM(Operation, kStage, kPull, kCommit, kFence, kResolve, kCloseSession, kBarrier, kCreateTable,
                     kDropTable, kDigest)
 BOOST_DESCRIBE_ENUM(ReplyCode, kOk, kRetry, kWrongRoute, kStaleBallot, kSuperseded, kNoSession, kUnknownTable,
-                    kDroppedTable, kInvalidRequest, kMemoryLimit)
+                    kDroppedTable, kInvalidRequest, kMemoryLimit, kApplying)
 
 namespace simulation {
 namespace {

@@ -60,7 +60,10 @@ const Call& Worker::push(const TrackedRows& rows, const ScratchRows& scratch_row
     for (float& value : scratch_values) value = scheduler_.get_random().draw_integer(0, 2000) / 1000.0F - 1;
     parts.push_back({scratch_rows.table, scratch_rows.ids, scratch_values, scratch_rows.kind});
   }
-  session_.push(build_push(*session_.get_range_index(), parts), call.step, make_completion(call));
+  // One row per fragment exercises the path of large pushes.
+  const bool is_divided = record_.atomicity == Atomicity::kPush && call.step % 2 == 0;
+  session_.push(build_push(*session_.get_range_index(), parts, is_divided ? 1 : kTargetRequestBytes), call.step,
+                make_completion(call));
   return call;
 }
 
