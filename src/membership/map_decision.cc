@@ -6,6 +6,7 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "membership/range_decision.h"
+#include "ring/chain_order.h"
 #include "ring/placement.h"
 
 namespace chainps {
@@ -86,17 +87,25 @@ std::string describe_epoch(const ClusterMap& map, const RangeConfig& range) {
 }
 
 void reconfigure_ranges(MapDecision& decision, const PhaseReports& reports) {
+  std::vector<RangeConfig*> changed_ranges;
+  std::vector<std::string> reasons;
   for (RangeConfig& range : decision.map.ranges) {
     auto [next, reason] = decide_range(decision.map, range, reports);
     if (!reason.empty()) {
-      decision.reasons.push_back(fmt::format("range {} epoch {} {}: {}", to_underlying(next.id), next.epoch,
-                                             describe_epoch(decision.map, next), reason));
+      changed_ranges.push_back(&range);
+      reasons.push_back(std::move(reason));
     }
     if (next.is_lost && !range.is_lost) {
       decision.reasons.push_back(
           fmt::format("range {} is lost: every complete replica crashed", to_underlying(next.id)));
     }
     range = std::move(next);
+  }
+  order_degraded_chains(decision.map, changed_ranges);
+  for (size_t index = 0; index < reasons.size(); ++index) {
+    const RangeConfig& range = *changed_ranges[index];
+    decision.reasons.push_back(fmt::format("range {} epoch {} {}: {}", to_underlying(range.id), range.epoch,
+                                           describe_epoch(decision.map, range), reasons[index]));
   }
 }
 
