@@ -180,7 +180,7 @@ bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)
   const TimePoint now = transport_.get_time();
   bool hears_any = false;
   bool have_all_reported = true;
-  bool have_all_crashed = get_map().version > 0;
+  bool have_all_failed = get_map().version > 0;
   for (const auto& [id, server] : detector_.get_servers()) {
     if (!server.crash_reason.empty()) continue;
     const bool is_heard = server.is_heard_within(settings_.failure_timeout, now);
@@ -189,9 +189,9 @@ bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)
     if (get_map().version > 0 && !server.state) continue;
     hears_any = hears_any || is_heard;
     have_all_reported = have_all_reported && (server.has_reported() || !server.is_available());
-    have_all_crashed = false;
+    have_all_failed = have_all_failed && !server.is_available();
   }
-  return have_all_crashed || (hears_any && (have_all_reported || now - start_time_ >= kStartupPeriod));
+  return have_all_failed || (hears_any && (have_all_reported || now - start_time_ >= kStartupPeriod));
 }
 
 Status ManagerNode::check_readiness() const {
@@ -200,6 +200,8 @@ Status ManagerNode::check_readiness() const {
     if (!store_status.is_ok()) return {StatusCode::kUnavailable, store_status.message};
     return make_status(StatusCode::kUnavailable, "the cluster waits for {} servers to start", settings_.server_count);
   }
+  // No data is left to protect, and a new worker needs the map to learn that.
+  if (std::ranges::all_of(get_map().ranges, &RangeConfig::is_lost)) return {};
   const auto has_newer_registry = [&](const ServerHeartbeat& heartbeat) {
     return !registry_.get_version().includes(heartbeat.registry);
   };

@@ -6,6 +6,7 @@ chainps_use_precompiled_headers(chainps_simulation chainps_common_headers)
 
 add_executable(simulator main.cc)
 target_link_libraries(simulator PRIVATE chainps_simulation chainps_cli11)
+chainps_link_portably(simulator)
 
 file(GLOB test_sources CONFIGURE_DEPENDS scenarios/*.cc *_test.cc)
 chainps_add_test(simulation_test chainps_simulation ${test_sources})

@@ -73,6 +73,16 @@ TEST(Crash, ARangeWithoutSurvivorsIsLostAndServesNothing) {
   });
 }
 
+TEST(Crash, ANewWorkerLearnsOfATotalLossAlthoughASpareIsSilent) {
+  run_scenario({.cluster = {.server_count = 3, .spare_count = 1}}, [](Scenario& scenario) {
+    scenario.cluster.list_live_servers().back()->crash(CrashKind::kPowerLoss);
+    scenario.train_for(1s);
+    scenario.crash_members();
+    const Call& open = scenario.workload.start_worker("late").get_record().get_open_call();
+    EXPECT_EQ(scenario.wait_for_call(open).code, StatusCode::kDataLoss);
+  });
+}
+
 TEST(Crash, AStandbyIsRebuiltAfterBothOtherMembersDieDuringTheCopy) {
   run_scenario({.cluster = {.limits = {.copy_window_bytes = 1}}, .workload = {.initial_row_count = 1000}},
                [](Scenario& scenario) {

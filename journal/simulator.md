@@ -1,0 +1,67 @@
+# Deterministic simulation
+
+## Problem
+
+The guarantees fail, if at all, in rare interleavings of several faults. A test on real processes takes seconds and cannot
+be replayed. Two of the bugs below appeared once in about 100,000 runs.
+
+## How a read shows what was applied
+
+Options, weighed by argument:
+
+- **Sums of integer gradients**, as the bench uses. They show a lost or doubled push, but not which one, and not a
+  reordering between replicas.
+- **A model that replays the servers' logs.** It would repeat the session logic that it should check.
+- **One column per push under row-wise Adagrad** (chosen). The k-th update of a row is scaled by 1/sqrt(k), so every pull
+  decodes to an ordered list of pushes, with no test code in the store. A row holds 16 pushes and is then replaced, which
+  also creates rows during copies.
+
+## Making faults meet the protocol
+
+Seeded bugs measured the fault mix. Seeds run per failure, with the first mix:
+
+| Bug | Seeds | Mostly caught by |
+|---|---:|---|
+| `lose_update`, `double_update`, `copy_without_sessions` | 1 | exactly once |
+| `no_duplicate_check` | 2 | exactly once |
+| `pull_straight_to_tail` | 2 | freshness |
+| `copy_without_fragments` | 5 | exactly once, identical replicas |
+| `no_ballot_check` | 6 | exactly once |
+| `partial_resolve` | 7 | atomicity |
+| `recovery_drops_staged_push` | 8 | exactly once |
+| `head_acknowledges_duplicate` | 10 | exactly once |
+| `no_joiner_log` | 23 | a reused log index |
+| `two_participants` | 31 | no convergence |
+| `refusal_confirms_crash` | 100 | no convergence |
+| `rebuild_keeps_stale_entry` | 210 | exactly once |
+| `stale_caught_up_report` | 280 | `CHAINPS_CHECK` |
+| `no_epoch_check` | over 6,000 | |
+
+A missing epoch check is mostly harmless, because a role also ignores links that are not its own and all members' logs are
+prefixes of one log. Packet loss, which reorders frames across connections, caught it once in 6,000 seeds. Adding a fault
+that slows the links while it changes the epoch three times caught it twice, which was less than expected, and took
+`stale_caught_up_report` to 190. A scripted scenario therefore tests the epoch check.
+
+Rebuilds have their own compound fault, and 16% of the seeds complete one. Line coverage over 2,500 seeds was 95% of the
+protocol modules. It showed that no seed replaced an anonymous worker's owner number, which now has a fault too. Most other
+unreached lines handle invalid input.
+
+## Bugs found
+
+| Bug | Frequency | Fix |
+|---|---|---|
+| With `atomicity = "range"`, a wholly refused push advanced the commit though no range knew its sequence. A late commit then turned the next process's acknowledged pushes into duplicates. | 1 in 3,000 to 7,000 | Stage a placeholder under the refused sequence. |
+| After a rollback of etcd, owner numbers and table ids were reissued: workers got each other's replies, and tables shared rows. | about 1 in 1,500 | See [configuration-store.md](configuration-store.md). |
+| A range was declared lost, which stops every worker, while the end of a copy was in flight. It was repaired 10 ms later. | 1 in 120,000 | Wait until each joiner states that its source crashed. |
+| `sync()` polled forever if a range was lost after it had answered the barrier. | 1 in 100,000 | Poll the lost range, which fails the call. |
+| With every member crashed and one evicted server silent, managers neither published the loss nor answered workers. | 1 in 130,000 | Do not wait to hear an evicted server. |
+
+A rollback while the newest map was known only to unreachable nodes forked the map in 3 of 20,000 seeds. That is not
+fixed: the fault now waits until the map has spread, and the documentation states the assumption.
+
+One lost SYN delays a new chain link by a second, which can evict a healthy server. It costs a copy but no correctness.
+
+## Speed
+
+A seed takes 8 to 10 ms of one core. Most seeds use a failure timeout of 200 or 300 ms and a sparse workload, with a burst
+of calls directly before each fault.
