@@ -33,7 +33,7 @@ void CopyStream::advance_stream() {
     announced_applied_index_ = log_.get_applied_index();
     link_->send_frame(messages_.build_message(FrameType::kStreamApply, announced_applied_index_));
   }
-  if (!is_ended_) send_rows();
+  if (!is_ended_ && !log_.get_state().tables.is_shared()) send_rows();
 }
 
 void CopyStream::send_snapshot() {

@@ -44,6 +44,11 @@ void Member::handle_request(Buffer request) {
   }
 }
 
+void Member::handle_tick() {
+  if (is_head()) admission_.detect_stall(is_synced_);
+  propagate_entries();  // Resumes the streams that waited for the rows of a split to be separated.
+}
+
 void Member::handle_link_open(Link& link) {
   if (&link == predecessor_.get() && is_collected_) offer_log();
   propagate_entries();

@@ -22,10 +22,10 @@ class Member final : public Role {
   [[nodiscard]] bool is_head() const { return !predecessor_; }
   /// Head only. `request` holds at least a RequestHeader, and names this range's arc.
   void handle_request(Buffer request);
-  void detect_stall() { admission_.detect_stall(is_synced_); }
   /// Call it before the epoch ends.
   void refuse_held_requests() { admission_.refuse_held_requests(); }
 
+  void handle_tick() override;
   void handle_link_open(Link& link) override;
   void handle_link_close(Link& link) override;
   void handle_link_frame(Link& link, Buffer frame) override;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "range/range_state.h"
+#include "wire/sections.h"
 
 namespace chainps {
 
@@ -27,6 +28,16 @@ class RangeLog {
 
   /// Null detaches the follower.
   void set_follower(LogFollower* follower) { follower_ = follower; }
+
+  /// One part of a split. Splitting commutes with applying an entry, so members may split at different applied indexes.
+  RangeLog(const RangeLog& whole, RangeId range, const Arc& arc)
+      : state_(whole.state_, range, arc), applied_index_(whole.applied_index_) {
+    for (const Buffer& entry : whole.retained_) {
+      Buffer part = restrict_request(entry, range, arc);
+      get_header<RequestHeader>(part).client = {};  // The client would take this part's reply for the whole.
+      try_append(std::move(part));
+    }
+  }
 
   [[nodiscard]] RangeState& get_state() { return state_; }
   [[nodiscard]] const RangeState& get_state() const { return state_; }

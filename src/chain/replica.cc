@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/containers.h"
+#include "base/test_hooks.h"
 #include "chain/joiner.h"
 #include "chain/rebuild.h"
 
@@ -27,18 +28,35 @@ void Replica::adopt_config(const RangeConfig& config) {
   joiner_log_.discard_before(oldest_eviction_epoch);
 }
 
-void Replica::start_epoch(const RangeConfig& config) {
-  if (head_ != nullptr) head_->refuse_held_requests();
-  head_ = nullptr;
+std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {
+  record_probe("split");
+  end_role(true);
+  role_.reset();
+  auto replica =
+      std::make_unique<Replica>(server_, standby_ ? std::make_unique<RangeLog>(*standby_, part.id, part.arc) : nullptr);
+  replica->config_.epoch = config_.epoch;
+  return replica;
+}
 
+bool Replica::separate_rows() {
+  RangeLog* log = get_log();
+  return log != nullptr && log->get_state().tables.separate_rows(server_.limits.separation_step_bytes);
+}
+
+void Replica::end_role(bool keeps_log) {
+  if (head_ != nullptr) std::exchange(head_, nullptr)->refuse_held_requests();
+  if (role_ && keeps_log) standby_ = role_->release_log();
+}
+
+void Replica::start_epoch(const RangeConfig& config) {
   // A server that was evicted after the last epoch that it adopted was a member, even if it skipped its promotion.
   const Standby* standby = config.find_standby(server_.id);
-  if (config.has_member(server_.id) || (standby != nullptr && standby->eviction_epoch > config_.epoch)) {
-    if (role_) standby_ = role_->release_log();
-    CHAINPS_CHECK(standby_ != nullptr);
-  }
+  const bool keeps_log =
+      config.has_member(server_.id) || (standby != nullptr && standby->eviction_epoch > config_.epoch);
+  end_role(keeps_log);
+  CHAINPS_CHECK(standby_ || !keeps_log);
   config_ = config;
-  role_ = create_role();
+  role_ = create_role();  // The old role holds its links until the new one has acquired them.
 }
 
 std::unique_ptr<Role> Replica::create_role() {

@@ -11,7 +11,7 @@ namespace chainps {
 /// All that a server holds of one range. It carries the data from each epoch's role to the next.
 class Replica {
  public:
-  /// `initial_log` is the replica of a member that has no earlier role: the empty one of a new cluster.
+  /// `initial_log` is the replica of a member that has no earlier role: that of a new cluster, or part of a split.
   Replica(const ServerContext& server, std::unique_ptr<RangeLog> initial_log)
       : server_(server), standby_(std::move(initial_log)) {}
   Replica(const Replica&) = delete;
@@ -21,6 +21,10 @@ class Replica {
   static bool is_needed(const RangeConfig& config, ServerId server);
 
   void adopt_config(const RangeConfig& config);
+  /// Ends this replica's role, and returns the replica that is to adopt `part`, a range split off from this one.
+  std::unique_ptr<Replica> split_off(const RangeConfig& part);
+  /// Takes one step of separating the rows after a split. Returns whether work remains.
+  bool separate_rows();
   /// Returns the sessions whose fragments have waited since the previous call.
   std::vector<SessionRecord> sweep_fragments();
 
@@ -31,6 +35,8 @@ class Replica {
   [[nodiscard]] ReplicaReport build_report() const;
 
  private:
+  /// With `keeps_log`, the role's replica replaces the standby.
+  void end_role(bool keeps_log);
   void start_epoch(const RangeConfig& config);
   std::unique_ptr<Role> create_role();
   [[nodiscard]] RangeLog* get_log() const { return role_ ? role_->get_log() : standby_.get(); }

@@ -22,24 +22,37 @@ std::vector<std::pair<RangeId, Epoch>> ReplicaSet::list_headed_ranges() const {
 bool ReplicaSet::adopt_map() {
   const auto headed_ranges = list_headed_ranges();
   const ServerRecord* record = server_.map.find_server(server_.id);
+  Replicas previous = std::exchange(replicas_, {});
   for (const RangeConfig& config : server_.map.ranges) {
-    if (record == nullptr || config.get_thread_index(record->info) != server_.thread_index ||
-        !Replica::is_needed(config, server_.id)) {
-      replicas_.erase(config.id);
-      continue;
-    }
-    std::unique_ptr<Replica>& replica = replicas_[config.id];
-    if (!replica) {
-      // A promotion needs this thread's report, so a member in its first map has been one since the cluster started,
-      // and the range acknowledged nothing while it was.
-      auto log =
-          has_adopted_ranges_ ? nullptr : std::make_unique<RangeLog>(server_.memory, server_.limits.initial_index);
-      replica = std::make_unique<Replica>(server_, std::move(log));
-    }
+    if (record == nullptr || config.get_thread_index(record->info) != server_.thread_index) continue;
+    if (!Replica::is_needed(config, server_.id)) continue;
+    const auto& replica = replicas_[config.id] = obtain_replica(previous, config);
     replica->adopt_config(config);
   }
   has_adopted_ranges_ = !server_.map.ranges.empty();
+  separation_timer_.fire_within(0s);
   return headed_ranges != list_headed_ranges();
+}
+
+std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const RangeConfig& config) const {
+  for (auto& [id, replica] : previous) {
+    if (!replica || !replica->get_config().arc.contains(config.arc)) continue;
+    return replica->get_config().arc == config.arc ? std::move(replica) : replica->split_off(config);
+  }
+  // A promotion needs this thread's report, so a member in its first map has been one since the cluster started,
+  // and the range acknowledged nothing while it was.
+  auto log = has_adopted_ranges_ ? nullptr : std::make_unique<RangeLog>(server_.memory, server_.limits.initial_index);
+  return std::make_unique<Replica>(server_, std::move(log));
+}
+
+void ReplicaSet::separate_rows() {
+  // In ring order, so that the parts of one range release their shared tables before the next range is copied.
+  for (const RangeConfig& config : server_.map.ranges) {
+    if (Replica* replica = find_replica(config.id); replica != nullptr && replica->separate_rows()) {
+      separation_timer_.fire_within(0s);
+      return;
+    }
+  }
 }
 
 void ReplicaSet::route_request(Buffer request) {
@@ -75,7 +88,7 @@ void ReplicaSet::notify_roles(void (LinkObserver::*handler)(Link&), Link& link) 
 
 void ReplicaSet::handle_tick() {
   for (const auto& [id, replica] : replicas_) {
-    if (Member* head = replica->get_head()) head->detect_stall();
+    if (Role* role = replica->get_role()) role->handle_tick();
   }
 }
 

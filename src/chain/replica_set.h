@@ -12,7 +12,8 @@ namespace chainps {
 /// The replicas of one server thread. Creates and drops them as the map changes, and routes frames to them.
 class ReplicaSet {
  public:
-  explicit ReplicaSet(const ServerContext& server) : server_(server) {}
+  explicit ReplicaSet(const ServerContext& server)
+      : server_(server), separation_timer_(server.transport, [this] { separate_rows(); }) {}
 
   /// Follows the server's map. Returns whether a range that this thread heads, or headed, has changed its epoch.
   bool adopt_map();
@@ -30,10 +31,16 @@ class ReplicaSet {
   [[nodiscard]] Replica* find_replica(RangeId range) const;
 
  private:
+  using Replicas = boost::container::flat_map<RangeId, std::unique_ptr<Replica>>;
+
+  /// Takes the replica for `config` from `previous`, splits it off from one of those, or creates it.
+  std::unique_ptr<Replica> obtain_replica(Replicas& previous, const RangeConfig& config) const;
+  void separate_rows();
   [[nodiscard]] std::vector<std::pair<RangeId, Epoch>> list_headed_ranges() const;
 
   const ServerContext& server_;
-  boost::container::flat_map<RangeId, std::unique_ptr<Replica>> replicas_;
+  Replicas replicas_;
+  Timer separation_timer_;
   bool has_adopted_ranges_ = false;
 };
 

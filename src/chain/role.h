@@ -52,6 +52,8 @@ class Role : public LinkObserver {
   void handle_link_open(Link& /*link*/) override {}
   void handle_link_close(Link& /*link*/) override {}
 
+  virtual void handle_tick() {}
+
   [[nodiscard]] virtual ReplicaPhase get_phase() const = 0;
   /// The replica that the role serves or builds, if it has one yet.
   [[nodiscard]] virtual RangeLog* get_log() const = 0;

@@ -20,6 +20,8 @@ struct ServerLimits {
   size_t client_queue_bytes = 32 * kMiB;
   /// Per joiner, shared by its streams: row bytes in flight. Log entries wait behind at most this much.
   size_t copy_window_bytes = 3 * kMiB;
+  /// The rows that one loop iteration examines to separate the halves of a split range.
+  size_t separation_step_bytes = 256 * kKiB;
   /// How long a tail batches acknowledgements. They only release memory upstream; no client waits for them.
   Duration acknowledge_delay = 1ms;
   /// The index before a new cluster's first entry.

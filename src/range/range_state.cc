@@ -62,6 +62,7 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
     case Operation::kBarrier:
       return encode_reply(entry, {ReplyCode::kOk, BarrierReply{sessions.find_oldest_staged_index()}});
     case Operation::kDigest:
+      if (tables.is_shared()) return encode_reply(entry, {ReplyCode::kRetry});
       return encode_reply(entry, {ReplyCode::kOk, compute_digest(*this, decode_body<DigestCursor>(entry), server)});
     default:
       return encode_reply(entry, outcome);

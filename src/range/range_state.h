@@ -19,6 +19,9 @@ struct RangeSnapshot {
 class RangeState {
  public:
   explicit RangeState(MemorySource& memory, const RangeSnapshot& snapshot = {});
+  /// One part of a split. `whole` must apply no further entry.
+  RangeState(const RangeState& whole, RangeId range, const Arc& arc)
+      : tables(whole.tables, arc), sessions(tables, whole.sessions, range, arc) {}
   RangeState(const RangeState&) = delete;
   RangeState& operator=(const RangeState&) = delete;
 

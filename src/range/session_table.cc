@@ -8,7 +8,22 @@
 
 namespace chainps {
 namespace {
+
 constexpr uint32_t kCompactionSweepCount = 5;
+
+bool is_applied_on_arrival(const Buffer& fragment) {
+  return (get_header<RequestHeader>(fragment).flags & kApplyOnArrival) != 0;
+}
+
+}  // namespace
+
+SessionTable::SessionTable(TableSet& tables, const SessionTable& whole, RangeId range, const Arc& arc)
+    : tables_(tables) {
+  restore_records(whole.list_records(), whole.owner_floor_);
+  for (const Buffer& fragment : whole.list_fragments()) {
+    Buffer part = restrict_request(fragment, range, arc);
+    if (count_rows(part) > 0 || is_applied_on_arrival(part)) restore_fragment(std::move(part));
+  }
 }
 
 SessionTable::Session* SessionTable::find_session(WorkerId worker) {
@@ -60,7 +75,7 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment) {
   if (request.sequence - record.commit.sequence > kMaxPendingPushes) return {ReplyCode::kRetry};
   if (Outcome outcome = tables_.check_sections(fragment); !outcome.is_ok()) return outcome;
 
-  if ((request.flags & kApplyOnArrival) != 0) {
+  if (is_applied_on_arrival(fragment)) {
     tables_.apply_fragment(fragment);
     insert_fragment(*session, fragment.slice(0, sizeof(RequestHeader)).compact());
   } else if (count_rows(fragment) > 0) {

@@ -26,6 +26,8 @@ class SessionTable {
  public:
   /// Committed fragments are applied to `tables`.
   explicit SessionTable(TableSet& tables) : tables_(tables) {}
+  /// All records of `whole`, and the rows of its fragments that are in `arc`.
+  SessionTable(TableSet& tables, const SessionTable& whole, RangeId range, const Arc& arc);
 
   /// Applies the worker's fragments up to `commit`, of which at most `max_extra_fragment_count` with a nonzero
   /// fragment_index. Returns false if committed fragments remain staged; the next call continues with them.

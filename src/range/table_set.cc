@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "range/row_separation.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -21,6 +22,31 @@ int get_apply_count(const RequestHeader& fragment, const TableSpec& spec) {
 
 }  // namespace
 
+TableSet::TableSet(MemorySource& memory) : memory_(memory) {}
+
+TableSet::TableSet(const TableSet& whole, const Arc& arc)
+    : memory_(whole.memory_),
+      tables_(whole.tables_),
+      dropped_tables_(whole.dropped_tables_),
+      separation_(std::make_unique<RowSeparation>(memory_, arc)) {
+  for (const auto& [id, table] : tables_) separation_->get_copy().create_table({id, table->get_spec()});
+}
+
+TableSet::~TableSet() = default;
+
+bool TableSet::separate_rows(size_t byte_limit) {
+  if (!separation_) return false;
+  if (separation_->copy_rows(*this, byte_limit)) return true;
+  TableSet& copy = separation_->get_copy();
+  tables_ = std::move(copy.tables_);
+  row_count_ = copy.row_count_;
+  record_bytes_ = copy.record_bytes_;
+  separation_.reset();
+  return false;
+}
+
+const TableSet& TableSet::get_own_rows() const { return separation_ ? separation_->get_copy() : *this; }
+
 RowTable* TableSet::find_table(TableId table) const {
   const auto found = tables_.find(table);
   return found == tables_.end() ? nullptr : found->second.get();
@@ -28,7 +54,8 @@ RowTable* TableSet::find_table(TableId table) const {
 
 void TableSet::create_table(const TableRecord& record) {
   if (tables_.contains(record.id) || dropped_tables_.contains(record.id)) return;
-  tables_.emplace(record.id, std::make_unique<RowTable>(record.spec, memory_));
+  tables_.emplace(record.id, std::make_shared<RowTable>(record.spec, memory_));
+  if (separation_) separation_->get_copy().create_table(record);
 }
 
 void TableSet::drop_table(TableId table) {
@@ -38,6 +65,7 @@ void TableSet::drop_table(TableId table) {
     tables_.erase(table);
   }
   dropped_tables_.insert(table);
+  if (separation_) separation_->get_copy().drop_table(table);
 }
 
 uint64_t TableSet::count_new_rows(const RowTable& table, uint64_t previous_row_count) {
@@ -88,6 +116,7 @@ bool TableSet::would_create_rows(const Buffer& fragment) const {
 }
 
 void TableSet::apply_fragment(const Buffer& fragment) {
+  if (separation_) separation_->get_copy().apply_fragment(fragment);
   for_each_section(fragment, [&](const Section& section) {
     RowTable* table = find_table(section.header.table);
     if (table == nullptr) return;

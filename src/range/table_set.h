@@ -10,12 +10,22 @@
 
 namespace chainps {
 
+class RowSeparation;
+
 /// The rows of one range. Methods that take a request expect one that has passed validate_request().
 class TableSet {
  public:
-  using Tables = boost::container::flat_map<TableId, std::unique_ptr<RowTable>>;
+  using Tables = boost::container::flat_map<TableId, std::shared_ptr<RowTable>>;
 
-  explicit TableSet(MemorySource& memory) : memory_(memory) {}
+  explicit TableSet(MemorySource& memory);
+  /// The part of `whole` in `arc`. It shares the tables of `whole` until separate_rows() has returned false.
+  TableSet(const TableSet& whole, const Arc& arc);
+  ~TableSet();
+
+  /// Does about `byte_limit` bytes of work. Returns whether any remains.
+  bool separate_rows(size_t byte_limit);
+  /// While this is true, get_tables() also holds the rows of other ranges.
+  [[nodiscard]] bool is_shared() const { return separation_ != nullptr; }
 
   /// Does nothing if the table exists or was dropped.
   void create_table(const TableRecord& record);
@@ -37,11 +47,14 @@ class TableSet {
   [[nodiscard]] const boost::container::flat_set<TableId>& get_dropped_tables() const { return dropped_tables_; }
   /// The record bytes of all rows that fragments have ever created.
   [[nodiscard]] uint64_t get_created_bytes() const { return created_bytes_; }
-  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+  [[nodiscard]] uint64_t get_row_count() const { return get_own_rows().row_count_; }
   /// Values plus optimizer state.
-  [[nodiscard]] uint64_t get_state_bytes() const { return record_bytes_ - row_count_ * sizeof(uint64_t); }
+  [[nodiscard]] uint64_t get_state_bytes() const {
+    return get_own_rows().record_bytes_ - get_row_count() * sizeof(uint64_t);
+  }
 
  private:
+  [[nodiscard]] const TableSet& get_own_rows() const;
   [[nodiscard]] RowTable* find_table(TableId table) const;
   /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.
   uint64_t count_new_rows(const RowTable& table, uint64_t previous_row_count);
@@ -49,6 +62,7 @@ class TableSet {
   MemorySource& memory_;
   Tables tables_;
   boost::container::flat_set<TableId> dropped_tables_;
+  std::unique_ptr<RowSeparation> separation_;
   MissingRows missing_rows_ = MissingRows::kCreate;
   uint64_t row_count_ = 0;
   uint64_t record_bytes_ = 0;
