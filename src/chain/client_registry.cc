@@ -84,8 +84,4 @@ void ClientRegistry::refuse_request(const Buffer& request, const Outcome& outcom
   try_send_reply(reply);
 }
 
-void ClientRegistry::broadcast_frame(const Buffer& frame) {
-  for (const auto& [id, client] : clients_) transport_.send_frame(client.connections.back(), frame);
-}
-
 }  // namespace chainps

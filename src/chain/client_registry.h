@@ -30,8 +30,6 @@ class ClientRegistry {
   /// and finally loses its connection.
   bool try_send_reply(const Buffer& reply);
   void refuse_request(const Buffer& request, const Outcome& outcome);
-  /// Sends `frame` once to each client.
-  void broadcast_frame(const Buffer& frame);
 
  private:
   struct Client {

@@ -11,16 +11,7 @@ Replica* ReplicaSet::find_replica(RangeId range) const {
   return found == replicas_.end() ? nullptr : found->second.get();
 }
 
-std::vector<std::pair<RangeId, Epoch>> ReplicaSet::list_headed_ranges() const {
-  std::vector<std::pair<RangeId, Epoch>> ranges;
-  for (const auto& [id, replica] : replicas_) {
-    if (replica->get_head() != nullptr) ranges.emplace_back(id, replica->get_config().epoch);
-  }
-  return ranges;
-}
-
-bool ReplicaSet::adopt_map() {
-  const auto headed_ranges = list_headed_ranges();
+void ReplicaSet::adopt_map() {
   const ServerRecord* record = server_.map.find_server(server_.id);
   Replicas previous = std::exchange(replicas_, {});
   for (const RangeConfig& config : server_.map.ranges) {
@@ -31,7 +22,6 @@ bool ReplicaSet::adopt_map() {
   }
   has_adopted_ranges_ = !server_.map.ranges.empty();
   separation_timer_.fire_within(0s);
-  return headed_ranges != list_headed_ranges();
 }
 
 std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const RangeConfig& config) const {

@@ -15,8 +15,8 @@ class ReplicaSet {
   explicit ReplicaSet(const ServerContext& server)
       : server_(server), separation_timer_(server.transport, [this] { separate_rows(); }) {}
 
-  /// Follows the server's map. Returns whether a range that this thread heads, or headed, has changed its epoch.
-  bool adopt_map();
+  /// Follows the server's map.
+  void adopt_map();
 
   /// `request` holds at least a RequestHeader.
   void route_request(Buffer request);
@@ -36,7 +36,6 @@ class ReplicaSet {
   /// Takes the replica for `config` from `previous`, splits it off from one of those, or creates it.
   std::unique_ptr<Replica> obtain_replica(Replicas& previous, const RangeConfig& config) const;
   void separate_rows();
-  [[nodiscard]] std::vector<std::pair<RangeId, Epoch>> list_headed_ranges() const;
 
   const ServerContext& server_;
   Replicas replicas_;

@@ -42,6 +42,7 @@ void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
 
 void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
   if (links_.has_connection(connection)) links_.handle_close(connection, reason);
+  map_subscribers_.erase(connection);
   clients_.remove_connection(connection);
 }
 
@@ -64,8 +65,14 @@ Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
 
 Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
   if (get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader)) {
+    const auto& header = get_header<RequestHeader>(frame);
+    if (const Replica* replica = replicas_.find_replica(header.range);
+        replica && header.epoch < replica->get_config().epoch) {
+      transport_.send_frame(connection, encode_message(MapNotice{map_.version}));
+    }
     replicas_.route_request(std::move(frame));
   } else if (const auto request = decode_message<MapRequest>(frame)) {
+    if (request->known_version >= map_.version) map_subscribers_.insert(connection);
     answer_map_request(connection, *request);
   } else if (!decode_message<ClientHeartbeat>(frame)) {
     return make_malformed_status(frame);
@@ -120,7 +127,9 @@ void ServerNode::adopt_map(const Buffer& frame) {
   map_frame_ = frame.compact();
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
   links_.broadcast_frame(map_frame_);
-  if (replicas_.adopt_map()) clients_.broadcast_frame(encode_message(MapNotice{map_.version}));
+  replicas_.adopt_map();
+  for (const ConnectionId subscriber : std::exchange(map_subscribers_, {}))
+    transport_.send_frame(subscriber, map_frame_);
   tick_timer_.fire_within(0s);
 }
 

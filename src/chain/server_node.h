@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   ServerNodeOptions options_;
   ClusterMap map_;
   Buffer map_frame_;
+  std::set<ConnectionId> map_subscribers_;  // Clients that wait for the next map.
   MapVersion refused_map_version_ = 0;
   Registry registry_;
   LinkSet links_;

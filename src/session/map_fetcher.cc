@@ -21,7 +21,7 @@ void MapFetcher::handle_announcement(ConnectionId sender, MapVersion version) {
 
 void MapFetcher::schedule_poll() {
   is_poll_scheduled_ = true;
-  timer_.fire_within(kPollInterval);
+  timer_.fire_within(std::max<Duration>(next_poll_time_ - transport_.get_time(), 0s));
 }
 
 void MapFetcher::poll_map() {
@@ -29,6 +29,7 @@ void MapFetcher::poll_map() {
   const bool is_outdated = known_version < announced_version_;
   if (!std::exchange(is_poll_scheduled_, false) && !is_outdated) return;
   if (is_outdated) timer_.fire_within(kPollInterval);
+  next_poll_time_ = transport_.get_time() + kPollInterval;
 
   if (++poll_count_ % kPollsPerManagerPoll == 0 && managers_ != nullptr) {
     managers_->request_map(known_version);

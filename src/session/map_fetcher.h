@@ -24,6 +24,7 @@ class MapFetcher {
   RouteTable& routes_;
   ManagerCaller* managers_;
   MapVersion announced_version_ = 0;
+  TimePoint next_poll_time_;
   bool is_poll_scheduled_ = false;
   uint64_t poll_count_ = 0;
   Timer timer_;

@@ -9,6 +9,8 @@ namespace chainps {
 namespace {
 
 constexpr Duration kReconnectDelay = 100ms;
+/// The clients' connections to a new joiner are spread over this time.
+constexpr Duration kJoinerConnectPeriod = 1500ms;
 
 }  // namespace
 
@@ -21,18 +23,25 @@ RouteTable::RouteTable(Transport& transport, ConnectionHandler& handler, const C
 void RouteTable::adopt_map(const ClusterMap& map) {
   const bool has_split = map.ranges.size() != routes_.size();  // Ranges never merge.
   std::map<PeerKey, Peer> unused_peers = std::exchange(peers_, {});
+  const auto obtain_peer = [&](const RangeConfig& range, ServerId id) {
+    const ServerInfo& server = map.find_server(id)->info;
+    const PeerKey key{id, range.get_thread_index(server)};
+    peers_.insert(unused_peers.extract(key));  // Pointers to the peer stay valid.
+    const auto [position, is_new] = peers_.try_emplace(key);
+    Peer& peer = position->second;
+    if (is_new) peer.endpoint = {server.address, key.second};
+    if (is_new && range.has_joiner(id)) {
+      peer.reconnect_time =
+          transport_.get_time() + Duration(transport_.generate_random() % kJoinerConnectPeriod.count());
+    }
+    return &peer;
+  };
   std::vector<Route> routes;
   routes.reserve(map.ranges.size());
   for (const RangeConfig& range : map.ranges) {
     Route& route = routes.emplace_back();
-    for (const ServerId member : range.members) {
-      const ServerInfo& server = map.find_server(member)->info;
-      const PeerKey key{member, range.get_thread_index(server)};
-      peers_.insert(unused_peers.extract(key));  // Pointers to the peer stay valid.
-      const auto [position, is_new] = peers_.try_emplace(key);
-      if (is_new) position->second.endpoint = {server.address, key.second};
-      route.members.push_back(&position->second);
-    }
+    for (const ServerId member : range.members) route.members.push_back(obtain_peer(range, member));
+    for (const ServerId joiner : range.joiners) route.joiners.push_back(obtain_peer(range, joiner));
     if (routes_.empty()) continue;
 
     Route& previous = routes_[range_index_->find_range_index(range.arc.first)];
@@ -51,10 +60,11 @@ void RouteTable::adopt_map(const ClusterMap& map) {
 }
 
 ConnectionId RouteTable::connect_route(Route& route) {
-  for (size_t index = route.members.size() - 1; index > 0; --index) {
-    Peer& peer = *route.members[index];
-    if (peer.connections.empty() && peer.reconnect_time <= transport_.get_time()) open_connection(peer);
-  }
+  const auto connect_peer = [this](Peer* peer) {
+    if (peer->connections.empty() && peer->reconnect_time <= transport_.get_time()) open_connection(*peer);
+  };
+  std::ranges::for_each(std::span(route.members).subspan(1), connect_peer);
+  std::ranges::for_each(route.joiners, connect_peer);
   if (route.head_connection == ConnectionId{}) route.head_connection = select_head_connection(*route.members.front());
   return route.head_connection;
 }
@@ -75,9 +85,13 @@ void RouteTable::close_connections() {
 }
 
 void RouteTable::send_to_random_peer(const Buffer& frame) {
-  if (peers_.empty()) return;
-  const Peer& peer = std::next(peers_.begin(), transport_.generate_random() % peers_.size())->second;
-  if (!peer.connections.empty()) transport_.send_frame(peer.connections.front(), frame);
+  std::vector<ConnectionId> candidates;
+  for (const auto& [key, peer] : peers_) {
+    if (!peer.connections.empty() && connections_.at(peer.connections.front()).is_open) {
+      candidates.push_back(peer.connections.front());
+    }
+  }
+  if (!candidates.empty()) transport_.send_frame(candidates[transport_.generate_random() % candidates.size()], frame);
 }
 
 void RouteTable::send_to_all_peers(const Buffer& frame) {

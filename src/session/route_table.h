@@ -33,6 +33,7 @@ class RouteTable {
 
   struct Route {
     std::vector<Peer*> members;  // Head first.
+    std::vector<Peer*> joiners;
     ConnectionId head_connection{};
     RangeProgress progress;
   };
@@ -56,9 +57,9 @@ class RouteTable {
     for (uint32_t index = range_index_->find_range_index(arc.first); index <= last; ++index) visitor(index);
   }
 
-  /// Closes the connections to peers that are no longer members.
+  /// Closes the connections to peers that are no longer participants.
   void adopt_map(const ClusterMap& map);
-  /// Connects to every member: the tail replies, and any of them may become the head and announce that.
+  /// Connects to every participant: the tail replies, and a new epoch should not wait for new connections.
   /// Returns the connection to the head. `route` must have members.
   ConnectionId connect_route(Route& route);
   void mark_open(ConnectionId connection) { connections_.at(connection).is_open = true; }
@@ -66,7 +67,7 @@ class RouteTable {
   bool remove_connection(ConnectionId connection);
   void close_connections();
 
-  /// Sends `frame` to one random peer, if that has a connection.
+  /// Sends `frame` to one random peer that has an open connection.
   void send_to_random_peer(const Buffer& frame);
   void send_to_all_peers(const Buffer& frame);
 

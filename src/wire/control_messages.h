@@ -34,13 +34,15 @@ struct ConnectionError {
   Status status;
 };
 
-/// Sent once to each client by a server that heads, or headed, a range whose epoch has changed.
+/// A server's answer to a hello, and to a request of an old epoch. Maps are not broadcast, because thousands of
+/// clients that react at the same instant delay the requests that a failover has already stalled.
 struct MapNotice {
   static constexpr FrameType kType = FrameType::kMapNotice;
   MapVersion version = 0;
 };
 
-/// Servers and managers answer with a MapUpdate if their map is newer than `known_version`, and otherwise not at all.
+/// Answered with a MapUpdate if the receiver's map is newer than `known_version`. Otherwise a server sends a client
+/// its next map.
 struct MapRequest {
   static constexpr FrameType kType = FrameType::kMapRequest;
   MapVersion known_version = 0;
