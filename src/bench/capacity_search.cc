@@ -76,7 +76,7 @@ double search_step_interval_ms(double initial_interval_ms, const std::function<P
 uint64_t bound_capacity_step_count(const Workload& workload) {
   const double total_s = kMaxProbeCount * kProbeSeconds + kMaxFullRunCount * workload.duration_s;
   return static_cast<uint64_t>(total_s * kMaxStepsPerThreadSecond * workload.server_count *
-                               workload.server_thread_count);
+                               std::max(workload.server_thread_count, 1U));
 }
 
 History run_at_capacity(BenchRun& run, const Workload& workload) try {

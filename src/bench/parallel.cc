@@ -1,21 +1,11 @@
 #include "bench/parallel.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <future>
 
-namespace chainps::bench {
+#include "server/default_resources.h"
 
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof(allowed), &allowed);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
+namespace chainps::bench {
 
 void run_in_parallel(size_t max_thread_count, const std::function<void(size_t, size_t)>& task) {
   const size_t thread_count = std::min(max_thread_count, list_allowed_cpus().size());

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "bench/parallel.h"
 #include "bench/progress.h"
 #include "net/file.h"
+#include "server/default_resources.h"
 
 namespace chainps::bench {
 
@@ -49,7 +49,8 @@ void Testbed::start_cluster(const Workload& workload, bool pins_servers) {
   options.replica_count = workload.replica_count;
   options.thread_count = workload.server_thread_count;
   if (pins_servers) {
-    const size_t thread_count = (workload.server_count + workload.spare_count) * workload.server_thread_count;
+    options.thread_count = std::max(options.thread_count, 1U);
+    const size_t thread_count = size_t{workload.server_count + workload.spare_count} * options.thread_count;
     const size_t core_count = std::min(thread_count, worker_cpus_.size() - 1);
     if (core_count < thread_count)
       print_progress("Warning: {} server threads share {} cores", thread_count, core_count);

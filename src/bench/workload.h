@@ -60,7 +60,7 @@ struct Workload {
   uint32_t spare_count = 0;
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
-  uint32_t server_thread_count = 1;
+  uint32_t server_thread_count = 0;  // 0: the servers' default, or 1 if they are pinned.
 
   uint32_t worker_count = 0;
   uint32_t workers_per_process = 0;  // 0: chosen by the bench.

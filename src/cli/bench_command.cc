@@ -9,12 +9,12 @@
 #include "bench/bench_run.h"
 #include "bench/capacity_search.h"
 #include "bench/demo_workload.h"
-#include "bench/parallel.h"
 #include "bench/progress.h"
 #include "bench/report.h"
 #include "bench/waiting.h"
 #include "bench/worker_process.h"
 #include "cli/commands.h"
+#include "server/default_resources.h"
 
 namespace chainps {
 namespace {
@@ -163,7 +163,7 @@ void add_demo_command(CLI::App& app, const std::shared_ptr<BenchArguments>& argu
   add_set_option(command, *arguments);
   command.callback([arguments] {
     const size_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-    publish_report(run_workload(bench::make_demo_workload(bench::list_allowed_cpus().size(), memory_bytes), *arguments),
+    publish_report(run_workload(bench::make_demo_workload(list_allowed_cpus().size(), memory_bytes), *arguments),
                    arguments->report_file);
   });
 }

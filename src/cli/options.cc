@@ -36,7 +36,9 @@ void add_ring_options(CLI::App& command, uint32_t& server_count, uint32_t& range
 }
 
 void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint64_t& memory_limit_bytes) {
-  add_count_option(command, "--threads", thread_count, 1, kMaxThreadCount, "Event loop threads per server");
+  add_count_option(command, "--threads", thread_count, 1, kMaxThreadCount,
+                   "Event loop threads per server (default: derived from the machine's cores)")
+      ->default_str("");
   command
       .add_option("--memory-limit", memory_limit_bytes,
                   "Memory for rows per server, such as 512MiB or 8GB (default: derived from the machine's memory)")

@@ -16,7 +16,7 @@ struct LocalClusterOptions {
   uint32_t spare_count = 0;
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
-  uint32_t thread_count = 1;        // Per server.
+  uint32_t thread_count = 0;        // Per server. 0: by the machine's cores.
   uint64_t memory_limit_bytes = 0;  // Per server. 0: the servers share one server's default equally.
   /// If not empty, servers and spares are pinned to `thread_count` of these CPUs each, taken in turn.
   std::vector<int> server_cpus;

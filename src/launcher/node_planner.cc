@@ -1,7 +1,7 @@
 #include "launcher/node_planner.h"
 
 #include "launcher/etcd.h"
-#include "server/default_memory_limit.h"
+#include "server/default_resources.h"
 
 namespace chainps {
 namespace {
@@ -52,19 +52,20 @@ LocalNode NodePlanner::plan_manager(const LocalClusterOptions& options, size_t m
 }
 
 LocalNode NodePlanner::plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare) {
+  const uint32_t thread_count =
+      options.thread_count > 0 ? options.thread_count : get_default_thread_count(options.server_count);
   const std::string name = fmt::format("server-{}", server_index);
   const std::string address = reserve_address();
   std::vector<std::string> command = {options.executable, "server", "--cluster", data_directory_ / kClusterFileName};
-  command.insert(command.end(),
-                 {"--name=" + name, "--listen=" + address, fmt::format("--threads={}", options.thread_count)});
+  command.insert(command.end(), {"--name=" + name, "--listen=" + address, fmt::format("--threads={}", thread_count)});
   command.push_back(fmt::format("--memory-limit={}", choose_memory_limit(options)));
   if (is_spare) command.emplace_back("--spare");
   command.insert(command.end(), options.server_arguments.begin(), options.server_arguments.end());
 
   LocalNode node = make_node(NodeRole::kServer, name, address, std::move(command));
   const std::vector<int>& cpus = options.server_cpus;
-  for (size_t thread_index = 0; !cpus.empty() && thread_index < options.thread_count; ++thread_index) {
-    node.spec.cpus.push_back(cpus[(server_index * options.thread_count + thread_index) % cpus.size()]);
+  for (size_t thread_index = 0; !cpus.empty() && thread_index < thread_count; ++thread_index) {
+    node.spec.cpus.push_back(cpus[(server_index * thread_count + thread_index) % cpus.size()]);
   }
   return node;
 }

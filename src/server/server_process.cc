@@ -9,6 +9,7 @@
 #include "chain/server_node.h"
 #include "net/address.h"
 #include "net/listener.h"
+#include "server/default_resources.h"
 #include "server/page_pool.h"
 
 namespace chainps {
@@ -16,7 +17,7 @@ namespace {
 
 size_t choose_memory_limit(const ServerOptions& options) {
   if (options.memory_limit_bytes > 0) return options.memory_limit_bytes;
-  return static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 5 * 4;
+  return get_default_memory_limit();
 }
 
 ServerInfo describe_server(const ServerOptions& options, const Listener& listener) {
@@ -32,7 +33,7 @@ ServerInfo describe_server(const ServerOptions& options, const Listener& listene
           .address = address,
           .failure_domain = options.failure_domain.empty() ? host : options.failure_domain,
           .pid = static_cast<uint32_t>(getpid()),
-          .thread_count = options.thread_count,
+          .thread_count = options.thread_count > 0 ? options.thread_count : get_default_thread_count(1),
           .starts_as_spare = options.is_spare};
 }
 
@@ -69,7 +70,6 @@ class ServerProcess::State {
 };
 
 ServerProcess::ServerProcess(const ServerOptions& options) {
-  if (options.thread_count == 0) throw_error(StatusCode::kInvalidArgument, "thread_count is 0; it must be positive");
   state_ = std::make_unique<State>(options, options.cluster.read_credentials());
 }
 

@@ -15,8 +15,8 @@ struct ServerOptions {
   std::string listen_address;
   std::string advertised_address;  // Empty: the listen address, which then must not be a wildcard.
   std::string failure_domain;      // Empty: the advertised host.
-  uint32_t thread_count = 1;
-  size_t memory_limit_bytes = 0;  // Of rows and indexes. 0: 80% of the machine's memory.
+  uint32_t thread_count = 0;       // 0: by the machine's cores.
+  size_t memory_limit_bytes = 0;   // Of rows and indexes. 0: 80% of the machine's memory.
   bool is_spare = false;
 };
 
