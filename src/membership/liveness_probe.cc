@@ -14,7 +14,7 @@ constexpr Duration kConfirmationRetryDelay = 5ms;
 
 LivenessProbe::LivenessProbe(Transport& transport, std::string address, std::function<void()> on_crash)
     : transport_(transport),
-      endpoint_{std::move(address)},
+      endpoint_{.address = std::move(address), .is_liveness_probe = true},
       on_crash_(std::move(on_crash)),
       reconnect_timer_(transport, [this] { open_connection(); }) {
   open_connection();

@@ -66,7 +66,8 @@ void Connector::handle_resolution(const std::string& address, const std::vector<
 void Connector::connect_to_first_address(const Attempt& attempt) {
   Socket socket = Socket::connect_to(attempt.addresses.front());
   handshakes_.add_handshake(
-      Handshake(std::move(socket), ConnectionRole::kConnector, credentials_, attempt.endpoint.thread_index),
+      Handshake(std::move(socket), ConnectionRole::kConnector, credentials_,
+                attempt.endpoint.is_liveness_probe ? kLivenessThreadIndex : attempt.endpoint.thread_index),
       [this, attempt](Handshake& handshake, const ConnectionFailure* failure) {
         if (failure != nullptr) {
           handle_failure(attempt, *failure);

@@ -9,6 +9,9 @@
 
 namespace chainps {
 
+/// Stands for thread 0 in the hello of a liveness probe.
+inline constexpr uint32_t kLivenessThreadIndex = UINT32_MAX;
+
 /// Authenticates both ends of a new connection with the cluster's secret:
 ///
 ///     acceptor -> connector   Hello

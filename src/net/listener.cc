@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kListeningToken = 1;
 constexpr size_t kMaxAcceptsPerIteration = 64;
 constexpr size_t kMaxHandshakes = 4096;
+constexpr int kListenerCloseRank = 4;
+constexpr int kLivenessCloseRank = 32;
 constexpr Duration kOverloadPause = 20ms;
 constexpr Duration kOverloadHandshakeTimeout = 1s;
 
@@ -15,6 +17,7 @@ constexpr Duration kOverloadHandshakeTimeout = 1s;
 
 Listener::Listener(std::string_view address, const Credentials& credentials)
     : credentials_(credentials), address_(HostPort::parse(address)), socket_(Socket::listen_on(address_)) {
+  socket_.close_early_on_exit(kListenerCloseRank);
   address_.port = socket_.get_local_address().port;
   if (!poller_.add_descriptor(socket_.get_descriptor(), kListeningToken)) throw_errno("cannot watch {}", address);
 }
@@ -69,9 +72,11 @@ void Listener::pause_accepting(std::string_view cause) {
 
 void Listener::dispatch_connection(Handshake& handshake, const ConnectionFailure* failure) {
   const std::string peer_address = handshake.get_peer_address().to_string();
+  const bool is_liveness_probe = handshake.get_thread_index() == kLivenessThreadIndex;
   if (failure != nullptr) {
     failure_log_.record_failure(peer_address, failure->what());
-  } else if (const uint32_t index = handshake.get_thread_index(); index < targets_.size()) {
+  } else if (const uint32_t index = is_liveness_probe ? 0 : handshake.get_thread_index(); index < targets_.size()) {
+    if (is_liveness_probe) handshake.get_channel().socket.close_early_on_exit(kLivenessCloseRank);
     targets_[index].loop->adopt_channel(std::move(handshake.get_channel()), *targets_[index].handler);
   } else {
     failure_log_.record_failure(peer_address, fmt::format("thread index {} is not below {}", index, targets_.size()));

@@ -1,7 +1,9 @@
 #include "net/socket.h"
 
+#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -17,6 +19,9 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kUserTimeoutMilliseconds = 60'000;
+
+/// The kernel allocates 8 bytes for every descriptor up to the highest one in use.
+constexpr int kMaxDescriptorTableSize = 65'536;
 
 }  // namespace
 
@@ -78,6 +83,13 @@ Socket Socket::accept_connection() const {
 }
 
 void Socket::close_orderly() { release_close_on_fork_descriptor(std::exchange(descriptor_, -1)); }
+
+void Socket::close_early_on_exit(int rank) {
+  const int lowest_descriptor = std::min(getdtablesize(), kMaxDescriptorTableSize) - rank;
+  const int copy =
+      open_close_on_fork_descriptor([&] { return fcntl(descriptor_, F_DUPFD_CLOEXEC, lowest_descriptor); });
+  if (copy >= 0) release_close_on_fork_descriptor(std::exchange(descriptor_, copy));
+}
 
 size_t Socket::receive_bytes(const ReceiveRegions& regions) const {
   std::array<iovec, 2> vectors = {

@@ -54,6 +54,9 @@ class Socket {
   /// On failure, returns a closed socket and sets errno.
   [[nodiscard]] Socket accept_connection() const;
   void close_orderly();
+  /// Linux closes the sockets of a dying process from the highest descriptor down, which takes about 20 us each.
+  /// Moves this socket into the highest `rank` descriptors, if one is free.
+  void close_early_on_exit(int rank);
 
   /// Makes one system call. Returns 0 if no byte is available, and throws a ConnectionFailure at the end of the stream.
   [[nodiscard]] size_t receive_bytes(const ReceiveRegions& regions) const;

@@ -19,6 +19,7 @@ enum class TimerId : uint64_t {};
 struct Endpoint {
   std::string address;  // host:port
   uint32_t thread_index = 0;
+  bool is_liveness_probe = false;  // When the peer dies, this connection is among the first that it closes.
 
   bool operator==(const Endpoint&) const = default;
 };
