@@ -198,10 +198,12 @@ bool Member::is_reply_path_congested(ClientId client, bool is_relayed) const {
 void Member::send_reply(const Buffer& reply, bool is_relayed) {
   const bool is_sent = (is_head() || !is_relayed) && server_.clients.try_send_reply(reply);
   if (is_sent || is_head()) return;
-  // The client repeats a request whose reply a congested link drops.
-  if (predecessor_->get_queued_bytes() > server_.limits.client_queue_bytes) return;
+  // Small replies need no limit: acknowledgements queue behind them, so the head stops admitting requests.
+  const auto& header = get_header<ReplyHeader>(reply);
+  const bool is_refused = header.operation == Operation::kPull && is_reply_path_congested(header.client, true);
+  const Buffer frame = is_refused ? make_retry_reply(reply) : reply;
   record_probe("relayed_reply");
-  predecessor_->send_frame(messages_.build_message(FrameType::kRelayedReply, 0, reply.get_bytes()));
+  predecessor_->send_frame(messages_.build_message(FrameType::kRelayedReply, 0, frame.get_bytes()));
 }
 
 void Member::send_acknowledgement() {

@@ -31,7 +31,7 @@ class FrameReader {
 
   ReceiveRegions prepare_read();
   void commit_read(size_t size);
-  /// Throws a ConnectionFailure if the next frame has an invalid size.
+  /// Throws a ConnectionFailure if the next frame has an invalid size. The reader must not be used afterwards.
   Buffer take_frame(size_t max_frame_bytes = kMaxFrameBytes);
 
  private:

@@ -99,6 +99,13 @@ inline ReplyHeader make_reply_header(const RequestHeader& request, ReplyCode cod
       {}, request.range, request.operation, code, request.client, request.request_id, request.index, request.ballot};
 }
 
+/// Returns the kRetry that replaces `reply` on a congested connection.
+inline Buffer make_retry_reply(const Buffer& reply) {
+  ReplyHeader header = get_header<ReplyHeader>(reply);
+  header.code = ReplyCode::kRetry;
+  return allocate_frame(header, 0);
+}
+
 struct FenceRequest {
   OwnerNumber owner = 0;  // 0, from a manager, leaves the owner unchanged and creates no record.
 };
