@@ -12,7 +12,9 @@
 #include "base/time.h"
 #include "base/units.h"
 #include "chainps/client.h"
+#include "client/blocking_calls.h"
 #include "launcher/local_cluster.h"
+#include "wire/admin_messages.h"
 
 namespace chainps {
 
@@ -37,13 +39,7 @@ class ClusterTest : public testing::Test {
 
   /// Pauses every server and manager for its lifetime.
   struct Outage {
-    Outage() {
-      for_each_node([](const LocalNode& node) {
-        cluster_->pause_node(node.name);
-        siginfo_t info{};
-        EXPECT_EQ(waitid(P_PID, node.process.pid, &info, WSTOPPED | WNOWAIT), 0);
-      });
-    }
+    Outage() { for_each_node(pause_node); }
     ~Outage() {
       for_each_node([](const LocalNode& node) { cluster_->resume_node(node.name); });
     }
@@ -59,15 +55,33 @@ class ClusterTest : public testing::Test {
     return std::filesystem::temp_directory_path() / ("chainps-api-test-" + std::to_string(getpid()));
   }
 
-  static void SetUpTestSuite() {
-    cluster_.emplace(LocalCluster::start(
-        get_data_directory(),
-        {.range_count = 8, .memory_limit_bytes = kMemoryLimitBytes, .executable = CHAINPS_EXECUTABLE}));
+  static void start_cluster(LocalClusterOptions options) {
+    options.executable = CHAINPS_EXECUTABLE;
+    cluster_.emplace(LocalCluster::start(get_data_directory(), options));
   }
+
+  static void SetUpTestSuite() { start_cluster({.range_count = 8, .memory_limit_bytes = kMemoryLimitBytes}); }
 
   static void TearDownTestSuite() {
     cluster_.reset();
     std::filesystem::remove_all(get_data_directory());
+  }
+
+  /// Returns once the process has stopped.
+  static void pause_node(const LocalNode& node) {
+    cluster_->pause_node(node.name);
+    siginfo_t info{};
+    EXPECT_EQ(waitid(P_PID, node.process.pid, &info, WSTOPPED | WNOWAIT), 0);
+  }
+
+  static StatusResponse wait_until_healthy(MapVersion min_version = 0) {
+    const ClusterFile cluster_file = ClusterFile::read(cluster_->get_cluster_file_path());
+    for (const TimePoint deadline = TimePoint::clock::now() + 2min; TimePoint::clock::now() < deadline;) {
+      auto status = call_manager<StatusResponse>(cluster_file, StatusRequest{}, 1min);
+      if (status.is_healthy && status.map.version >= min_version) return status;
+      std::this_thread::sleep_for(50ms);
+    }
+    throw Error(StatusCode::kTimeout, "the cluster is not healthy after 120 s");
   }
 
   static Client connect_client(const ClientOptions& options = {}) {
