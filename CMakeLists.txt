@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(chainps VERSION 0.1.0 LANGUAGES CXX)
 
 option(CHAINPS_BUILD_TESTS "Build the C++ tests" OFF)
+option(CHAINPS_BUILD_FUZZERS "Include the libFuzzer targets, which require Clang, in the tests" OFF)
 option(CHAINPS_TEST_HOOKS "Compile in the seeded bugs and coverage probes of src/base/test_hooks.h" OFF)
 option(CMAKE_UNITY_BUILD "Compile source files in batches, which instantiates shared templates less often" ON)
 

@@ -4,22 +4,28 @@
 run_tests() {
   set_up_environment build development
   case ${1:-default} in
-    default) run_default_groups ;;
+    default) run_groups unit api simulation pytest lint ;;
+    all) run_groups unit api simulation pytest lint asan tsan fuzz ;;
     unit) run_unit_tests "${@:2}" ;;
     api) run_ctest release tests/api "${@:2}" ;;
     simulation) run_ctest hooks tests/simulation "${@:2}" ;;
-    asan) run_ctest asan tests "${@:2}" ;;
-    tsan) run_ctest tsan tests "${@:2}" ;;
+    asan | tsan) run_sanitizer_tests "$@" ;;
+    fuzz) run_fuzzers "${@:2}" ;;
+    large) run_large_tests ;;
     pytest) run_pytest "${@:2}" ;;
     lint) lint_files "${@:2}" ;;
-    *) exit_with_error "unknown test group '$1'; expected unit, api, simulation, pytest, lint, asan or tsan" ;;
+    *) exit_with_error "unknown test group '$1'; expected unit, api, simulation, pytest, lint, asan, tsan, fuzz, large or all" ;;
   esac
 }
 
-run_default_groups() {
-  local groups=(unit api simulation pytest) group failed_groups=()
-  if uses_conda; then groups+=(lint); else log_message "skipping lint, which requires a conda tool"; fi
-  for group in "${groups[@]}"; do
+run_groups() {
+  local groups=() group failed_groups=()
+  for group in "$@"; do
+    if [[ $group == lint || $group == fuzz ]] && ! uses_conda; then
+      log_message "skipping $group, which requires a conda tool"
+      continue
+    fi
+    groups+=("$group")
     log_message "running ./dev test $group"
     SECONDS=0
     if "$root/dev" test "$group"; then log_message "$group passed in $SECONDS s"; else failed_groups+=("$group"); fi
@@ -51,4 +57,51 @@ run_pytest() {
   (($#)) || set -- "$root/tests"
   CHAINPS_HOOKS_BINARY=$(get_build_directory hooks)/bin/chainps \
     python -m pytest --numprocesses "$(get_job_count 6 6144)" "$@"
+}
+
+# Runs the C++ tests and, unless CTEST_ARGUMENTs select tests, a cluster of multithreaded servers through crashes.
+# Reports go to files, because nothing checks the exit status of a server that a test kills.
+run_sanitizer_tests() {
+  local preset=$1 build_directory report_directory
+  build_directory=$(get_build_directory "$preset")
+  report_directory=$build_directory/reports
+  build_targets "$preset" tests/all
+  rm -rf "$report_directory" && mkdir "$report_directory"
+  export {ASAN,UBSAN,TSAN}_OPTIONS="log_path='$report_directory/report'"
+  (
+    trap 'find "$report_directory" -type f -exec cat {} + >&2' EXIT
+    # These suites assert on resident memory and on the absence of evictions, which sanitizers distort.
+    GTEST_FILTER='-OverloadTest.*:LargeCallTest.*' run_ctest "$preset" tests "${@:2}"
+    (($# > 1)) || PATH=$build_directory/bin:$PATH python -m pytest "$root/tests/cluster" -k multithreaded
+  )
+  rmdir "$report_directory" 2>/dev/null || exit_with_error "$preset wrote reports to $report_directory"
+}
+
+# Runs every fuzzer, or only NAME_fuzzer, for DURATION_S. Corpora, logs and failing inputs go to build/fuzz/runs/.
+run_fuzzers() {
+  local duration_s=${1:-20} source name output pid pids=() failure_count=0
+  uses_conda || exit_with_error "fuzz requires micromamba, mamba or conda"
+  build_targets fuzz tests/fuzz/all
+  for source in "$root"/tests/fuzz/${2:-*}_fuzzer.cc; do
+    name=$(basename "$source" .cc)
+    output=$(get_build_directory fuzz)/runs/$name
+    mkdir -p "$output/corpus"
+    (
+      trap 'tail -n $(($? ? 60 : 1)) "$output/log" | sed "s/^/$name: /"' EXIT
+      "$(get_build_directory fuzz)/bin/$name" -max_total_time="$duration_s" -seed=1 -timeout=60 \
+        -artifact_prefix="$output/" "$output/corpus" 2>"$output/log"
+    ) &
+    pids+=($!)
+  done
+  for pid in "${pids[@]}"; do wait "$pid" || ((++failure_count)); done
+  ((failure_count == 0)) || exit_with_error "$failure_count fuzzers failed"
+}
+
+# Copies more than 4 GiB, then makes the largest calls in a network namespace whose links share 1 Gbit/s.
+run_large_tests() {
+  build_targets release api_test
+  api_test --gtest_also_run_disabled_tests --gtest_filter='LargeCallTest.DISABLED_*'
+  unshare --map-root-user --net sh -ec 'ip link set lo up
+    tc qdisc add dev lo root tbf rate 1gbit burst 1mb latency 20ms
+    api_test --gtest_filter="LargeCallTest.*"'
 }

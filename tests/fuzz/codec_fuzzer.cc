@@ -1,0 +1,86 @@
+// Every frame that decodes must survive a round trip, and a decoded map must be safe to validate.
+#include <tuple>
+
+#include "base/check.h"
+#include "fuzz/fuzz_target.h"
+#include "unit/ring/test_maps.h"
+#include "wire/admin_messages.h"
+#include "wire/chain_messages.h"
+#include "wire/codec.h"
+#include "wire/manager_messages.h"
+
+namespace chainps {
+namespace {
+
+ClusterMap make_map(MapVersion version) {
+  ClusterMap map = create_initial_map(make_servers(3, 1), 2, 3);
+  map.cluster_id = ClusterId{1};
+  map.version = version;
+  map.lineage.assign(version, 1);
+  return map;
+}
+
+/// Calls `visitor` with one message of each type.
+template <class Visitor>
+void for_each_example(const Visitor& visitor) {
+  static const TableSpec spec{.name = "table", .dim = 4, .tensor_shape = {2, 8}};
+  static const std::tuple examples{ClientHello{},
+                                   ConnectionError{{StatusCode::kUnavailable, "message"}},
+                                   MapNotice{},
+                                   MapRequest{},
+                                   MapUpdate{make_map(2)},
+                                   ServerHeartbeat{.server = make_server(1), .replicas = {{}}, .links = {{}}},
+                                   PrefaultHint{},
+                                   LinkHello{},
+                                   LinkPing{},
+                                   OpenSessionRequest{},
+                                   OpenSessionResponse{.map = make_map(2)},
+                                   TableRequest{.spec = spec},
+                                   TableResponse{.tables = {{TableId{1}, spec}}},
+                                   SuspectList{.suspects = make_ids({1, 2})},
+                                   RegistryRequest{},
+                                   RegistryUpdate{},
+                                   StatusRequest{},
+                                   StatusResponse{.map = make_map(2), .servers = {{}}}};
+  std::apply([&](const auto&... example) { (visitor(example), ...); }, examples);
+}
+
+template <class Message>
+void check_round_trip(const Buffer& frame) {
+  const auto message = decode_message<Message>(frame);
+  if (!message) return;
+  const Buffer encoded = encode_message(*message);
+  const auto decoded = decode_message<Message>(encoded);
+  CHAINPS_CHECK(encoded.size() == frame.size() && decoded.has_value());
+  CHAINPS_CHECK(std::ranges::equal(encode_message(*decoded).get_bytes(), encoded.get_bytes()));
+}
+
+/// Performs the lookups that servers and clients perform on a map that they have accepted.
+void check_map(const ClusterMap& map) {
+  static const ClusterMap previous_map = make_map(1);
+  if (!validate_successor_map(previous_map, map).is_ok()) return;
+  for (const RangeConfig& range : map.ranges) {
+    CHAINPS_CHECK(&map.ranges.at(map.find_range_index(range.arc.last)) == &range);
+    for (const ServerId id : range.list_participants()) {
+      const ServerRecord* server = map.find_server(id);
+      CHAINPS_CHECK(server != nullptr && range.get_thread_index(server->info) < server->info.thread_count);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<FuzzInput> generate_seeds() {
+  std::vector<FuzzInput> seeds;
+  for_each_example([&](const auto& message) { seeds.push_back(concatenate_frames({encode_message(message)})); });
+  return seeds;
+}
+
+void run_input(std::span<const std::byte> input) {
+  for (const Buffer& frame : split_frames(input)) {
+    for_each_example([&]<class Message>(const Message& /*example*/) { check_round_trip<Message>(frame); });
+    if (const auto update = decode_message<MapUpdate>(frame)) check_map(update->map);
+  }
+}
+
+}  // namespace chainps

@@ -1,0 +1,95 @@
+// An authenticated client sends the input to the only member of a range, which must still answer a pull afterwards.
+#include "base/check.h"
+#include "chain/server_node.h"
+#include "fuzz/fuzz_target.h"
+#include "store/heap_memory.h"
+#include "unit/ring/test_maps.h"
+#include "unit/session/fake_transport.h"
+#include "unit/wire/request_builder.h"
+
+namespace chainps {
+namespace {
+
+constexpr ClientId kClient{1};
+constexpr uint32_t kDim = 3;
+
+const ClusterMap& get_map() {
+  static const ClusterMap map = [] {
+    ClusterMap initial_map = create_initial_map(make_servers(1), 1, 1);
+    initial_map.cluster_id = ClusterId{1};
+    initial_map.version = 1;
+    initial_map.lineage = {1};
+    return initial_map;
+  }();
+  return map;
+}
+
+RequestHeader make_header(Operation operation, uint64_t commit_sequence = 0) {
+  return {.range = get_map().ranges[0].id,
+          .operation = operation,
+          .client = kClient,
+          .worker = WorkerId{kAnonymousWorkerBit | 1},
+          .ballot = {1, kClient},
+          .commit = {commit_sequence},
+          .sequence = commit_sequence + 1,
+          .total_row_count = 2};
+}
+
+class Server {
+ public:
+  Server() {
+    transport_.advance_time(0s);
+    transport_.deliver_frame(transport_.find_connection("manager"), encode_message(MapUpdate{get_map()}));
+  }
+
+  /// Reconnects if the server has closed the connection. Returns the replies.
+  std::vector<FakeTransport::SentFrame> deliver_frame(const Buffer& frame) {
+    if (!transport_.connections.contains(connection_)) {
+      connection_ = transport_.open_connection({"client"}, node_);
+      transport_.deliver_frame(connection_, encode_message(ClientHello{get_map().cluster_id, kClient}));
+    }
+    transport_.deliver_frame(connection_, frame);
+    transport_.advance_time(kHeartbeatInterval);
+    return transport_.take_frames(FrameType::kReply);
+  }
+
+ private:
+  FakeTransport transport_;
+  HeapMemory memory_{16 * kMiB};
+  ServerNode node_{transport_, memory_, {.info = make_server(1), .manager_addresses = {"manager"}}};
+  ConnectionId connection_{};
+};
+
+}  // namespace
+
+/// Returns a whole session for each optimizer.
+std::vector<FuzzInput> generate_seeds() {
+  using enum Operation;
+  std::vector<FuzzInput> seeds;
+  for (const Optimizer& optimizer :
+       {Optimizer::make_sgd(1), Optimizer::make_adagrad(1), Optimizer::make_rowwise_adagrad(1), Optimizer::make_adam(1),
+        Optimizer::make_ftrl(1)}) {
+    const TableRecord table{kTable, {"table", kDim, optimizer, Initializer::make_normal(0, 1)}};
+    seeds.push_back(concatenate_frames({
+        encode_frame(make_header(kCreateTable), table),
+        encode_frame(make_header(kFence), FenceRequest{1}),
+        allocate_frame(make_header(kResolve), 0),
+        build_row_request(make_header(kStage), {1, 2}, kDim, 1),
+        allocate_frame(make_header(kBarrier), 0),
+        build_row_request(make_header(kPull, 1), {2, 3}, kDim),
+        encode_frame(make_header(kDigest), DigestCursor{kTable}),
+        encode_frame(make_header(kDropTable), kTable),
+        allocate_frame(make_header(kCloseSession), 0),
+        encode_message(MapRequest{}),
+    }));
+  }
+  return seeds;
+}
+
+void run_input(std::span<const std::byte> input) {
+  Server server;
+  for (const Buffer& frame : split_frames(input)) server.deliver_frame(frame);
+  CHAINPS_CHECK(server.deliver_frame(build_row_request(make_header(Operation::kPull), {1, 2}, kDim)).size() == 1);
+}
+
+}  // namespace chainps

@@ -1,0 +1,4 @@
+add_executable(history_recorder history_recorder.cc)
+target_link_libraries(history_recorder PRIVATE chainps_client chainps_cli11)
+target_compile_options(history_recorder PRIVATE -O1)
+chainps_link_portably(history_recorder)

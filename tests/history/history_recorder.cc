@@ -1,0 +1,204 @@
+// Records what a worker sends and receives through the public client, for check_history.py. See docs/history-check.md.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <numeric>
+#include <random>
+#include <thread>
+
+#include "chainps/client.h"
+
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Ids = std::vector<uint64_t>;
+using Json = nlohmann::json;
+using Seconds = std::chrono::duration<double>;
+
+constexpr size_t kRowCount = 256;
+constexpr size_t kRowsPerCall = 16;
+constexpr size_t kMarkersPerPush = 8;
+constexpr int kMaxWeight = 60;  // The float32 sums stay exact for millions of pushes per worker.
+
+volatile std::sig_atomic_t is_terminating = 0;
+
+struct Options {
+  std::string cluster_file;
+  std::string directory;
+  std::string table_name = "history";
+  uint32_t worker_index = 0;
+  uint32_t worker_count = 1;
+  double duration_s = 60;
+  double step_interval_s = 0.01;
+  bool is_synchronous = false;
+};
+
+/// A new file with one JSON event per line. An event has reached the kernel, and so survives SIGKILL, once recorded.
+class HistoryFile {
+ public:
+  HistoryFile(const Options& options, const std::string& prefix) {
+    std::filesystem::create_directories(options.directory);
+    for (int index = 0; descriptor_ < 0; ++index) {
+      const std::string path = fmt::format("{}/{}-{:06}.jsonl", options.directory, prefix, index);
+      descriptor_ = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | (options.is_synchronous ? O_SYNC : 0), 0644);
+      if (descriptor_ < 0 && errno != EEXIST) throw std::system_error(errno, std::generic_category(), path);
+    }
+    if (options.is_synchronous) syncfs(descriptor_);  // Persists the directory entries.
+  }
+  ~HistoryFile() { close(descriptor_); }
+  HistoryFile(const HistoryFile&) = delete;
+  HistoryFile& operator=(const HistoryFile&) = delete;
+
+  void record_event(const char* type, Json event = Json::object()) const {
+    event["type"] = type;
+    event["time_s"] = Seconds(Clock::now().time_since_epoch()).count();
+    const std::string line = event.dump() + "\n";
+    if (write(descriptor_, line.data(), line.size()) != std::ssize(line)) {
+      throw std::system_error(errno, std::generic_category(), "cannot write the history");
+    }
+  }
+
+ private:
+  int descriptor_ = -1;
+};
+
+Ids make_ids(size_t count, uint64_t first_id = 0) {
+  Ids ids(count);
+  std::iota(ids.begin(), ids.end(), first_id);
+  return ids;
+}
+
+Json pull_rows(chainps::Client& client, const chainps::Table& table, const Ids& ids) {
+  std::vector<float> values(ids.size() * table.get_spec().dim);
+  client.pull({{table, ids, values}});
+  return {{"ids", ids}, {"values", values}};
+}
+
+class Worker {
+ public:
+  Worker(const Options& options, const HistoryFile& history)
+      : options_(options),
+        history_(history),
+        client_(chainps::Client::connect(options.cluster_file,
+                                         {.worker_id = fmt::format("{}-{}", options.table_name, options.worker_index),
+                                          // Shows how long a call had been waiting when its process was killed.
+                                          .check_interrupt = [&history] { history.record_event("wait"); }})),
+        rows_(client_.create_table({options.table_name, 2 * options.worker_count, chainps::Optimizer::make_sgd(1)})),
+        markers_(client_.create_table({options.table_name + "_markers", 1, chainps::Optimizer::make_sgd(1)})),
+        step_(client_.get_last_step()) {}
+
+  void run_steps() {
+    history_.record_event("open", {{"worker", options_.worker_index}, {"last_step", step_}});
+    const auto end_time = Clock::now() + Seconds(options_.duration_s);
+    for (Ids ids = draw_ids(); is_terminating == 0 && Clock::now() < end_time;) {
+      history_.record_event("pull");
+      history_.record_event("pull_result", pull_rows(client_, rows_, ids));
+      std::this_thread::sleep_for(Seconds(options_.step_interval_s));
+      // Depending on its index, a worker has one to three pushes in flight. It then pulls the rows of the last.
+      std::vector<chainps::Future> pushes;
+      while (pushes.size() <= options_.worker_index % 3) pushes.push_back(start_push(ids = draw_ids()));
+      for (const chainps::Future& push : pushes) {
+        push.wait();
+        history_.record_event("push_result", {{"step", push.get_step()}});
+      }
+    }
+  }
+
+ private:
+  Ids draw_ids() {
+    Ids ids(kRowsPerCall);
+    std::ranges::sample(make_ids(kRowCount), ids.begin(), kRowsPerCall, random_);
+    return ids;
+  }
+
+  /// Adds 1 and a random weight to this worker's two columns of `ids`, and 1 to marker rows that no other push touches.
+  chainps::Future start_push(const Ids& ids) {
+    const int weight = std::uniform_int_distribution(1, kMaxWeight)(random_);
+    const size_t dim = rows_.get_spec().dim;
+    std::vector<float> gradients(ids.size() * dim);
+    for (size_t index = size_t{2} * options_.worker_index; index < gradients.size(); index += dim) {
+      gradients[index] = -1;
+      gradients[index + 1] = static_cast<float>(-weight);
+    }
+    const Ids marker_ids = make_ids(kMarkersPerPush, random_());
+    const std::vector<float> marker_gradients(kMarkersPerPush, -1);
+    history_.record_event("push", {{"step", ++step_}, {"ids", ids}, {"weight", weight}, {"marker_ids", marker_ids}});
+    return client_.push_async({{rows_, ids, gradients}, {markers_, marker_ids, marker_gradients}}, {.step = step_});
+  }
+
+  const Options& options_;
+  const HistoryFile& history_;
+  chainps::Client client_;
+  chainps::Table rows_;
+  chainps::Table markers_;
+  uint64_t step_;
+  std::mt19937_64 random_{uint64_t{std::random_device{}()} << 32 | std::random_device{}()};
+};
+
+void run_worker(const Options& options) {
+  if (options.worker_index >= options.worker_count) {
+    throw std::invalid_argument(
+        fmt::format("--worker-index {} is not below --worker-count {}", options.worker_index, options.worker_count));
+  }
+  std::signal(SIGTERM, [](int) { is_terminating = 1; });
+  const HistoryFile history(options, fmt::format("worker-{}", options.worker_index));
+  try {
+    Worker(options, history).run_steps();
+  } catch (const chainps::Error& error) {
+    history.record_event("error", {{"message", error.what()}});
+    throw;
+  }
+}
+
+Ids read_marker_ids(const std::string& directory) {
+  Ids ids;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() != ".jsonl") continue;
+    std::ifstream file(entry.path());
+    for (std::string line; std::getline(file, line).good();) {  // Skips an unterminated last line.
+      std::ranges::copy(Json::parse(line).value("marker_ids", Ids{}), std::back_inserter(ids));
+    }
+  }
+  return ids;
+}
+
+void run_audit(const Options& options) {
+  chainps::Client client = chainps::Client::connect(options.cluster_file);
+  client.sync();
+  const Json rows = pull_rows(client, client.get_table(options.table_name), make_ids(kRowCount));
+  const Json markers =
+      pull_rows(client, client.get_table(options.table_name + "_markers"), read_marker_ids(options.directory));
+  HistoryFile(options, "audit").record_event("audit", {{"rows", rows}, {"markers", markers}});
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  Options options;
+  CLI::App app("Records a history for check_history.py");
+  app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
+  app.add_option("--cluster", options.cluster_file, "The cluster file")->required();
+  app.add_option("--directory", options.directory, "Receives one file per process")->required();
+  app.add_option("--table", options.table_name, "A table name that no earlier history has used");
+
+  CLI::App& work = *app.add_subcommand("work", "Pull and push until the duration ends or SIGTERM arrives");
+  work.add_option("--worker-index", options.worker_index)->required();
+  work.add_option("--worker-count", options.worker_count, "Over all machines")->required();
+  work.add_option("--duration", options.duration_s, "In seconds");
+  work.add_option("--step-interval", options.step_interval_s, "Seconds between a pull and the next push");
+  work.add_flag("--fsync", options.is_synchronous, "Sync each event, for a machine that may lose power");
+  work.callback([&] { run_worker(options); });
+  app.add_subcommand("audit", "Record the final state, after all workers have ended")->callback([&] {
+    run_audit(options);
+  });
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "history_recorder: %s\n", error.what());
+  return 1;
+}
