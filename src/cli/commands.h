@@ -8,6 +8,7 @@ namespace chainps {
 
 void add_up_commands(CLI::App& app);
 void add_local_commands(CLI::App& app);
+void add_init_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_verify_command(CLI::App& app);

@@ -23,6 +23,7 @@ int run_command_line(int argc, char** argv) {
   app.require_subcommand(0, 1);
   add_up_commands(app);
   add_local_commands(app);
+  add_init_command(app);
   add_node_commands(app);
   add_status_command(app);
   add_verify_command(app);

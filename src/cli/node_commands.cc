@@ -1,9 +1,17 @@
-#include <memory>
+#include <fmt/ranges.h>
 
+#include <memory>
+#include <optional>
+
+#include "base/log.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/termination.h"
+#include "launcher/etcd.h"
+#include "launcher/etcd_member.h"
+#include "launcher/supervisor.h"
 #include "manager/manager_process.h"
+#include "net/address.h"
 #include "server/server_process.h"
 
 namespace chainps {
@@ -32,9 +40,10 @@ CLI::Option* add_address_option(CLI::App& command, const std::string& name, std:
 void add_server_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("server", "Run one server");
   auto& options = configure_node_command<ServerProcess, ServerOptions>(command);
-  add_address_option(command, "--listen", options.listen_address, "Address to listen on")->required();
+  add_address_option(command, "--listen", options.listen_address,
+                     "Address to listen on (default: derived from --advertise)");
   add_address_option(command, "--advertise", options.advertised_address,
-                     "Address at which other machines reach this server (default: --listen)");
+                     "Address at which other machines reach this server (default: --listen, or HOSTNAME:7110)");
   command.add_option("--name", options.name, "Name in status and logs (default: the advertised address)");
   command.add_option("--failure-domain", options.failure_domain,
                      "Label, such as a rack, that a range's replicas avoid sharing (default: the advertised host)");
@@ -42,16 +51,78 @@ void add_server_command(CLI::App& app) {
   add_server_resource_options(command, options.thread_count, options.memory_limit_bytes);
 }
 
+/// The arguments of `manager` and `etcd`.
+struct ControlNodeArguments {
+  std::string cluster_file;
+  std::optional<uint32_t> index;
+  std::string data_directory;
+};
+
+void add_control_node_options(CLI::App& command, ControlNodeArguments& arguments) {
+  add_cluster_option(command, arguments.cluster_file);
+  command
+      .add_option("--index", arguments.index, "Index in the cluster file, from 0 (default: the one on this machine)")
+      ->type_name("N");
+  command
+      .add_option("--data-dir", arguments.data_directory, "etcd's data (default: etcd/etcd-N beside the cluster file)")
+      ->type_name("DIR");
+}
+
+uint32_t choose_manager_index(const ControlNodeArguments& arguments, const ClusterFile& cluster) {
+  if (arguments.index) return *arguments.index;
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < cluster.managers.size(); ++index) {
+    if (is_local_host(HostPort::parse(cluster.managers[index]).host)) indexes.push_back(index);
+  }
+  if (indexes.size() == 1) return indexes.front();
+  throw_error(StatusCode::kInvalidArgument, "--index is required, because {} of the managers {} are on this machine",
+              indexes.size(), fmt::join(cluster.managers, ", "));
+}
+
+std::filesystem::path choose_etcd_directory(const ControlNodeArguments& arguments, uint32_t index) {
+  if (!arguments.data_directory.empty()) return std::filesystem::absolute(arguments.data_directory);
+  return std::filesystem::absolute(arguments.cluster_file).parent_path() / kEtcdDirectoryName /
+         get_etcd_member_name(index);
+}
+
+void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, bool may_run_etcd) {
+  options.cluster = ClusterFile::read(arguments.cluster_file);
+  options.manager_index = choose_manager_index(arguments, options.cluster);
+  const bool runs_etcd = may_run_etcd && options.manager_index < options.cluster.etcd_peers.size();
+  if (runs_etcd) std::ignore = find_etcd_executable();
+  const TerminationSignals signals;
+  const ManagerProcess process(options);
+  std::jthread etcd_supervisor;
+  if (runs_etcd) {
+    etcd_supervisor = supervise_process(
+        get_etcd_member_name(options.manager_index),
+        {.arguments = {"/proc/self/exe", "etcd", "--cluster", std::filesystem::absolute(arguments.cluster_file),
+                       fmt::format("--index={}", options.manager_index), "--data-dir",
+                       choose_etcd_directory(arguments, options.manager_index)}});
+  }
+  signals.wait_for_signal();
+}
+
 void add_manager_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("manager", "Run one configuration manager");
-  auto& options = configure_node_command<ManagerProcess, ManagerOptions>(command);
-  command.add_option("--index", options.manager_index, "Index of this manager in the cluster file, from 0")
-      ->type_name("N")
-      ->required();
-  add_address_option(command, "--listen", options.listen_address,
-                     "Address to listen on (default: its address in the cluster file)");
-  ManagerSettings& settings = options.settings;
-  add_ring_options(command, settings.server_count, settings.range_count, settings.replica_count);
+  const auto arguments = std::make_shared<ControlNodeArguments>();
+  const auto options = std::make_shared<ManagerOptions>();
+  CLI::App& command = *app.add_subcommand("manager", "Run one configuration manager and its etcd member");
+  add_control_node_options(command, *arguments);
+  add_address_option(command, "--listen", options->listen_address,
+                     "Address to listen on (default: derived from its address in the cluster file)");
+  const CLI::Option* no_etcd = command.add_flag("--no-etcd", "Leave the etcd member to a separate 'chainps etcd'");
+  command.callback([=] { run_manager(*arguments, *options, no_etcd->empty()); });
+}
+
+void add_etcd_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ControlNodeArguments>();
+  CLI::App& command = *app.add_subcommand("etcd", "Run only the etcd member of a manager");
+  add_control_node_options(command, *arguments);
+  command.callback([arguments] {
+    const ClusterFile cluster = ClusterFile::read(arguments->cluster_file);
+    const uint32_t index = choose_manager_index(*arguments, cluster);
+    run_etcd_member(cluster, index, choose_etcd_directory(*arguments, index));
+  });
 }
 
 }  // namespace
@@ -59,6 +130,7 @@ void add_manager_command(CLI::App& app) {
 void add_node_commands(CLI::App& app) {
   add_server_command(app);
   add_manager_command(app);
+  add_etcd_command(app);
 }
 
 }  // namespace chainps

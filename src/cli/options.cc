@@ -46,6 +46,18 @@ void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint
       ->type_name("SIZE");
 }
 
+void add_encryption_option(CLI::App& command, Encryption& encryption) {
+  const std::vector<std::string> names(kEncryptionNames.begin(), kEncryptionNames.end());
+  const auto set_encryption = [&encryption, names](const std::string& name) {
+    encryption = static_cast<Encryption>(std::ranges::find(names, name) - names.begin());
+  };
+  command
+      .add_option_function<std::string>("--encryption", set_encryption,
+                                        "Which connections use TLS (default: remote, those that leave the machine)")
+      ->check(CLI::IsMember(names))
+      ->type_name("MODE");
+}
+
 CLI::App& add_cluster_command(CLI::App& app, const std::string& name, const std::string& description,
                               const std::function<void(const ClusterArguments&)>& run) {
   const auto arguments = std::make_shared<ClusterArguments>();

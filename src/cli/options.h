@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "net/credentials.h"
 
 // Options that several subcommands share. Each variable must outlive `command`.
 namespace chainps {
@@ -19,6 +20,7 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint32
 void add_ring_options(CLI::App& command, uint32_t& server_count, uint32_t& range_count, uint32_t& replica_count);
 /// Adds --threads and --memory-limit.
 void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint64_t& memory_limit_bytes);
+void add_encryption_option(CLI::App& command, Encryption& encryption);
 
 struct ClusterArguments {
   std::string cluster_file;

@@ -82,6 +82,7 @@ void add_up_commands(CLI::App& app) {
   add_ring_options(up, options.server_count, options.range_count, options.replica_count);
   add_count_option(up, "--spares", options.spare_count, 0, kMaxSpareCount, "Idle servers that replace failed ones");
   add_server_resource_options(up, options.thread_count, options.memory_limit_bytes);
+  add_encryption_option(up, options.encryption);
   up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");
   up.add_flag_callback(
         "--stop-with-parent", [] { prctl(PR_SET_PDEATHSIG, SIGTERM); },

@@ -1,18 +1,28 @@
 #include "launcher/etcd.h"
 
-#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <cstdlib>
+#include <random>
 #include <sstream>
 
-#include "base/containers.h"
 #include "launcher/certificates.h"
 #include "manager/etcd_connection.h"
 #include "net/address.h"
 #include "net/file.h"
 
 namespace chainps {
+namespace {
+
+constexpr std::string_view kEtcdScheme = "https://";
+
+std::string make_etcd_url(const std::string& address) { return std::string(kEtcdScheme) + address; }
+
+std::string choose_listen_url(std::string_view url) {
+  return make_etcd_url(choose_listen_address(url.substr(kEtcdScheme.size())).to_string());
+}
+
+}  // namespace
 
 std::filesystem::path find_etcd_executable() {
   const char* search_path = std::getenv("PATH");
@@ -26,16 +36,15 @@ std::filesystem::path find_etcd_executable() {
               "'conda install -c conda-forge etcd' or from https://github.com/etcd-io/etcd/releases");
 }
 
-void configure_etcd(const std::vector<EtcdMember>& members, const std::filesystem::path& directory,
+void configure_etcd(const std::vector<EtcdAddresses>& members, const std::filesystem::path& directory,
                     ClusterFile& cluster) {
   std::vector<std::string> hosts;
-  for (const EtcdMember& member : members) {
-    cluster.etcd_endpoints.push_back("https://" + member.client_address);
-    for (const std::string& address : {member.client_address, member.peer_address}) {
-      std::string host = HostPort::parse(address).host;
-      if (!contains_value(hosts, host)) hosts.push_back(std::move(host));
-    }
+  for (const EtcdAddresses& member : members) {
+    cluster.etcd_endpoints.push_back(make_etcd_url(member.client_address));
+    cluster.etcd_peers.push_back(member.peer_address);
+    hosts.push_back(HostPort::parse(member.client_address).host);
   }
+  create_directories(directory);
   cluster.etcd_ca_file = directory / "etcd-ca.crt";
   cluster.etcd_certificate_file = directory / "etcd.crt";
   cluster.etcd_key_file = directory / "etcd.key";
@@ -45,36 +54,44 @@ void configure_etcd(const std::vector<EtcdMember>& members, const std::filesyste
   write_file_atomically(cluster.etcd_key_file, certificates.private_key, kPrivateFileMode);
 }
 
-std::vector<std::string> make_etcd_command(const EtcdMember& member, const std::vector<EtcdMember>& members,
-                                           const ClusterFile& cluster, const std::filesystem::path& data_directory) {
-  std::vector<std::string> peers;
-  peers.reserve(members.size());
-  for (const EtcdMember& peer : members) peers.push_back(peer.name + "=https://" + peer.peer_address);
-  // Every flag exists in etcd 3.4, 3.5 and 3.6.
-  return {find_etcd_executable(),
-          "--name=" + member.name,
-          "--data-dir=" + data_directory.string(),
-          "--listen-client-urls=https://" + member.client_address,
-          "--advertise-client-urls=https://" + member.client_address,
-          "--listen-peer-urls=https://" + member.peer_address,
-          "--initial-advertise-peer-urls=https://" + member.peer_address,
-          fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-          "--heartbeat-interval=50",
-          "--election-timeout=300",
-          "--pre-vote",
-          "--logger=zap",
-          "--client-cert-auth",
-          "--trusted-ca-file=" + cluster.etcd_ca_file.string(),
-          "--cert-file=" + cluster.etcd_certificate_file.string(),
-          "--key-file=" + cluster.etcd_key_file.string(),
-          "--peer-client-cert-auth",
-          "--peer-trusted-ca-file=" + cluster.etcd_ca_file.string(),
+std::string get_etcd_member_name(size_t member_index) { return fmt::format("etcd-{}", member_index); }
+
+std::string get_etcd_peer_url(const ClusterFile& cluster, size_t member_index) {
+  return make_etcd_url(cluster.etcd_peers.at(member_index));
+}
+
+std::vector<std::string> make_etcd_command(const ClusterFile& cluster, size_t member_index,
+                                           const std::filesystem::path& data_directory,
+                                           const std::vector<size_t>& other_indexes) {
+  const auto format_member = [&](size_t index) {
+    return get_etcd_member_name(index) + "=" + get_etcd_peer_url(cluster, index);
+  };
+  std::string members = format_member(member_index);
+  for (const size_t index : other_indexes) members += "," + format_member(index);
+  const std::string& client_url = cluster.etcd_endpoints.at(member_index);
+  const std::string peer_url = get_etcd_peer_url(cluster, member_index);
+  return {find_etcd_executable(), "--name=" + get_etcd_member_name(member_index),
+          "--data-dir=" + data_directory.string(), "--listen-client-urls=" + choose_listen_url(client_url),
+          "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + choose_listen_url(peer_url),
+          "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=" + members,
+          fmt::format("--initial-cluster-state={}", other_indexes.empty() ? "new" : "existing"),
+          // Gives a new etcd cluster its own id, so that it rejects the data directories of an earlier one.
+          fmt::format("--initial-cluster-token={}", std::random_device()()),
+          // The check delays each addition by 5 s, and protects nothing here: a learner does not count for the quorum.
+          "--strict-reconfig-check=false",
+          // A machine with several interfaces may connect from an address that the certificate does not name.
+          "--experimental-peer-skip-client-san-verification",
+          "--snapshot-count=1000",  // Bounds the log in memory, whose entries hold whole cluster maps.
+          "--heartbeat-interval=50", "--election-timeout=300", "--pre-vote", "--logger=zap", "--log-level=error",
+          "--client-cert-auth", "--trusted-ca-file=" + cluster.etcd_ca_file.string(),
+          "--cert-file=" + cluster.etcd_certificate_file.string(), "--key-file=" + cluster.etcd_key_file.string(),
+          "--peer-client-cert-auth", "--peer-trusted-ca-file=" + cluster.etcd_ca_file.string(),
           "--peer-cert-file=" + cluster.etcd_certificate_file.string(),
           "--peer-key-file=" + cluster.etcd_key_file.string()};
 }
 
 bool is_etcd_leader(const ClusterFile& cluster, const std::string& client_address) {
-  EtcdConnection connection(cluster, "https://" + client_address);
+  EtcdConnection connection(cluster, make_etcd_url(client_address));
   try {
     nlohmann::json status = connection.post_request("/v3/maintenance/status", nlohmann::json::object(), 500ms);
     return status["leader"] == status["header"]["member_id"];

@@ -6,13 +6,16 @@
 
 #include "net/cluster_file.h"
 
-// How chainps configures the etcd members that it starts, on one machine or on several.
+// How chainps configures the etcd members that it starts, on one machine or on several. A member is identified by its
+// index in the cluster file's `etcd_endpoints` and `etcd_peers`.
 namespace chainps {
 
-struct EtcdMember {
-  std::string name;
+/// Beside the cluster file. Holds etcd's credentials and, by default, each member's data directory.
+inline constexpr const char* kEtcdDirectoryName = "etcd";
+
+struct EtcdAddresses {
   std::string client_address;  // host:port
-  std::string peer_address;
+  std::string peer_address;    // On the same host.
 };
 
 /// Searches PATH. Throws kNotFound with installation instructions.
@@ -20,14 +23,17 @@ struct EtcdMember {
 
 /// Writes new TLS credentials for `members` and their clients to private files in `directory`, and sets the etcd
 /// fields of `cluster`.
-void configure_etcd(const std::vector<EtcdMember>& members, const std::filesystem::path& directory,
+void configure_etcd(const std::vector<EtcdAddresses>& members, const std::filesystem::path& directory,
                     ClusterFile& cluster);
 
-/// Returns the command that runs `member`, one of `members`, with mutual TLS on both of its ports.
-[[nodiscard]] std::vector<std::string> make_etcd_command(const EtcdMember& member,
-                                                         const std::vector<EtcdMember>& members,
-                                                         const ClusterFile& cluster,
-                                                         const std::filesystem::path& data_directory);
+[[nodiscard]] std::string get_etcd_member_name(size_t member_index);
+[[nodiscard]] std::string get_etcd_peer_url(const ClusterFile& cluster, size_t member_index);
+
+/// Returns the command that runs a member with mutual TLS on both of its ports. With an empty `data_directory`, it
+/// joins the members `other_indexes`, or creates a new etcd cluster if there are none.
+[[nodiscard]] std::vector<std::string> make_etcd_command(const ClusterFile& cluster, size_t member_index,
+                                                         const std::filesystem::path& data_directory,
+                                                         const std::vector<size_t>& other_indexes);
 
 /// False also if the member does not answer promptly.
 [[nodiscard]] bool is_etcd_leader(const ClusterFile& cluster, const std::string& client_address);

@@ -17,20 +17,20 @@ uint64_t choose_memory_limit(const LocalClusterOptions& options) {
 }  // namespace
 
 std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& options) {
-  std::vector<EtcdMember> members(kEtcdMemberCount);
-  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
-    members[index] = {fmt::format("etcd-{}", index), reserve_address(), reserve_address()};
-  }
-  const std::filesystem::path etcd_directory = data_directory_ / kEtcdDirectoryName;
-  create_directory(etcd_directory);
+  std::vector<EtcdAddresses> members(kEtcdMemberCount);
+  for (EtcdAddresses& member : members) member = {reserve_address(), reserve_address()};
   create_directory(data_directory_ / kLogDirectoryName);
-  ClusterFile cluster;
-  configure_etcd(members, etcd_directory, cluster);
+  ClusterFile cluster{.encryption = options.encryption,
+                      .server_count = options.server_count,
+                      .range_count = options.range_count,
+                      .replica_count = options.replica_count};
+  configure_etcd(members, data_directory_ / kEtcdDirectoryName, cluster);
 
   std::vector<LocalNode> nodes;
-  for (const EtcdMember& member : members) {
-    auto command = make_etcd_command(member, members, cluster, etcd_directory / member.name);
-    nodes.push_back(make_node(NodeRole::kEtcd, member.name, member.client_address, std::move(command)));
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    nodes.push_back(make_node(NodeRole::kEtcd, get_etcd_member_name(index), members[index].client_address,
+                              {options.executable, "etcd", "--cluster", data_directory_ / kClusterFileName,
+                               fmt::format("--index={}", index)}));
   }
   for (size_t index = 0; index < kManagerCount; ++index) {
     nodes.push_back(plan_manager(options, index));
@@ -44,11 +44,9 @@ std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& opti
 }
 
 LocalNode NodePlanner::plan_manager(const LocalClusterOptions& options, size_t manager_index) {
-  return make_node(
-      NodeRole::kManager, fmt::format("manager-{}", manager_index), reserve_address(),
-      {options.executable, "manager", "--cluster", data_directory_ / kClusterFileName,
-       fmt::format("--index={}", manager_index), fmt::format("--servers={}", options.server_count),
-       fmt::format("--ranges={}", options.range_count), fmt::format("--replicas={}", options.replica_count)});
+  return make_node(NodeRole::kManager, fmt::format("manager-{}", manager_index), reserve_address(),
+                   {options.executable, "manager", "--cluster", data_directory_ / kClusterFileName,
+                    fmt::format("--index={}", manager_index), "--no-etcd"});
 }
 
 LocalNode NodePlanner::plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare) {

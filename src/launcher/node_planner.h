@@ -9,9 +9,7 @@
 
 namespace chainps {
 
-// Entries of a local cluster's data directory.
-inline constexpr const char* kClusterFileName = "cluster.toml";
-inline constexpr const char* kEtcdDirectoryName = "etcd";
+/// In a local cluster's data directory.
 inline constexpr const char* kLogDirectoryName = "logs";
 
 /// Chooses the names, addresses and commands of a local cluster's nodes. Their ports stay reserved while it exists.

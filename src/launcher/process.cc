@@ -18,6 +18,7 @@
 #include "base/log.h"
 #include "base/time.h"
 #include "base/units.h"
+#include "net/file.h"
 
 // glibc's alias of clone. ThreadSanitizer intercepts clone as if it were fork, and so aborts with CLONE_VM.
 extern "C" decltype(clone) __clone;  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming)
@@ -57,6 +58,17 @@ struct ChildContext {
   int error_number = 0;  // Set by the child if it fails.
 };
 
+std::vector<const char*> make_argument_vector(const std::vector<std::string>& arguments) {
+  std::vector<const char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), [](const std::string& argument) { return argument.c_str(); });
+  return pointers;
+}
+
+bool redirect_output(const char* log_file) {
+  const int output = open(log_file, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  return output >= 0 && dup2(output, STDOUT_FILENO) >= 0 && dup2(output, STDERR_FILENO) >= 0;
+}
+
 bool prepare_child(const ChildContext& context) {
   if (context.lifetime == ProcessLifetime::kEndsWithCaller &&
       (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != context.parent)) {
@@ -64,11 +76,11 @@ bool prepare_child(const ChildContext& context) {
   }
   if (context.cpus && sched_setaffinity(0, sizeof(cpu_set_t), &*context.cpus) != 0) return false;
   const int input = open("/dev/null", O_RDONLY | O_CLOEXEC);
-  const int output = open(context.log_file, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR);
   sigset_t no_signals;
   sigemptyset(&no_signals);
-  return input >= 0 && output >= 0 && dup2(input, STDIN_FILENO) >= 0 && dup2(output, STDOUT_FILENO) >= 0 &&
-         dup2(output, STDERR_FILENO) >= 0 && setsid() >= 0 && pthread_sigmask(SIG_SETMASK, &no_signals, nullptr) == 0;
+  return input >= 0 && dup2(input, STDIN_FILENO) >= 0 &&
+         (*context.log_file == '\0' || redirect_output(context.log_file)) && setsid() >= 0 &&
+         pthread_sigmask(SIG_SETMASK, &no_signals, nullptr) == 0;
 }
 
 int run_child(void* argument) {
@@ -80,9 +92,10 @@ int run_child(void* argument) {
 
 /// Works like posix_spawn, which cannot set a parent-death signal. fork would stall a caller with a large heap.
 pid_t start_child(const ProcessSpec& spec, ProcessLifetime lifetime) {
-  ChildContext context{.log_file = spec.log_file.c_str(), .lifetime = lifetime, .parent = getpid()};
-  for (const std::string& argument : spec.arguments) context.arguments.push_back(argument.c_str());
-  context.arguments.push_back(nullptr);
+  ChildContext context{.arguments = make_argument_vector(spec.arguments),
+                       .log_file = spec.log_file.c_str(),
+                       .lifetime = lifetime,
+                       .parent = getpid()};
   if (!spec.cpus.empty()) {
     cpu_set_t& cpus = context.cpus.emplace();
     for (const int cpu : spec.cpus) CPU_SET(cpu, &cpus);
@@ -124,6 +137,11 @@ ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime) {
     }
   }).detach();
   return process.get();
+}
+
+void replace_current_process(const std::vector<std::string>& arguments) {
+  execv(arguments[0].c_str(), const_cast<char* const*>(make_argument_vector(arguments).data()));
+  throw_errno("cannot execute '{}'", arguments[0]);
 }
 
 ProcessId get_current_process() { return identify_process(getpid()); }

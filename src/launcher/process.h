@@ -19,7 +19,7 @@ struct ProcessId {
 
 struct ProcessSpec {
   std::vector<std::string> arguments;  // The first is the executable's path. No shell interprets them.
-  std::filesystem::path log_file;      // Standard output and standard error are appended to it.
+  std::filesystem::path log_file;      // Standard output and standard error are appended to it. Empty: inherited.
   std::vector<int> cpus;               // The CPU affinity. Empty: that of the calling thread.
 };
 
@@ -27,6 +27,9 @@ enum class ProcessLifetime { kEndsWithCaller, kDetached };
 
 /// Starts a child process in a session of its own, and reaps it when it exits. Throws if it cannot be executed.
 ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime);
+
+/// execv(3). The first argument is the executable's path.
+[[noreturn]] void replace_current_process(const std::vector<std::string>& arguments);
 
 [[nodiscard]] ProcessId get_current_process();
 /// True for a paused process too; false once the process has exited and its sockets are closed.

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/blocking_calls.h"
+#include "launcher/etcd_membership.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {
@@ -25,6 +26,11 @@ void check_running(const LocalNode& node) {
 Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
   StatusResponse response;
   try {
+    const auto members = EtcdMembership(cluster, cluster.etcd_peers.size() - 1).list_members();
+    const size_t voter_count = std::ranges::count(members, false, &EtcdMembership::Member::is_learner);
+    if (voter_count < cluster.etcd_peers.size()) {
+      return make_status(StatusCode::kUnavailable, "only {} etcd members vote", voter_count);
+    }
     response = call_manager<StatusResponse>(cluster, StatusRequest{}, kStatusTimeout);
   } catch (const Error& error) {
     return error.get_status();

@@ -30,8 +30,6 @@ std::string decode_base64(const std::string& text) {
   return bytes;
 }
 
-std::string encode_key(const std::string& key) { return encode_base64("/chainps/" + key); }
-
 // The gateway omits the fields that have their default values.
 std::string parse_range_response(const json& response) {
   return decode_base64(response.value("/kvs/0/value"_json_pointer, ""));
@@ -39,20 +37,20 @@ std::string parse_range_response(const json& response) {
 
 }  // namespace
 
-EtcdClient::EtcdClient(const ClusterFile& cluster) : timeout_(kMinTimeout) {
+EtcdClient::EtcdClient(const ClusterFile& cluster) : key_prefix_(cluster.etcd_prefix), timeout_(kMinTimeout) {
   if (cluster.etcd_endpoints.empty())
     throw Error(StatusCode::kInvalidArgument, "the cluster file lists no etcd endpoint");
   for (const std::string& endpoint : cluster.etcd_endpoints) members_.emplace_back(cluster, endpoint);
 }
 
 StoreResult EtcdClient::read_record(const std::string& key) {
-  return call_any_member("/v3/kv/range", {{"key", encode_key(key)}},
+  return call_any_member("/v3/kv/range", {{"key", encode_base64(key_prefix_ + key)}},
                          [](const json& response) { return StoreResult{.value = parse_range_response(response)}; });
 }
 
 StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::string& expected_value,
                                          const std::string& new_value) {
-  const std::string encoded_key = encode_key(key);
+  const std::string encoded_key = encode_base64(key_prefix_ + key);
   json request;
   // A comparison of the value of an absent key always fails.
   request["compare"][0] = expected_value.empty() ? json{{"target", "VERSION"}, {"version", 0}}

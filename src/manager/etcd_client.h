@@ -30,6 +30,7 @@ class EtcdClient {
   /// Tries each member once, starting with the one that answered last.
   StoreResult call_any_member(const std::string& path, const nlohmann::json& request, const ResponseParser& parse);
 
+  std::string key_prefix_;
   std::deque<EtcdConnection> members_;
   size_t member_index_ = 0;
   Duration timeout_;

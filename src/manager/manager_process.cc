@@ -11,10 +11,11 @@ struct ManagerProcess::State {
   State(const ManagerOptions& options, const Credentials& credentials)
       : loop(credentials),
         store(loop, options.cluster),
-        node(loop, store, {options.settings, options.cluster.managers, options.manager_index}),
-        listener(
-            options.listen_address.empty() ? options.cluster.managers[options.manager_index] : options.listen_address,
-            credentials),
+        node(loop, store, {get_manager_settings(options.cluster), options.cluster.managers, options.manager_index}),
+        listener(options.listen_address.empty()
+                     ? choose_listen_address(options.cluster.managers[options.manager_index]).to_string()
+                     : options.listen_address,
+                 credentials),
         thread(loop) {
     listener.start({{&loop, &node}});
     write_log("manager {} listens on {}", options.manager_index, listener.get_address());
@@ -28,7 +29,7 @@ struct ManagerProcess::State {
 };
 
 ManagerProcess::ManagerProcess(const ManagerOptions& options) {
-  throw_if_error(validate_manager_settings(options.settings));
+  throw_if_error(validate_manager_settings(get_manager_settings(options.cluster)));
   if (options.manager_index >= options.cluster.managers.size()) {
     throw_error(StatusCode::kInvalidArgument, "manager index is {}, but the cluster file lists {} managers",
                 options.manager_index, options.cluster.managers.size());

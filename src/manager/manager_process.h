@@ -12,9 +12,13 @@ namespace chainps {
 struct ManagerOptions {
   ClusterFile cluster;
   uint32_t manager_index = 0;  // This manager's index among the cluster file's manager addresses.
-  std::string listen_address;  // Empty: its address in the cluster file.
-  ManagerSettings settings;
+  std::string listen_address;  // Empty: derived from its address in the cluster file.
 };
+
+inline ManagerSettings get_manager_settings(const ClusterFile& cluster) {
+  return {
+      .server_count = cluster.server_count, .range_count = cluster.range_count, .replica_count = cluster.replica_count};
+}
 
 /// Runs a manager on background threads until it is destroyed. etcd need not be up yet.
 class ManagerProcess {

@@ -3,12 +3,15 @@
 #include <arpa/inet.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
+#include <cctype>
 #include <charconv>
 #include <cstring>
 #include <memory>
 
-#include "base/log.h"
+#include "base/containers.h"
+#include "net/file.h"
 
 namespace chainps {
 namespace {
@@ -26,6 +29,10 @@ int query_addresses(const HostPort& address, int flags, std::vector<SocketAddres
   return error;
 }
 
+bool is_host_character(unsigned char character) {
+  return std::isalnum(character) != 0 || contains_value(std::string_view(".-_:%"), character);
+}
+
 }  // namespace
 
 HostPort HostPort::parse(std::string_view address) {
@@ -37,12 +44,25 @@ HostPort HostPort::parse(std::string_view address) {
 
   uint16_t port = 0;
   const auto [end, error] = std::from_chars(port_digits.begin(), port_digits.end(), port);
-  const bool is_valid_host = !host.empty() && (has_brackets || host.find(':') == std::string_view::npos);
+  const bool is_valid_host = !host.empty() && std::ranges::all_of(host, is_host_character) &&
+                             (has_brackets || host.find(':') == std::string_view::npos);
   if (!is_valid_host || error != std::errc() || end != port_digits.end()) {
     throw_error(StatusCode::kInvalidArgument,
                 "address '{}' must be host:port or [IPv6 address]:port, with a port from 0 to 65535", address);
   }
   return {std::string(host), port};
+}
+
+HostPort HostPort::parse(std::string_view address, uint16_t default_port) {
+  const bool has_port = contains_value(address, ':') && !address.ends_with(']');
+  return has_port ? parse(address) : parse(fmt::format("{}:{}", address, default_port));
+}
+
+HostPort HostPort::add_port_offset(uint16_t offset) const {
+  if (port + offset > UINT16_MAX) {
+    throw_error(StatusCode::kInvalidArgument, "the port of '{}' must be at most {}", to_string(), UINT16_MAX - offset);
+  }
+  return {host, static_cast<uint16_t>(port + offset)};
 }
 
 std::string HostPort::to_string() const {
@@ -73,6 +93,22 @@ std::optional<SocketAddress> resolve_numeric_address(const HostPort& address) {
   std::vector<SocketAddress> results;
   if (query_addresses(address, AI_NUMERICHOST, results) != 0) return std::nullopt;
   return results.front();
+}
+
+HostPort choose_listen_address(std::string_view advertised_address) {
+  HostPort address = HostPort::parse(advertised_address);
+  if (address.host == "localhost" || resolve_numeric_address(address)) return address;
+  const bool has_ipv6 = static_cast<bool>(FileDescriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)));
+  return {has_ipv6 ? "::" : "0.0.0.0", address.port};  // The IPv6 wildcard accepts IPv4 too.
+}
+
+bool is_local_host(const std::string& host) {
+  std::vector<SocketAddress> addresses;
+  query_addresses({host, 0}, 0, addresses);
+  return std::ranges::any_of(addresses, [](const SocketAddress& address) {
+    const FileDescriptor probe(socket(address.get()->sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    return probe && bind(probe.get(), address.get(), address.size) == 0;
+  });
 }
 
 }  // namespace chainps

@@ -17,7 +17,11 @@ struct HostPort {
 
   /// Parses "host:port" or "[IPv6 address]:port". Throws kInvalidArgument.
   static HostPort parse(std::string_view address);
+  /// Also accepts "host" and "[IPv6 address]".
+  static HostPort parse(std::string_view address, uint16_t default_port);
   [[nodiscard]] std::string to_string() const;
+  /// Throws kInvalidArgument if the result is not a port.
+  [[nodiscard]] HostPort add_port_offset(uint16_t offset) const;
 
   bool operator==(const HostPort&) const = default;
 };
@@ -37,5 +41,11 @@ struct SocketAddress {
 std::vector<SocketAddress> resolve_address(const HostPort& address);
 /// Never blocks. Returns nothing if the host is a name.
 std::optional<SocketAddress> resolve_numeric_address(const HostPort& address);
+
+/// Returns the address to bind in order to be reachable at `advertised_address`. For a host name other than localhost
+/// that is the wildcard, because many machines resolve their own name to a loopback address.
+HostPort choose_listen_address(std::string_view advertised_address);
+/// True if `host` resolves to an address of this machine.
+bool is_local_host(const std::string& host);
 
 }  // namespace chainps

@@ -16,7 +16,11 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr int64_t kFormatVersion = 1;
-constexpr std::array<std::string_view, 3> kEncryptionNames = {"remote", "always", "never"};
+constexpr std::array kCountKeys = {
+    std::pair{"servers", &ClusterFile::server_count},
+    std::pair{"ranges", &ClusterFile::range_count},
+    std::pair{"replicas", &ClusterFile::replica_count},
+};
 constexpr std::array kPathKeys = {
     std::pair{"etcd_ca_file", &ClusterFile::etcd_ca_file},
     std::pair{"etcd_certificate_file", &ClusterFile::etcd_certificate_file},
@@ -57,6 +61,10 @@ ClusterFile ClusterFile::read(const Path& path) {
   ClusterFile cluster;
   cluster.managers = read_addresses(reader, "managers");
   cluster.etcd_endpoints = reader.read_strings("etcd_endpoints");
+  cluster.etcd_peers = read_addresses(reader, "etcd_peers");
+  cluster.etcd_prefix = reader.read_string("etcd_prefix", cluster.etcd_prefix);
+  for (const auto& [key, member] : kCountKeys)
+    cluster.*member = reader.read_integer(key, 1, UINT32_MAX, cluster.*member);
   cluster.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, cluster.encryption);
   for (const auto& [key, member] : kPathKeys) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
@@ -64,6 +72,9 @@ ClusterFile ClusterFile::read(const Path& path) {
   }
   reader.reject_unknown_keys();
   if (cluster.managers.empty()) reader.reject_value("managers", "expected at least one address");
+  if (!cluster.etcd_peers.empty() && cluster.etcd_peers.size() != cluster.etcd_endpoints.size()) {
+    reader.reject_value("etcd_peers", "expected one address for each of etcd_endpoints");
+  }
   if (cluster.secret_file.empty()) reader.reject_value("secret_file", "expected a path");
   return cluster;
 }
@@ -73,10 +84,13 @@ void ClusterFile::write(const Path& path) const {
   toml::table table{{"format_version", kFormatVersion},
                     {"managers", make_array(managers)},
                     {"etcd_endpoints", make_array(etcd_endpoints)},
+                    {"etcd_peers", make_array(etcd_peers)},
+                    {"etcd_prefix", etcd_prefix},
                     {"encryption", kEncryptionNames.at(static_cast<size_t>(encryption))}};
   for (const auto& [key, member] : kPathKeys) {
     if (!(this->*member).empty()) table.insert(key, make_relative_if_inside(this->*member, directory).native());
   }
+  for (const auto& [key, member] : kCountKeys) table.insert(key, this->*member);
   create_secret_file(directory / secret_file);
   std::ostringstream text;
   text << table << '\n';

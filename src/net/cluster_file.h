@@ -8,15 +8,23 @@
 
 namespace chainps {
 
+inline constexpr const char* kClusterFileName = "cluster.toml";
+
 /// The content of cluster.toml. A relative path in the file is relative to the file's directory.
 struct ClusterFile {
   std::vector<std::string> managers;        // host:port
   std::vector<std::string> etcd_endpoints;  // http://host:port or https://host:port
+  std::vector<std::string> etcd_peers;      // host:port for each endpoint. Empty unless chainps runs etcd.
+  std::string etcd_prefix = "/chainps/";    // Of every key.
   std::filesystem::path etcd_ca_file;       // The three etcd paths may be empty.
   std::filesystem::path etcd_certificate_file;
   std::filesystem::path etcd_key_file;
   std::filesystem::path secret_file = "cluster.secret";
   Encryption encryption = Encryption::kRemote;
+  // The size at which a new cluster starts.
+  uint32_t server_count = 3;
+  uint32_t range_count = 64;
+  uint32_t replica_count = 3;
 
   /// The result has absolute paths. Throws an Error that names the file, the key and the value.
   static ClusterFile read(const std::filesystem::path& path);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <string_view>
 
 namespace chainps {
 
@@ -12,6 +13,8 @@ enum class Encryption : uint8_t {
   kAlways,  // Off by default because loopback traffic is visible only to root. Use it to measure TLS on one machine.
   kNever,   // Saves the CPU time of TLS (journal/event-loop.md), but exposes all traffic. For trusted networks only.
 };
+
+inline constexpr std::array<std::string_view, 3> kEncryptionNames = {"remote", "always", "never"};
 
 using Secret = std::array<uint8_t, 32>;
 

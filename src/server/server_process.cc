@@ -1,5 +1,6 @@
 #include "server/server_process.h"
 
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <list>
@@ -18,6 +19,17 @@ namespace {
 size_t choose_memory_limit(const ServerOptions& options) {
   if (options.memory_limit_bytes > 0) return options.memory_limit_bytes;
   return get_default_memory_limit();
+}
+
+ServerOptions apply_default_addresses(ServerOptions options) {
+  constexpr uint16_t kDefaultPort = 7110;
+  if (!options.listen_address.empty()) return options;
+  utsname system{};
+  uname(&system);
+  std::string& address = options.advertised_address;
+  address = HostPort::parse(address.empty() ? system.nodename : address, kDefaultPort).to_string();
+  options.listen_address = choose_listen_address(address).to_string();
+  return options;
 }
 
 ServerInfo describe_server(const ServerOptions& options, const Listener& listener) {
@@ -70,7 +82,7 @@ class ServerProcess::State {
 };
 
 ServerProcess::ServerProcess(const ServerOptions& options) {
-  state_ = std::make_unique<State>(options, options.cluster.read_credentials());
+  state_ = std::make_unique<State>(apply_default_addresses(options), options.cluster.read_credentials());
 }
 
 ServerProcess::~ServerProcess() = default;

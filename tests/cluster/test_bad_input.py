@@ -46,7 +46,7 @@ def test_bad_arguments_affect_no_node(cluster):
     cluster.start()
     address = cluster.get_status()["servers"][0]["address"]
     assert address in get_error("server", "--cluster", cluster.file, "--listen", address)
-    assert "7" in get_error("manager", "--cluster", cluster.file, "--servers", 3, "--index", 7)
+    assert "7" in get_error("manager", "--cluster", cluster.file, "--index", 7)
     assert "server-9" in get_error("local", "kill", "manager-0", "server-9", "--data-dir", cluster.data_directory)
     assert all(manager["running"] for manager in cluster.get_status()["managers"])
 

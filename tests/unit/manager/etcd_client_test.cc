@@ -21,9 +21,8 @@ using testing::ThrowsMessage;
 struct EtcdClientTest : testing::Test {
   void SetUp() override {
     create_directories(directory);
-    const EtcdMember member{"etcd", ports[0].get_address(), ports[1].get_address()};
-    configure_etcd({member}, directory, cluster);
-    process = spawn_process({make_etcd_command(member, {member}, cluster, directory / "data"), directory / "etcd.log"},
+    configure_etcd({{ports[0].get_address(), ports[1].get_address()}}, directory, cluster);
+    process = spawn_process({make_etcd_command(cluster, 0, directory / "data", {}), directory / "etcd.log"},
                             ProcessLifetime::kEndsWithCaller);
     const auto deadline = std::chrono::steady_clock::now() + 60s;
     for (EtcdClient client(cluster); !client.read_record("key").status.is_ok(); std::this_thread::sleep_for(20ms)) {

@@ -1,0 +1,103 @@
+#include <memory>
+#include <random>
+#include <set>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "launcher/etcd.h"
+#include "manager/etcd_client.h"
+#include "manager/manager_process.h"
+#include "net/address.h"
+#include "net/file.h"
+
+namespace chainps {
+namespace {
+
+// A manager's machine uses four consecutive ports. The second serves its metrics.
+constexpr uint16_t kDefaultManagerPort = 7100;
+constexpr uint16_t kEtcdClientPortOffset = 2;
+constexpr uint16_t kEtcdPeerPortOffset = 3;
+
+struct InitArguments {
+  std::string output_directory;
+  std::vector<std::string> managers;
+  ClusterFile cluster{.server_count = 0};
+};
+
+std::vector<HostPort> parse_manager_addresses(const std::vector<std::string>& managers) {
+  std::vector<HostPort> addresses;
+  std::set<std::string> used_addresses;
+  for (const std::string& manager : managers) {
+    const HostPort& address = addresses.emplace_back(HostPort::parse(manager, kDefaultManagerPort));
+    if (address.port == 0) throw_error(StatusCode::kInvalidArgument, "--managers: '{}' has port 0", manager);
+    for (uint16_t offset = 0; offset <= kEtcdPeerPortOffset; ++offset) {
+      if (used_addresses.insert(address.add_port_offset(offset).to_string()).second) continue;
+      throw_error(StatusCode::kInvalidArgument, "--managers: the {} ports from '{}' overlap those of another manager",
+                  kEtcdPeerPortOffset + 1, address.to_string());
+    }
+  }
+  return addresses;
+}
+
+void configure_external_etcd(ClusterFile& cluster) {
+  for (auto* path : {&cluster.etcd_ca_file, &cluster.etcd_certificate_file, &cluster.etcd_key_file}) {
+    if (!path->empty()) *path = absolute(*path);
+  }
+  // Several clusters may share that etcd.
+  std::random_device random;
+  cluster.etcd_prefix += fmt::format("{:016x}/", std::uniform_int_distribution<uint64_t>()(random));
+  std::ignore = EtcdClient(cluster);  // Validates the endpoints and the credentials.
+}
+
+void run_init(const InitArguments& arguments) {
+  const auto directory = std::filesystem::absolute(arguments.output_directory);
+  ClusterFile cluster = arguments.cluster;
+  for (const char* name : {kClusterFileName, cluster.secret_file.c_str(), kEtcdDirectoryName}) {
+    if (exists(directory / name))
+      throw_error(StatusCode::kConflict, "'{}' already exists", (directory / name).string());
+  }
+  std::vector<EtcdAddresses> etcd_members;
+  for (const HostPort& address : parse_manager_addresses(arguments.managers)) {
+    cluster.managers.push_back(address.to_string());
+    etcd_members.push_back({address.add_port_offset(kEtcdClientPortOffset).to_string(),
+                            address.add_port_offset(kEtcdPeerPortOffset).to_string()});
+  }
+  throw_if_error(validate_manager_settings(get_manager_settings(cluster)));
+  const bool has_external_etcd = !cluster.etcd_endpoints.empty();
+  has_external_etcd ? configure_external_etcd(cluster)
+                    : configure_etcd(etcd_members, directory / kEtcdDirectoryName, cluster);
+  create_directories(directory);
+  cluster.write(directory / kClusterFileName);
+  fmt::print("Wrote {}.\nCopy {} and {} to every machine{}.\nThen run 'chainps manager' or 'chainps server' on each.\n",
+             (directory / kClusterFileName).string(), kClusterFileName, cluster.secret_file.string(),
+             has_external_etcd ? "" : ", and etcd/ only to the managers");
+}
+
+}  // namespace
+
+void add_init_command(CLI::App& app) {
+  const auto arguments = std::make_shared<InitArguments>();
+  ClusterFile& cluster = arguments->cluster;
+  CLI::App& command = *app.add_subcommand("init", "Write the cluster file and credentials for several machines");
+  command.add_option("--output", arguments->output_directory, "Directory to write")->type_name("DIR")->required();
+  command.add_option("--managers", arguments->managers, "The managers' machines, usually three (default port: 7100)")
+      ->type_name("HOST[:PORT],...")
+      ->delimiter(',')
+      ->required();
+  add_ring_options(command, cluster.server_count, cluster.range_count, cluster.replica_count);
+  add_encryption_option(command, cluster.encryption);
+  CLI::Option* etcd =
+      command.add_option("--etcd", cluster.etcd_endpoints, "Use this etcd, instead of one that the managers run")
+          ->type_name("URL,...")
+          ->delimiter(',');
+  const auto add_etcd_file_option = [&](const std::string& name, std::filesystem::path& path,
+                                        const std::string& description) {
+    command.add_option(name, path, description)->type_name("FILE")->needs(etcd);
+  };
+  add_etcd_file_option("--etcd-ca", cluster.etcd_ca_file, "Certificate authority of that etcd (default: the system's)");
+  add_etcd_file_option("--etcd-certificate", cluster.etcd_certificate_file, "The managers' client certificate");
+  add_etcd_file_option("--etcd-key", cluster.etcd_key_file, "The private key of that certificate");
+  command.callback([arguments] { run_init(*arguments); });
+}
+
+}  // namespace chainps
