@@ -40,6 +40,7 @@ void add_local_commands(CLI::App& app) {
   add_node_action(group, "resume", "Resume paused nodes", &LocalCluster::resume_node);
   add_node_action(group, "restart", "Crash nodes and start them again at the same address",
                   &LocalCluster::restart_node);
+  add_rolling_restart_command(group);
 
   const auto arguments = std::make_shared<LocalArguments>();
   CLI::App& command = *group.add_subcommand("add-server", "Start one more server, and print its name");

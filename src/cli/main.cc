@@ -26,6 +26,7 @@ int run_command_line(int argc, char** argv) {
   add_init_command(app);
   add_node_commands(app);
   add_status_command(app);
+  add_resize_commands(app);
   add_verify_command(app);
   add_bench_command(app);
   try {

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "cli/commands.h"
+#include "cli/drain.h"
 #include "cli/options.h"
 #include "cli/termination.h"
 #include "launcher/etcd.h"
@@ -17,17 +18,27 @@
 namespace chainps {
 namespace {
 
-/// Makes `command` run a Process until a termination signal. Returns the options for the caller to bind.
-template <class Process, class Options>
-Options& configure_node_command(CLI::App& command) {
+void drain_before_exit(const ClusterFile& cluster, ServerId server) {
+  write_log("draining before the exit; a second signal exits at once");
+  try {
+    drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server}}, ClusterArguments{}.timeout);
+  } catch (const Error& error) {
+    write_log("exiting without a complete drain: {}", error.get_status().message);
+  }
+}
+
+/// Makes `command` run a server until a termination signal. Returns the options for the caller to bind.
+ServerOptions& configure_server_command(CLI::App& command) {
   const auto cluster_file = std::make_shared<std::string>();
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ServerOptions>();
   add_cluster_option(command, *cluster_file);
   command.callback([cluster_file, options] {
     options->cluster = ClusterFile::read(*cluster_file);
     const TerminationSignals signals;
-    const Process process(*options);
-    signals.wait_for_signal();
+    const ServerProcess process(*options);
+    if (signals.wait_for_signal() != SIGTERM) return;
+    signals.unblock_signals();
+    drain_before_exit(options->cluster, process.get_id());
   });
   return *options;
 }
@@ -39,7 +50,7 @@ CLI::Option* add_address_option(CLI::App& command, const std::string& name, std:
 
 void add_server_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("server", "Run one server");
-  auto& options = configure_node_command<ServerProcess, ServerOptions>(command);
+  auto& options = configure_server_command(command);
   add_address_option(command, "--listen", options.listen_address,
                      "Address to listen on (default: derived from --advertise)");
   add_address_option(command, "--advertise", options.advertised_address,

@@ -15,10 +15,15 @@ class TerminationSignals {
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
   }
 
-  void wait_for_signal() const {
+  /// Returns the signal's number.
+  int wait_for_signal() const {
     int signal_number = 0;
     sigwait(&signals_, &signal_number);
+    return signal_number;
   }
+
+  /// Lets the next signal end the process at once.
+  void unblock_signals() const { pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr); }
 
  private:
   sigset_t signals_{};

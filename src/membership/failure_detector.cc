@@ -5,6 +5,7 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "membership/link_faults.h"
+#include "membership/move_budget.h"
 
 namespace chainps {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kViewRetention = 60s;
 constexpr Duration kStreamRestartInterval = 100ms;
 /// Multiplies the failure timeout of a server that the managers cannot hear but its chain neighbours can.
 constexpr int kWorkingServerTimeoutFactor = 10;
+/// Servers that register within this many failure timeouts of each other join the ring together.
+constexpr int kRegistrationTimeoutFactor = 4;
 
 bool needs_decision(const ReplicaReport& report) {
   return report.phase == ReplicaPhase::kCaughtUp || report.phase == ReplicaPhase::kStreamBroken ||
@@ -79,7 +82,10 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
   for (auto& [id, server] : servers_) {
     const ServerRecord* record = map.find_server(id);
     const bool was_available = server.is_available();
-    if (record != nullptr && !server.state) server.listed_version = map.version;
+    if (record != nullptr && !server.state) {
+ server.listed_version = map.version;
+ registration_time_ = now;
+}
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
     if (server.state == ServerState::kCrashed) server.crash_reason = "an earlier map confirmed it";
     if (was_available && !server.is_available()) start_quarantine(server, now);
@@ -177,7 +183,7 @@ void FailureDetector::collect_reports(const ServerView& server, TimePoint now, P
 }
 
 Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint now) const {
-  Observations observations;
+  Observations observations{.share_limits = compute_share_limits(map, servers_), .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_};
   const bool is_current = has_current_view(now);
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);

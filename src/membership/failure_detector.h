@@ -53,6 +53,7 @@ class FailureDetector {
   TimePoint resume_time_;   // The start, or the end of the latest pause.
   TimePoint cut_off_time_;  // When this manager last heard fewer than half of the available servers.
   TimePoint map_time_;
+  TimePoint registration_time_;  // When a map last listed a new server.
   bool has_stalled_range_ = false;
   ServerViews servers_;
   std::map<uint32_t, PeerSuspects> peer_suspects_;

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "membership/cluster_status.h"
 #include "membership/prefault_hints.h"
+#include "membership/server_actions.h"
 #include "wire/codec.h"
 
 namespace chainps {
@@ -42,7 +43,7 @@ void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
   const auto handler = [&](auto& message) { this->handle_message(connection, message); };
   if (transport_.get_queued_bytes(connection) > kMaxQueuedBytes ||
       !dispatch_message<ServerHeartbeat, MapUpdate, RegistryUpdate, SuspectList, MapRequest, OpenSessionRequest,
-                        TableRequest, StatusRequest>(frame, handler)) {
+                        TableRequest, StatusRequest, ServerActionRequest>(frame, handler)) {
     transport_.close_connection(connection);
     channels_.remove_connection(connection);
   }
@@ -114,6 +115,26 @@ void ManagerNode::handle_message(ConnectionId connection, const StatusRequest& r
   transport_.send_frame(connection, encode_message(response));
 }
 
+void ManagerNode::handle_message(ConnectionId connection, const ServerActionRequest& request) {
+  transport_.send_frame(connection, encode_message(ServerActionResponse{request.call_id, propose_server_action(request)}));
+}
+
+// The caller repeats the request after kUnavailable, so a manager need not remember it.
+Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
+  if (const Status& status = publisher_.get_store_status(); !status.is_ok()) return {StatusCode::kUnavailable, status.message};
+  if (!can_reconfigure()) return {StatusCode::kUnavailable, "the manager is loading the latest map"};
+  std::vector<ServerId> heard_servers;
+  for (const auto& [id, server] : detector_.get_servers()) {
+    if (server.is_heard_within(settings_.failure_timeout, transport_.get_time())) heard_servers.push_back(id);
+  }
+  MapDecision decision{get_map()};
+  const ShareLimits limits = compute_share_limits(get_map(), detector_.get_servers());
+  Status status = apply_server_action(decision, request, limits, heard_servers);
+  if (!status.is_ok() || decision.map == get_map()) return status;
+  publisher_.propose_map(std::move(decision));
+  return {StatusCode::kUnavailable, "etcd has not confirmed the new map yet"};
+}
+
 void ManagerNode::handle_tick() {
   tick_timer_.fire_within(kHeartbeatInterval);
   detector_.handle_tick(transport_.get_time());
@@ -135,8 +156,9 @@ void ManagerNode::handle_new_map(bool is_proposer) {
 
 void ManagerNode::update_probes() {
   std::erase_if(probes_, [&](const auto& entry) { return get_map().find_server(entry.first) == nullptr; });
-  for (const auto& [info, state] : get_map().servers) {
-    if (state == ServerState::kCrashed) {
+  for (const ServerRecord& record : get_map().servers) {
+    const ServerInfo& info = record.info;
+    if (record.state == ServerState::kCrashed) {
       probes_.erase(info.id);
       continue;
     }
@@ -147,11 +169,15 @@ void ManagerNode::update_probes() {
   }
 }
 
-void ManagerNode::reconfigure_cluster() {
+bool ManagerNode::can_reconfigure() const {
   const auto has_newer_map = [&](const ServerHeartbeat& heartbeat) {
     return heartbeat.map_version > get_map().version;
   };
-  if (!publisher_.can_propose() || !is_up_to_date(has_newer_map)) return;
+  return publisher_.can_propose() && is_up_to_date(has_newer_map);
+}
+
+void ManagerNode::reconfigure_cluster() {
+  if (!can_reconfigure()) return;
   Observations observations = detector_.get_observations(get_map(), transport_.get_time());
   if (observations == settled_observations_) return;
   if (auto decision = decide_map(get_map(), observations, settings_)) {

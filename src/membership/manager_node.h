@@ -50,11 +50,14 @@ class ManagerNode : public ConnectionHandler {
   void handle_message(ConnectionId connection, const OpenSessionRequest& request);
   void handle_message(ConnectionId connection, TableRequest& request);
   void handle_message(ConnectionId connection, const StatusRequest& request);
+  void handle_message(ConnectionId connection, const ServerActionRequest& request);
 
   void handle_tick();
   void handle_new_map(bool is_proposer);
   void update_probes();
+  [[nodiscard]] bool can_reconfigure() const;
   void reconfigure_cluster();
+  Status propose_server_action(const ServerActionRequest& request);
   void answer_opened_sessions();
   /// The store may have been rolled back, so a manager acts only once it knows all that the servers know.
   [[nodiscard]] bool is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const;

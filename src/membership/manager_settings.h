@@ -4,10 +4,9 @@
 
 #include "base/time.h"
 #include "chainps/status.h"
+#include "ring/cluster_map.h"
 
 namespace chainps {
-
-inline constexpr uint32_t kMaxRangeCount = 4096;
 
 /// The counts are used only to bootstrap a new cluster.
 struct ManagerSettings {

@@ -6,15 +6,12 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "membership/range_decision.h"
+#include "membership/ring_decision.h"
 #include "ring/chain_order.h"
 #include "ring/placement.h"
 
 namespace chainps {
 namespace {
-
-ServerRecord* find_record(ClusterMap& map, ServerId server) {
-  return find_element(map.servers, server, [](const ServerRecord& record) { return record.info.id; });
-}
 
 std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& servers, const ManagerSettings& settings) {
   std::set<std::string_view> addresses;
@@ -29,7 +26,7 @@ std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& serv
 }
 
 void apply_failure(MapDecision& decision, const ServerFailure& failure) {
-  ServerRecord* record = find_record(decision.map, failure.server);
+  ServerRecord* record = decision.map.find_server(failure.server);
   if (record == nullptr || record->state == failure.state || record->state == ServerState::kCrashed) return;
   record->state = failure.state;
   decision.reasons.push_back(fmt::format("server {} {}: {}", record->info.name,
@@ -42,38 +39,14 @@ void admit_server(MapDecision& decision, const ServerInfo& server) {
   const auto has_same_address = [&](const ServerRecord& other) {
     return other.state != ServerState::kCrashed && other.info.address == server.address;
   };
-  if (ServerRecord* record = find_record(map, server.id)) {
+  if (ServerRecord* record = map.find_server(server.id)) {
     if (record->state != ServerState::kEvicted) return;
     record->state = contains_value(map.ring, server.id) ? ServerState::kServing : ServerState::kSpare;
+    if (record->is_drain_requested) record->state = ServerState::kDraining;
     decision.reasons.push_back(fmt::format("server {} is reachable again", server.name));
   } else if (std::ranges::none_of(map.servers, has_same_address)) {
     map.servers.push_back({server, ServerState::kSpare});
     decision.reasons.push_back(fmt::format("server {} registered at {}", server.name, server.address));
-  }
-}
-
-/// Prefers the failure domain of `dead`, in which case no other chain changes, and then its name.
-ServerRecord* select_spare(ClusterMap& map, const ServerInfo& dead) {
-  const auto best = std::ranges::max_element(map.servers, {}, [&](const ServerRecord& record) {
-    return std::tuple(record.state == ServerState::kSpare, record.info.failure_domain == dead.failure_domain,
-                      record.info.name == dead.name);
-  });
-  return best->state == ServerState::kSpare ? &*best : nullptr;
-}
-
-void assign_spares(MapDecision& decision) {
-  ClusterMap& map = decision.map;
-  for (ServerId& server : map.ring) {
-    const ServerRecord* dead = map.find_server(server);
-    if (dead == nullptr || dead->is_available()) continue;
-    ServerRecord* spare = select_spare(map, dead->info);
-    if (spare == nullptr) return;
-    spare->state = ServerState::kServing;
-    for (RangeConfig& range : map.ranges) {
-      if (range.owner == server) range.owner = spare->info.id;
-    }
-    server = spare->info.id;
-    decision.reasons.push_back(fmt::format("server {} takes over the tokens of {}", spare->info.name, dead->info.name));
   }
 }
 
@@ -86,11 +59,14 @@ std::string describe_epoch(const ClusterMap& map, const RangeConfig& range) {
                      map.format_names(range.joiners));
 }
 
-void reconfigure_ranges(MapDecision& decision, const PhaseReports& reports) {
+void reconfigure_ranges(MapDecision& decision, const Observations& observations) {
+  MoveBudget budget(decision.map, observations.share_limits);
   std::vector<RangeConfig*> changed_ranges;
   std::vector<std::string> reasons;
   for (RangeConfig& range : decision.map.ranges) {
-    auto [next, reason] = decide_range(decision.map, range, reports);
+    budget.remove_range(range);
+    auto [next, reason] = decide_range(decision.map, range, observations.reports, budget);
+    budget.add_range(next);
     if (!reason.empty()) {
       changed_ranges.push_back(&range);
       reasons.push_back(std::move(reason));
@@ -133,7 +109,8 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   for (const ServerFailure& failure : observations.failures) apply_failure(decision, failure);
   for (const ServerInfo& server : observations.candidates) admit_server(decision, server);
   assign_spares(decision);
-  reconfigure_ranges(decision, observations.reports);
+  grow_ring(decision, observations);
+  reconfigure_ranges(decision, observations);
   prune_servers(decision.map);
   if (decision.map == map) return std::nullopt;
   return decision;

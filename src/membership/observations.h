@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -27,11 +28,16 @@ struct PhaseReport {
 
 using PhaseReports = std::set<PhaseReport>;
 
-/// What one manager has observed and the map does not reflect yet. Empty in a stable cluster.
+/// The largest share of the ring that each server has memory for. Lacks the servers that have enough for any change.
+using ShareLimits = std::map<ServerId, double>;
+
+/// What one manager has observed and the map does not reflect yet. Constant in a stable cluster.
 struct Observations {
   std::vector<ServerFailure> failures;
   std::vector<ServerInfo> candidates;  // Reachable servers that the map lacks or lists as evicted.
   PhaseReports reports;                // Only the phases that call for a decision.
+  ShareLimits share_limits;
+  bool has_recent_registration = false;  // More servers may follow, and adding them together copies less.
 
   bool operator==(const Observations&) const = default;
 };

@@ -10,9 +10,6 @@
 namespace chainps {
 namespace {
 
-/// Bounds the copy streams of one tail.
-constexpr size_t kMaxJoinerCount = 2;
-
 /// Returns a rebuild of `standby` from a usable joiner of each serving epoch since its eviction, if there is one.
 template <class Predicate>
 std::optional<Rebuild> plan_rebuild(const RangeConfig& range, const Standby& standby, const Predicate& is_usable) {
@@ -30,8 +27,8 @@ std::optional<Rebuild> plan_rebuild(const RangeConfig& range, const Standby& sta
 
 class RangePlanner {
  public:
-  RangePlanner(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports)
-      : map_(map), current_(range), reports_(reports), target_(get_target_chain(map, range.owner)) {}
+  RangePlanner(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports, const MoveBudget& budget)
+      : map_(map), current_(range), reports_(reports), budget_(budget), target_(get_target_chain(map, range.owner)) {}
 
   [[nodiscard]] RangeDecision make_decision() const {
     RangeConfig survivors = select_survivors();
@@ -93,8 +90,12 @@ class RangePlanner {
   }
 
   void converge_members(std::vector<ServerId>& members) const {
+    const auto get_removal_priority = [&](ServerId member) {
+      const auto shares_domain = [&](ServerId other) { return other != member && map_.share_failure_domain(member, other); };
+      return std::pair(!contains_value(target_, member), std::ranges::any_of(members, shares_domain));
+    };
     while (members.size() > map_.replica_count) {
-      members.erase(std::ranges::find_if(members, [&](ServerId member) { return !contains_value(target_, member); }));
+      members.erase(std::ranges::max_element(members, {}, get_removal_priority));
     }
     if (std::ranges::is_permutation(members, target_)) members = target_;
   }
@@ -102,11 +103,10 @@ class RangePlanner {
   /// A range that lacks members gets only the joiners that replace them, so that a move does not slow its repair.
   void add_joiners(RangeConfig& next) const {
     const size_t missing_count = map_.replica_count - next.members.size();
-    const size_t joiner_count = missing_count > 0 ? missing_count : kMaxJoinerCount;
     for (const ServerId server : target_) {
-      if (next.joiners.size() < joiner_count && !next.has_member(server) && !next.has_joiner(server)) {
-        next.joiners.push_back(server);
-      }
+      if (next.has_member(server) || next.has_joiner(server)) continue;
+      const bool may_join = missing_count > 0 ? next.joiners.size() < missing_count : budget_.can_add_joiner(next, server);
+      if (may_join) next.joiners.push_back(server);
     }
   }
 
@@ -193,13 +193,14 @@ class RangePlanner {
   const ClusterMap& map_;
   const RangeConfig& current_;
   const PhaseReports& reports_;
+  const MoveBudget& budget_;
   std::vector<ServerId> target_;
 };
 
 }  // namespace
 
-RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports) {
-  return RangePlanner(map, range, reports).make_decision();
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports, const MoveBudget& budget) {
+  return RangePlanner(map, range, reports, budget).make_decision();
 }
 
 }  // namespace chainps

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "membership/move_budget.h"
 #include "membership/observations.h"
 
 namespace chainps {
@@ -23,6 +24,7 @@ struct RangeDecision {
 ///   the rebuild target has caught up                 with it as the only member
 ///
 /// No serving epoch has fewer participants than replica_count minus the confirmed crashes: the range waits instead.
-RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports);
+/// A range that has all its members gets only the joiners that `budget` permits.
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports, const MoveBudget& budget);
 
 }  // namespace chainps

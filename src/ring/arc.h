@@ -20,6 +20,8 @@ struct Arc {
 
   [[nodiscard]] constexpr bool contains(RingPosition position) const { return first <= position && position <= last; }
   [[nodiscard]] constexpr bool contains(const Arc& other) const { return first <= other.first && other.last <= last; }
+  /// Returns the fraction of the ring that the arc covers.
+  [[nodiscard]] constexpr double get_share() const { return (static_cast<double>(last - first) + 1) * 0x1p-64; }
 
   auto operator<=>(const Arc&) const = default;
 };

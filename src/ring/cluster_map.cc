@@ -99,6 +99,10 @@ const ServerRecord* ClusterMap::find_server(ServerId server) const {
   return find_element(servers, server, [](const ServerRecord& record) { return record.info.id; });
 }
 
+ServerRecord* ClusterMap::find_server(ServerId server) {
+  return find_element(servers, server, [](const ServerRecord& record) { return record.info.id; });
+}
+
 bool ClusterMap::is_available(ServerId server) const {
   const ServerRecord* record = find_server(server);
   return record != nullptr && record->is_available();
@@ -107,6 +111,21 @@ bool ClusterMap::is_available(ServerId server) const {
 bool ClusterMap::has_crashed(ServerId server) const {
   const ServerRecord* record = find_server(server);
   return record != nullptr && record->state == ServerState::kCrashed;
+}
+
+bool ClusterMap::share_failure_domain(ServerId first, ServerId second) const {
+  const std::string& domain = find_server(first)->info.failure_domain;
+  return !domain.empty() && domain == find_server(second)->info.failure_domain;
+}
+
+size_t ClusterMap::count_held_ranges(ServerId server) const {
+  return std::ranges::count_if(
+      ranges, [&](const RangeConfig& range) { return contains_value(range.list_referenced_servers(), server); });
+}
+
+bool ClusterMap::is_stable(const RangeConfig& range) const {
+  return range.members.size() == replica_count && range.joiners.empty() && range.standbys.empty() &&
+         std::ranges::all_of(range.members, [this](ServerId member) { return is_available(member); });
 }
 
 std::string ClusterMap::format_names(const std::vector<ServerId>& ids) const {

@@ -11,6 +11,8 @@
 
 namespace chainps {
 
+inline constexpr uint32_t kMaxRangeCount = 4096;
+
 /// What a server process states about itself. Constant for the life of the process.
 struct ServerInfo {
   ServerId id{};
@@ -40,6 +42,7 @@ constexpr bool is_available(ServerState state) {
 struct ServerRecord {
   ServerInfo info;
   ServerState state = ServerState::kServing;
+  bool is_drain_requested = false;  // Unlike kDraining, it outlasts an eviction.
 
   [[nodiscard]] bool is_available() const { return chainps::is_available(state); }
 
@@ -107,10 +110,18 @@ struct ClusterMap {
   std::vector<RangeConfig> ranges;    // In ring order, covering the ring. Empty until enough servers have started.
   /// The servers in clockwise order. A dead one keeps its position and its tokens until another takes them over.
   std::vector<ServerId> ring;
+  bool is_balance_pending = false;  // The shares are uneven until a range can be split.
 
   [[nodiscard]] const ServerRecord* find_server(ServerId server) const;
+  [[nodiscard]] ServerRecord* find_server(ServerId server);
   [[nodiscard]] bool is_available(ServerId server) const;
   [[nodiscard]] bool has_crashed(ServerId server) const;
+  /// An empty failure domain is distinct from all.
+  [[nodiscard]] bool share_failure_domain(ServerId first, ServerId second) const;
+  /// Returns the number of ranges of which `server` may hold a replica or a joiner log.
+  [[nodiscard]] size_t count_held_ranges(ServerId server) const;
+  /// Returns whether `range` has replica_count available members, and no joiner or standby.
+  [[nodiscard]] bool is_stable(const RangeConfig& range) const;
   /// Returns the names of `ids`, separated by commas.
   [[nodiscard]] std::string format_names(const std::vector<ServerId>& ids) const;
   [[nodiscard]] const RangeConfig* find_range(RangeId range) const;

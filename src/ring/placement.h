@@ -13,8 +13,10 @@ namespace chainps {
 /// each differ by at most one, and all chains through a server have the same successor there.
 ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_count, uint32_t replica_count);
 
-/// Returns the chain that a range of `owner` converges to: up to replica_count available servers, clockwise from
-/// `owner`, in distinct failure domains where there are enough. An empty failure domain is distinct from all.
+/// Returns the chain that a range of `owner` converges to: up to replica_count serving servers, clockwise from
+/// `owner`, in distinct failure domains where there are enough. Draining servers fill in if there are too few.
 std::vector<ServerId> get_target_chain(const ClusterMap& map, ServerId owner);
+
+void transfer_tokens(ClusterMap& map, ServerId source, ServerId destination);
 
 }  // namespace chainps

@@ -65,6 +65,7 @@ class ServerProcess::State {
   State(const ServerOptions& options, const Credentials& credentials)
       : memory_(choose_memory_limit(options)), listener_(options.listen_address, credentials) {
     const ServerInfo info = describe_server(options, listener_);
+    id_ = info.id;
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
       ServerThread& thread =
@@ -75,7 +76,10 @@ class ServerProcess::State {
     write_log("server '{}' (id {:016x}) listens on {}", info.name, to_underlying(info.id), listener_.get_address());
   }
 
+  [[nodiscard]] ServerId get_id() const { return id_; }
+
  private:
+  ServerId id_{};
   PagePool memory_;
   std::list<ServerThread> threads_;
   Listener listener_;
@@ -86,5 +90,7 @@ ServerProcess::ServerProcess(const ServerOptions& options) {
 }
 
 ServerProcess::~ServerProcess() = default;
+
+ServerId ServerProcess::get_id() const { return state_->get_id(); }
 
 }  // namespace chainps

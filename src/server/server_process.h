@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/ids.h"
 #include "net/cluster_file.h"
 
 namespace chainps {
@@ -28,6 +29,8 @@ class ServerProcess {
   ~ServerProcess();
   ServerProcess(const ServerProcess&) = delete;
   ServerProcess& operator=(const ServerProcess&) = delete;
+
+  [[nodiscard]] ServerId get_id() const;
 
  private:
   class State;

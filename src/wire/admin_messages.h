@@ -43,4 +43,24 @@ struct StatusResponse {
   std::vector<StalledRange> stalled_ranges;
 };
 
+enum class ServerAction : uint32_t {
+  kDrain,            // The servers leave the ring, and all others share their replicas.
+  kDrainForRestart,  // The servers keep their tokens for the next processes, unless spares take them over.
+  kRemove,           // Confirms the servers' crashes. They leave the ring if it can shrink.
+};
+
+struct ServerActionRequest {
+  static constexpr FrameType kType = FrameType::kServerActionRequest;
+  uint64_t call_id = 0;
+  ServerAction action{};
+  std::vector<ServerId> servers;
+  bool accepts_data_loss = false;
+};
+
+struct ServerActionResponse {
+  static constexpr FrameType kType = FrameType::kServerActionResponse;
+  uint64_t call_id = 0;
+  Status status;  // kOk once a stored map reflects the request. The replicas move afterwards.
+};
+
 }  // namespace chainps

@@ -60,6 +60,8 @@ enum class FrameType : uint32_t {
   // wire/admin_messages.h
   kStatusRequest = 128,
   kStatusResponse,
+  kServerActionRequest,
+  kServerActionResponse,
 };
 
 /// Starts every frame.

@@ -67,6 +67,7 @@ class Cluster {
 
   /// The newest map that any manager has held.
   [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_latest_map(); }
+  void record_map(const ClusterMap& map) { maps_.record_map(map); }
   /// Whether `range` has replica_count members, all running and serving in its epoch, and no joiner or standby.
   bool is_repaired(const RangeConfig& range);
   bool is_repaired();

@@ -22,6 +22,12 @@ void MapHistory::record_map(const ClusterMap& map) {
     const auto has_failed = [&](ServerId server) { return !map.is_available(server); };
     if (previous_range != nullptr && std::ranges::any_of(previous_range->joiners, has_failed))
       record_probe("joiner_failure");
+    if (range.members.size() == map.replica_count && !range.joiners.empty()) record_probe("planned_move");
+    if (previous_range != nullptr && map.version == previous_map.version + 1 &&
+        range.members.size() < previous_range->members.size() &&
+        std::ranges::none_of(previous_range->members, has_failed)) {
+      throw Violation("replication: {} lost a member without a failure", describe_range(map, range));
+    }
     std::set<ServerId>& participants = recent_participants_[range.id];
     if (range.members.size() >= map.replica_count) participants.clear();
     for (const ServerId participant : range.list_participants()) participants.insert(participant);

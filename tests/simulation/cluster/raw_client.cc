@@ -1,6 +1,5 @@
 #include "cluster/raw_client.h"
 
-#include "wire/admin_messages.h"
 #include "wire/codec.h"
 #include "wire/control_messages.h"
 
@@ -23,8 +22,8 @@ std::optional<ReplyCode> RawClient::call_head(const ClusterMap& map, const Range
   return std::exchange(reply_code_, std::nullopt);
 }
 
-void RawClient::request_status(const std::string& manager_address) {
-  get_loop().send_frame(get_loop().open_connection({manager_address}, *this), encode_message(StatusRequest{}));
+void RawClient::send_to_manager(const std::string& manager_address, const Buffer& frame) {
+  get_loop().send_frame(get_loop().open_connection({manager_address}, *this), frame);
 }
 
 void RawClient::handle_frame(ConnectionId /*connection*/, Buffer frame) {

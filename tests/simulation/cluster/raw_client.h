@@ -19,7 +19,7 @@ class RawClient final : public VirtualProcess, private ConnectionHandler {
   /// Sends `request` to the head of `range` in `map`, and runs the simulation until the reply or kReplyTimeout.
   std::optional<ReplyCode> call_head(const ClusterMap& map, const RangeConfig& range, const Buffer& request);
   /// Ignores the response.
-  void request_status(const std::string& manager_address);
+  void send_to_manager(const std::string& manager_address, const Buffer& frame);
 
  private:
   void handle_frame(ConnectionId connection, Buffer frame) override;

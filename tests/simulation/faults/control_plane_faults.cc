@@ -42,7 +42,7 @@ void roll_back_store(FaultContext& context) {
 /// A manager must be able to describe any state without crashing.
 void request_status(FaultContext& context) {
   for (const std::string& address : context.cluster.get_manager_addresses())
-    context.simulation.raw_client.request_status(address);
+    context.simulation.raw_client.send_to_manager(address, encode_message(StatusRequest{}));
 }
 
 }  // namespace

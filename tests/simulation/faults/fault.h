@@ -59,5 +59,6 @@ std::vector<Fault> list_process_faults();
 std::vector<Fault> list_network_faults();
 std::vector<Fault> list_worker_faults();
 std::vector<Fault> list_control_plane_faults();
+std::vector<Fault> list_resize_faults();
 
 }  // namespace chainps::simulation

@@ -1,0 +1,51 @@
+#include "cli/drain.h"
+
+#include <thread>
+
+#include "base/log.h"
+#include "client/blocking_calls.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kMovePollInterval = 100ms;
+
+uint64_t count_bytes_in_running_copies(const StatusResponse& status) {
+  uint64_t byte_count = 0;
+  for (const ServerStatus& server : status.servers) {
+    for (const ReplicaReport& replica : server.replicas) {
+      if (replica.phase == ReplicaPhase::kCopying) byte_count += replica.state_bytes;
+    }
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+void wait_for_moves(const ClusterFile& cluster, Duration timeout, std::string_view goal,
+                    const std::function<bool(const StatusResponse&)>& is_done) {
+  std::pair<MapVersion, uint64_t> last_progress;
+  for (TimePoint progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kMovePollInterval)) {
+    const auto status = call_manager<StatusResponse>(cluster, StatusRequest{}, timeout);
+    if (is_done(status)) return;
+    const TimePoint now = std::chrono::steady_clock::now();
+    const std::pair progress(status.map.version, count_bytes_in_running_copies(status));
+    if (std::exchange(last_progress, progress) != progress) progress_time = now;
+    if (now - progress_time >= timeout) {
+      throw_error(StatusCode::kTimeout, "no progress for {} s while waiting for {}; see 'chainps status'",
+                  to_seconds(timeout), goal);
+    }
+  }
+}
+
+void drain_servers(const ClusterFile& cluster, const ServerActionRequest& request, Duration timeout) {
+  call_manager<ServerActionResponse>(cluster, request, timeout);
+  wait_for_moves(cluster, timeout, "the drain", [&](const StatusResponse& status) {
+    const auto is_drained = [&](ServerId server) { return status.map.count_held_ranges(server) == 0; };
+    if (status.store_status.is_ok() && std::ranges::all_of(request.servers, is_drained)) return true;
+    call_manager<ServerActionResponse>(cluster, request, timeout);  // Other servers may have failed meanwhile.
+    return false;
+  });
+}
+
+}  // namespace chainps

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "membership/observations.h"
+#include "membership/server_view.h"
+
+namespace chainps {
+
+/// A planned copy starts only while its source sends, and its joiner receives, fewer copies than this.
+inline constexpr int kMaxCopiesPerServer = 2;
+
+/// Rows are hashed evenly, so the memory that a range needs is proportional to its share of the ring.
+ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& servers);
+
+/// Limits the copies and the memory of planned moves. Repairs count against it, but never wait for it.
+class MoveBudget {
+ public:
+  MoveBudget(const ClusterMap& map, const ShareLimits& limits);
+
+  void add_range(const RangeConfig& range) { update_usage(range, 1); }
+  void remove_range(const RangeConfig& range) { update_usage(range, -1); }
+
+  /// Returns the share of the ring of which `server` is a member or a joiner.
+  [[nodiscard]] double get_share(ServerId server) const { return usages_.at(server).share; }
+  [[nodiscard]] bool has_memory_for(ServerId server, double added_share) const;
+  /// `range` must not be counted in the budget.
+  [[nodiscard]] bool can_add_joiner(const RangeConfig& range, ServerId joiner) const;
+
+ private:
+  struct Usage {
+    double share = 0;
+    int sent_copy_count = 0;
+    int received_copy_count = 0;
+  };
+
+  void update_usage(const RangeConfig& range, int sign);
+
+  const ShareLimits& limits_;
+  std::map<ServerId, Usage> usages_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,92 @@
+#include "membership/ring_decision.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "membership/move_budget.h"
+#include "ring/balance.h"
+#include "ring/placement.h"
+
+namespace chainps {
+namespace {
+
+/// Prefers the failure domain of `replaced`, in which case no other chain changes, and then its name.
+ServerRecord* select_spare(ClusterMap& map, const ServerInfo& replaced) {
+  const auto best = std::ranges::max_element(map.servers, {}, [&](const ServerRecord& record) {
+    return std::tuple(record.state == ServerState::kSpare, record.info.failure_domain == replaced.failure_domain,
+                      record.info.name == replaced.name);
+  });
+  return best->state == ServerState::kSpare ? &*best : nullptr;
+}
+
+/// A server that restarts after a spare has replaced it is not among these: it becomes the spare, which copies nothing.
+std::vector<ServerId> list_new_servers(const ClusterMap& map) {
+  std::vector<ServerId> servers;
+  ptrdiff_t surplus_count = -std::ssize(map.ring);
+  for (const ServerRecord& record : map.servers) {
+    if (record.info.starts_as_spare) continue;
+    if (record.state == ServerState::kSpare) servers.push_back(record.info.id);
+    if (record.state == ServerState::kSpare || record.state == ServerState::kServing) ++surplus_count;
+  }
+  servers.resize(std::max<ptrdiff_t>(surplus_count, 0));
+  return servers;
+}
+
+}  // namespace
+
+void assign_spares(MapDecision& decision) {
+  ClusterMap& map = decision.map;
+  for (ServerId& server : map.ring) {
+    const ServerRecord* replaced = map.find_server(server);
+    if (replaced == nullptr || replaced->state == ServerState::kServing) continue;
+    ServerRecord* spare = select_spare(map, replaced->info);
+    if (spare == nullptr) return;
+    spare->state = ServerState::kServing;
+    transfer_tokens(map, server, spare->info.id);
+    server = spare->info.id;
+    decision.reasons.push_back(
+        fmt::format("server {} takes over the tokens of {}", spare->info.name, replaced->info.name));
+  }
+}
+
+void grow_ring(MapDecision& decision, const Observations& observations) {
+  ClusterMap& map = decision.map;
+  std::vector<ServerId> servers = list_new_servers(map);
+  if ((servers.empty() && !map.is_balance_pending) || observations.has_recent_registration) return;
+  if (!std::ranges::all_of(map.ranges, std::bind_front(&ClusterMap::is_stable, &map))) return;
+
+  const MoveBudget budget(map, observations.share_limits);
+  const double even_share = map.replica_count / static_cast<double>(map.ring.size() + servers.size());
+  std::erase_if(servers, [&](ServerId server) { return !budget.has_memory_for(server, even_share); });
+  for (const ServerId server : servers) {
+    map.find_server(server)->state = ServerState::kServing;
+    insert_into_ring(map, server);
+    decision.reasons.push_back(fmt::format("server {} joins the ring", map.format_names({server})));
+  }
+  if (!servers.empty() || map.is_balance_pending) rebalance_ring(decision, observations.share_limits);
+}
+
+void rebalance_ring(MapDecision& decision, const ShareLimits& limits) {
+  ClusterMap& map = decision.map;
+  const MoveBudget budget(map, limits);
+  const auto can_split = [&](const RangeConfig& range) {
+    // A member holds the rows twice while it separates them.
+    const auto has_memory = [&](ServerId member) { return budget.has_memory_for(member, range.arc.get_share()); };
+    return map.is_stable(range) && std::ranges::all_of(range.members, has_memory);
+  };
+  const size_t range_count = map.ranges.size();
+  map.is_balance_pending = !balance_tokens(map, can_split);
+  if (map.ranges.size() > range_count) {
+    decision.reasons.push_back(
+        fmt::format("split {} ranges into {} to balance {} servers", range_count, map.ranges.size(), map.ring.size()));
+  }
+}
+
+bool is_settled(const ClusterMap& map) {
+  const auto has_converged = [&](const RangeConfig& range) {
+    return map.is_stable(range) && range.members == get_target_chain(map, range.owner);
+  };
+  return !map.ranges.empty() && list_new_servers(map).empty() && std::ranges::all_of(map.ranges, has_converged);
+}
+
+}  // namespace chainps

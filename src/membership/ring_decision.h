@@ -1,0 +1,20 @@
+#pragma once
+
+#include "membership/map_decision.h"
+
+// Decides which servers are in the ring, and which tokens they own. decide_range() then moves the replicas.
+namespace chainps {
+
+/// Gives the tokens of failed and restarting servers to spares.
+void assign_spares(MapDecision& decision);
+
+/// Adds the idle servers to the ring, except as many as were started as spares. Waits for running copies.
+void grow_ring(MapDecision& decision, const Observations& observations);
+
+/// Evens out the tokens. A split that a copy or a memory limit prevents is left to a later grow_ring().
+void rebalance_ring(MapDecision& decision, const ShareLimits& limits);
+
+/// Returns whether no server waits for its share, and every range has its target chain and no joiner.
+bool is_settled(const ClusterMap& map);
+
+}  // namespace chainps

@@ -1,0 +1,132 @@
+#include "membership/server_actions.h"
+
+#include "base/containers.h"
+#include "base/log.h"
+#include "membership/move_budget.h"
+#include "membership/ring_decision.h"
+#include "ring/balance.h"
+#include "ring/placement.h"
+
+namespace chainps {
+namespace {
+
+/// Returns the number of failure domains that a chain can span.
+size_t count_chain_domains(const ClusterMap& map) {
+  std::vector<ServerId> representatives;
+  for (const ServerId server : map.ring) {
+    const auto shares_domain = [&](ServerId other) { return map.share_failure_domain(server, other); };
+    if (representatives.size() < map.replica_count && std::ranges::none_of(representatives, shares_domain)) {
+      representatives.push_back(server);
+    }
+  }
+  return representatives.size();
+}
+
+Status check_serving_count(const ClusterMap& map) {
+  const auto count = std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state);
+  if (count >= map.replica_count) return {};
+  return make_status(StatusCode::kConflict, "{} serving servers would remain for {} replicas; add a server first",
+                     count, map.replica_count);
+}
+
+Status check_target_memory(const ClusterMap& map, const ShareLimits& limits) {
+  std::map<ServerId, double> target_shares;
+  for (const RangeConfig& range : map.ranges) {
+    for (const ServerId server : get_target_chain(map, range.owner)) target_shares[server] += range.arc.get_share();
+  }
+  const MoveBudget budget(map, limits);
+  for (const auto& [server, share] : target_shares) {
+    const double added_share = share - budget.get_share(server);
+    if (added_share <= 0 || budget.has_memory_for(server, added_share)) continue;
+    return make_status(StatusCode::kResourceExhausted,
+                       "server {} would hold {:.1f}% of the rows, but its memory limit permits {:.1f}%",
+                       map.format_names({server}), 100 * share, 100 * limits.at(server));
+  }
+  return {};
+}
+
+Status shrink_ring(MapDecision& decision, const std::vector<ServerId>& servers, const ShareLimits& limits) {
+  ClusterMap& map = decision.map;
+  if (Status status = check_serving_count(map); !status.is_ok()) return status;
+  const size_t domain_count = count_chain_domains(map);
+  const size_t ring_size = map.ring.size();
+  for (const ServerId server : servers) {
+    if (contains_value(map.ring, server)) erase_from_ring(map, server);
+  }
+  if (count_chain_domains(map) < domain_count) {
+    return make_status(StatusCode::kConflict, "the replicas would span {} failure domains instead of {}",
+                       count_chain_domains(map), domain_count);
+  }
+  if (map.ring.size() < ring_size) rebalance_ring(decision, limits);
+  return check_target_memory(map, limits);
+}
+
+bool is_in_use(const ClusterMap& map, ServerId server) {
+  return contains_value(map.ring, server) || map.count_held_ranges(server) > 0;
+}
+
+Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, bool is_restart,
+                   const ShareLimits& limits) {
+  ClusterMap& map = decision.map;
+  for (const ServerId server : servers) {
+    ServerRecord& record = *map.find_server(server);
+    if (record.is_available()) record.state = ServerState::kDraining;
+    if (std::exchange(record.is_drain_requested, true)) continue;
+    decision.reasons.push_back(fmt::format("server {} drains: {}", record.info.name,
+                                           is_restart ? "it is stopping" : "an operator requested it"));
+  }
+  if (std::ranges::none_of(servers, std::bind_front(is_in_use, std::cref(map)))) return {};
+  if (!is_restart) return shrink_ring(decision, servers, limits);
+  assign_spares(decision);
+  if (Status status = check_serving_count(map); !status.is_ok()) return status;
+  return check_target_memory(map, limits);
+}
+
+Status check_removal(const ClusterMap& map, ServerId server, bool is_heard, bool accepts_data_loss) {
+  if (map.has_crashed(server)) return {};
+  if ((is_heard || map.is_available(server)) && is_in_use(map, server)) {
+    return make_status(StatusCode::kConflict, "server {} is alive and holds {} ranges; drain it first",
+                       map.format_names({server}), map.count_held_ranges(server));
+  }
+  for (const RangeConfig& range : map.ranges) {
+    if (accepts_data_loss || !contains_value(range.list_referenced_servers(), server)) continue;
+    if (std::ranges::any_of(range.members, [&](ServerId member) { return map.is_available(member); })) continue;
+    return make_status(StatusCode::kConflict,
+                       "range {} has no reachable member and may need server {}; pass --accept-data-loss if that "
+                       "server can never return",
+                       to_underlying(range.id), map.format_names({server}));
+  }
+  return {};
+}
+
+void confirm_crashes(MapDecision& decision, const std::vector<ServerId>& servers, const ShareLimits& limits) {
+  for (const ServerId server : servers) {
+    decision.map.find_server(server)->state = ServerState::kCrashed;
+    decision.reasons.push_back(fmt::format("an operator removed server {}", decision.map.format_names({server})));
+  }
+  // If the ring cannot shrink, the servers keep their tokens for their replacements.
+  if (MapDecision shrunk = decision; shrink_ring(shrunk, servers, limits).is_ok()) decision = std::move(shrunk);
+}
+
+}  // namespace
+
+Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
+                           const std::vector<ServerId>& heard_servers) {
+  for (const ServerId server : request.servers) {
+    if (decision.map.find_server(server) == nullptr) {
+      return make_status(StatusCode::kNotFound, "the cluster has no server with id {:016x}", to_underlying(server));
+    }
+  }
+  if (request.action != ServerAction::kRemove) {
+    return start_drain(decision, request.servers, request.action == ServerAction::kDrainForRestart, limits);
+  }
+  for (const ServerId server : request.servers) {
+    const bool is_heard = contains_value(heard_servers, server);
+    Status status = check_removal(decision.map, server, is_heard, request.accepts_data_loss);
+    if (!status.is_ok()) return status;
+  }
+  confirm_crashes(decision, request.servers, limits);
+  return {};
+}
+
+}  // namespace chainps

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "membership/map_decision.h"
+#include "wire/admin_messages.h"
+
+namespace chainps {
+
+/// Applies an operator's request to `decision.map`, or returns why that is unsafe; `decision` must then be discarded.
+/// A repeated request changes nothing, but is checked again. `heard_servers` are those whose heartbeats arrive.
+Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
+                           const std::vector<ServerId>& heard_servers);
+
+}  // namespace chainps

@@ -1,0 +1,51 @@
+#include "cluster/operator_actions.h"
+#include "faults/fault.h"
+
+// Planned changes. Each returns as the change begins, so that the next faults strike in the middle of it.
+namespace chainps::simulation {
+namespace {
+
+void wait_for_new_map(FaultContext& context, const Condition& condition) {
+  context.simulation.scheduler.run_until(condition, 6 * context.cluster.get_options().failure_timeout);
+  context.simulation.workload.start_burst();
+}
+
+void grow_cluster(FaultContext& context) {
+  const size_t ring_size = context.cluster.get_map().ring.size();
+  context.cluster.add_server();
+  wait_for_new_map(context, [&] { return context.cluster.get_map().ring.size() > ring_size; });
+}
+
+void drain_server(FaultContext& context) {
+  SimulatedServer& server = context.draw_server();
+  const ServerAction action = context.random.draw_choice({ServerAction::kDrain, ServerAction::kDrainForRestart});
+  request_server_action(context.simulation, action, server);
+  context.schedule_undo([&] {
+    const bool is_drained = context.cluster.get_map().count_held_ranges(server.info.id) == 0;
+    if (is_drained && context.try_crash_server(server)) context.cluster.restart_server(server);
+  });
+}
+
+void remove_server(FaultContext& context) {
+  const std::vector<SimulatedServer*> servers = context.cluster.list_stopped_servers();
+  if (servers.empty()) return;
+  request_server_action(context.simulation, ServerAction::kRemove, *context.random.draw_element(servers));
+}
+
+void split_random_range(FaultContext& context) {
+  if (!try_split_range(context.simulation, context.random.draw_bits())) return;
+  // Each server adopts the map with its next heartbeat.
+  context.simulation.scheduler.run_for(context.random.draw_duration(1ms, kHeartbeatInterval));
+  context.simulation.workload.start_burst();
+}
+
+}  // namespace
+
+std::vector<Fault> list_resize_faults() {
+  return {{"grow_cluster", 2, grow_cluster},
+          {"drain_server", 4, drain_server},
+          {"remove_server", 2, remove_server},
+          {"split_range", 4, split_random_range}};
+}
+
+}  // namespace chainps::simulation

@@ -1,0 +1,200 @@
+#include <gmock/gmock.h>
+
+#include "base/log.h"
+#include "membership/move_budget.h"
+#include "membership/ring_decision.h"
+#include "membership/server_actions.h"
+#include "unit/ring/test_maps.h"
+
+namespace chainps {
+namespace {
+
+using testing::HasSubstr;
+
+class ResizeTest : public testing::Test {
+ protected:
+  void start_cluster(uint32_t server_count, uint32_t range_count, uint32_t spare_count = 0) {
+    std::vector<ServerInfo> servers = make_servers(server_count, spare_count);
+    for (ServerInfo& server : servers) assign_domain(server);
+    map = create_initial_map(servers, range_count, 3);
+    last_server_ = servers.size();
+  }
+
+  void add_servers(uint32_t count) {
+    Observations observations;
+    while (count-- > 0) assign_domain(observations.candidates.emplace_back(make_server(++last_server_)));
+    apply_observations(observations);
+  }
+
+  std::string apply_action(ServerAction action, std::vector<ServerId> servers, bool accepts_data_loss = false) {
+    MapDecision decision{map};
+    const Status status = apply_server_action(decision, {0, action, std::move(servers), accepts_data_loss}, limits, {});
+    if (status.is_ok()) map = decision.map;
+    return status.message;
+  }
+
+  bool apply_observations(Observations observations) {
+    observations.share_limits = limits;
+    auto decision = decide_map(map, observations, {});
+    if (!decision) return false;
+    ++decision->map.version;
+    EXPECT_EQ(validate_successor_map(map, decision->map).message, "");
+    map = decision->map;
+    return true;
+  }
+
+  /// Completes copies until none starts, and returns their sum relative to one server's even share.
+  double finish_copies() {
+    double copied_share = 0;
+    for (bool has_changed = true; has_changed;) {
+      check_planned_map();
+      Observations observations;
+      for (const RangeConfig& range : map.ranges) {
+        for (const ServerId joiner : range.joiners) {
+          observations.reports.insert({range.id, range.epoch, joiner, ReplicaPhase::kCaughtUp});
+          copied_share += range.arc.get_share();
+        }
+      }
+      has_changed = apply_observations(observations);
+    }
+    return copied_share / get_even_share();
+  }
+
+  void expect_even_shares() const {
+    EXPECT_TRUE(is_settled(map));
+    const MoveBudget budget(map, limits);
+    for (const ServerId server : map.ring) {
+      EXPECT_THAT(budget.get_share(server) / get_even_share(), testing::AllOf(testing::Ge(0.749), testing::Le(1.101)));
+    }
+  }
+
+  ClusterMap map;
+  ShareLimits limits;
+  uint64_t domain_count = UINT64_MAX;
+
+ private:
+  void assign_domain(ServerInfo& server) const {
+    server.failure_domain = std::to_string(to_underlying(server.id) % domain_count);
+  }
+
+  [[nodiscard]] double get_even_share() const { return 3.0 / static_cast<double>(map.ring.size()); }
+
+  void check_planned_map() const {
+    std::map<ServerId, int> sent_counts;
+    std::map<ServerId, int> received_counts;
+    for (const RangeConfig& range : map.ranges) {
+      std::set<std::string> domains;
+      for (const ServerId member : range.members) domains.insert(map.find_server(member)->info.failure_domain);
+      EXPECT_EQ(domains.size(), 3);
+      for (const ServerId joiner : range.joiners) {
+        EXPECT_LE(std::max(++sent_counts[range.members.back()], ++received_counts[joiner]), kMaxCopiesPerServer);
+      }
+    }
+    for (const auto& [server, limit] : limits) EXPECT_LE(MoveBudget(map, limits).get_share(server), limit);
+  }
+
+  uint64_t last_server_ = 0;
+};
+
+TEST_F(ResizeTest, GrowingByHalfAndBackCopiesOnlyTheShares) {
+  for (const uint32_t range_count : {8, 64}) {
+    start_cluster(8, range_count);
+    add_servers(4);
+    EXPECT_LE(finish_copies(), 4 * 1.1);
+    expect_even_shares();
+    EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({9, 10, 11, 12})), "");
+    EXPECT_LE(finish_copies(), 4 * 1.1 * 8 / 12);
+    expect_even_shares();
+    EXPECT_EQ(map.ranges.size(), range_count);
+  }
+}
+
+TEST_F(ResizeTest, SharesAreEvenAfterAnyChange) {
+  for (const uint32_t server_count : {3, 4, 5, 8, 16, 64}) {
+    for (const uint32_t range_count : {server_count, 64U, 256U}) {
+      for (const uint32_t added_count : {1U, 2U, server_count/2, server_count}) {
+        SCOPED_TRACE(fmt::format("{} + {} servers, {} ranges", server_count, added_count, range_count));
+        start_cluster(server_count, range_count);
+        auto t0=std::chrono::steady_clock::now(); //TMP
+        add_servers(added_count);
+        auto t1=std::chrono::steady_clock::now(); //TMP
+        const double copied_share = finish_copies() / added_count;
+        fmt::print("{}+{} r{} -> {} copy {:.2f} {}ms",server_count,added_count,range_count,map.ranges.size(),copied_share,(t1-t0)/1ms); //TMP
+        EXPECT_LE(copied_share, 2.6);
+        expect_even_shares();
+        EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({2})), "");
+        fmt::print(" drain {:.2f} r{}\n",finish_copies(),map.ranges.size()); //TMP
+        finish_copies();
+        expect_even_shares();
+        EXPECT_EQ(map.count_held_ranges(ServerId{2}), 0);
+      }
+    }
+  }
+}
+
+TEST_F(ResizeTest, ReplicasStayInDistinctFailureDomains) {
+  domain_count = 3;
+  start_cluster(6, 64);
+  add_servers(3);
+  finish_copies();
+  expect_even_shares();
+  EXPECT_THAT(apply_action(ServerAction::kDrain, make_ids({3, 6, 9})), HasSubstr("2 failure domains instead of 3"));
+  EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({3, 6})), "");
+  finish_copies();
+  EXPECT_EQ(map.count_held_ranges(ServerId{9}), 64);
+}
+
+TEST_F(ResizeTest, DrainIsRefusedWithoutEnoughServersOrMemory) {
+  start_cluster(4, 64);
+  limits[ServerId{4}] = 0.9;
+  for (const ServerAction action : {ServerAction::kDrain, ServerAction::kDrainForRestart}) {
+    EXPECT_THAT(apply_action(action, make_ids({1, 2})), HasSubstr("2 serving servers would remain"));
+    EXPECT_THAT(apply_action(action, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
+    EXPECT_THAT(apply_action(action, make_ids({7})), HasSubstr("no server with id"));
+  }
+}
+
+TEST_F(ResizeTest, GrowthAndSplitsWaitForMemory) {
+  start_cluster(4, 4);
+  limits[ServerId{5}] = 0.5;
+  add_servers(1);
+  EXPECT_EQ(finish_copies(), 0);
+  for (const ServerRecord& server : map.servers) limits[server.info.id] = 0.76;
+  EXPECT_GT(finish_copies(), 0);
+  EXPECT_EQ(map.ranges.size(), 4);
+  limits.clear();
+  finish_copies();
+  expect_even_shares();
+}
+
+TEST_F(ResizeTest, RestartedServerReplacesTheSpareThatTookItsShare) {
+  start_cluster(3, 6, 1);
+  EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
+  EXPECT_NEAR(finish_copies(), 1, 1e-6);
+  add_servers(1);
+  EXPECT_EQ(finish_copies(), 0);
+  EXPECT_EQ(map.find_server(ServerId{5})->state, ServerState::kSpare);
+}
+
+TEST_F(ResizeTest, DrainedServerStaysEmptyAfterAnEviction) {
+  start_cluster(4, 12);
+  apply_action(ServerAction::kDrain, make_ids({1}));
+  finish_copies();
+  apply_observations({.failures = {{ServerId{1}}}});
+  apply_observations({.candidates = {make_server(1)}});
+  EXPECT_EQ(finish_copies(), 0);
+}
+
+TEST_F(ResizeTest, RemoveProtectsLiveServersAndLastReplicas) {
+  start_cluster(6, 6);
+  EXPECT_THAT(apply_action(ServerAction::kRemove, make_ids({1}), true), HasSubstr("s1 is alive and holds 3 ranges"));
+  apply_observations({.failures = {{ServerId{1}}, {ServerId{2}}, {ServerId{3}}}});
+  EXPECT_THAT(apply_action(ServerAction::kRemove, make_ids({1})), HasSubstr("--accept-data-loss"));
+  EXPECT_EQ(apply_action(ServerAction::kRemove, make_ids({1, 2, 3}), true), "");
+  apply_observations({});
+  EXPECT_TRUE(map.ranges.front().is_lost);
+  EXPECT_EQ(map.ring, make_ids({4, 5, 6}));
+}
+
+}  // namespace
+}  // namespace chainps
