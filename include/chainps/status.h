@@ -15,7 +15,7 @@ enum class StatusCode : uint32_t {
   kResourceExhausted,  // A server is at its memory limit. The push changed no row.
   kTimeout,            // The outcome is not known yet.
   kUnavailable,        // Transient: the same request may succeed later.
-  kSuperseded,         // A newer process has opened this worker id.
+  kSuperseded,         // A newer process has opened this worker id, or an anonymous session has expired.
   kWrongCluster,       // The peer belongs to another cluster id.
   kUnauthenticated,
   kDataLoss,  // A range is lost, or a file is corrupt.

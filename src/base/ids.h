@@ -33,6 +33,7 @@ constexpr std::underlying_type_t<Enum> to_underlying(Enum value) {
 }
 
 constexpr bool is_anonymous(WorkerId worker) { return (to_underlying(worker) & kAnonymousWorkerBit) != 0; }
+constexpr OwnerNumber get_anonymous_owner(WorkerId worker) { return to_underlying(worker) & ~kAnonymousWorkerBit; }
 
 /// Orders the recoveries of one session.
 struct Ballot {

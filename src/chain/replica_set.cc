@@ -93,6 +93,16 @@ std::vector<WorkerId> ReplicaSet::sweep_fragments() {
   return {workers.begin(), workers.end()};
 }
 
+std::vector<WorkerId> ReplicaSet::sweep_sessions() {
+  const SessionTable* largest = nullptr;
+  for (const auto& [id, replica] : replicas_) {
+    if (replica->get_head() == nullptr) continue;
+    const SessionTable& sessions = replica->get_head()->get_log()->get_state().sessions;
+    if (largest == nullptr || sessions.get_record_count() > largest->get_record_count()) largest = &sessions;
+  }
+  return largest != nullptr ? session_expiry_.sweep_sessions(*largest) : std::vector<WorkerId>{};
+}
+
 std::vector<ReplicaReport> ReplicaSet::build_reports() const {
   std::vector<ReplicaReport> reports;
   reports.reserve(replicas_.size());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "chain/replica.h"
+#include "chain/session_expiry.h"
 
 namespace chainps {
 
@@ -27,6 +28,8 @@ class ReplicaSet {
   void handle_tick();
   /// Returns the workers that have left fragments staged on a range that this thread heads, and are no longer active.
   std::vector<WorkerId> sweep_fragments();
+  /// Returns the expired workers of the headed range that has the most session records.
+  std::vector<WorkerId> sweep_sessions();
   [[nodiscard]] std::vector<ReplicaReport> build_reports() const;
   [[nodiscard]] Replica* find_replica(RangeId range) const;
 
@@ -40,6 +43,7 @@ class ReplicaSet {
   const ServerContext& server_;
   Replicas replicas_;
   Timer separation_timer_;
+  SessionExpiry session_expiry_{server_};
   bool has_adopted_ranges_ = false;
 };
 

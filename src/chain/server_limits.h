@@ -24,6 +24,9 @@ struct ServerLimits {
   size_t separation_step_bytes = 256 * kKiB;
   /// How long a tail batches acknowledgements. They only release memory upstream; no client waits for them.
   Duration acknowledge_delay = 1ms;
+  /// Per range: the records of disconnected anonymous workers. Those beyond it expire after session_expiry_delay.
+  size_t disconnected_session_count = 4096;
+  Duration session_expiry_delay = 30s;
   /// The index before a new cluster's first entry.
   LogIndex initial_index = 0;
 };

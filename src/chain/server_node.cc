@@ -144,6 +144,7 @@ void ServerNode::handle_tick() {
   if (now - last_sweep_time_ >= kSweepInterval) {
     last_sweep_time_ = now;
     heartbeat.abandoned_workers = replicas_.sweep_fragments();
+    heartbeat.expired_workers = replicas_.sweep_sessions();
   }
   managers_.send_heartbeat(encode_message(heartbeat));
 }

@@ -58,7 +58,8 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   channels_.answer_heartbeat(connection, heartbeat);
   if (channels_.is_rejected(connection)) return;
   registry_.highest_owner = std::max(registry_.highest_owner, heartbeat.registry.highest_owner);
-  recoveries_.record_reports(heartbeat.abandoned_workers, get_map());
+  recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
+  recoveries_.record_reports(heartbeat.abandoned_workers, RecoveryGoal::kResolvePushes, get_map());
   if (detector_.record_heartbeat(std::move(heartbeat), transport_.get_time())) decision_timer_.fire_within(0ms);
 }
 

@@ -9,10 +9,10 @@ constexpr size_t kMaxActiveRecoveries = 64;
 
 }  // namespace
 
-void RecoveryScheduler::record_reports(const std::vector<WorkerId>& abandoned_workers, const ClusterMap& map) {
+void RecoveryScheduler::record_reports(const std::vector<WorkerId>& workers, RecoveryGoal goal, const ClusterMap& map) {
   if (map.ranges.empty()) return;
   const TimePoint now = transport_.get_time();
-  for (const WorkerId id : abandoned_workers) {
+  for (const WorkerId id : workers) {
     const auto turn = static_cast<int64_t>((to_underlying(id) + manager_index_) % manager_count_);
     AbandonedWorker& worker = workers_.try_emplace(id, AbandonedWorker{now + turn * kTurnDuration}).first->second;
     worker.report_time = now;
@@ -20,7 +20,7 @@ void RecoveryScheduler::record_reports(const std::vector<WorkerId>& abandoned_wo
     if (!recoverer_) recoverer_.emplace(transport_).update_map(map);
     if (recoverer_->get_active_count() >= kMaxActiveRecoveries) continue;
     worker.attempt_time = now + manager_count_ * kTurnDuration;
-    recoverer_->recover_worker(id);
+    recoverer_->recover_worker(id, goal);
   }
 }
 

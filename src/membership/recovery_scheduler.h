@@ -15,7 +15,7 @@ class RecoveryScheduler {
   RecoveryScheduler(Transport& transport, uint32_t manager_index, uint32_t manager_count)
       : transport_(transport), manager_index_(manager_index), manager_count_(manager_count) {}
 
-  void record_reports(const std::vector<WorkerId>& abandoned_workers, const ClusterMap& map);
+  void record_reports(const std::vector<WorkerId>& workers, RecoveryGoal goal, const ClusterMap& map);
   void update_map(const ClusterMap& map);
   /// Forgets the workers that are no longer reported, and closes the connections to servers once none is left.
   void handle_tick();

@@ -37,7 +37,7 @@ Outcome RangeState::apply_entry(const Buffer& entry) {
     case Operation::kResolve:
       return sessions.resolve_session(request);
     case Operation::kCloseSession:
-      sessions.close_session(request.worker);
+      sessions.close_session(request);
       break;
     case Operation::kCreateTable:
       tables.create_table(decode_body<TableRecord>(entry));

@@ -87,6 +87,10 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment) {
 Outcome SessionTable::fence_session(const RequestHeader& request, OwnerNumber owner) {
   Session* session = find_session(request.worker);
   if (session == nullptr) {
+    if (owner == 0 && is_anonymous(request.worker)) {
+      // The manager deletes the worker's other records, so the worker must not finish opening its session.
+      owner_floor_ = std::max(owner_floor_, get_anonymous_owner(request.worker));
+    }
     if (owner <= (is_anonymous(request.worker) ? owner_floor_ : 0)) return {ReplyCode::kNoSession};
     session = &sessions_[request.worker];
     session->record.worker = request.worker;
@@ -125,9 +129,11 @@ Outcome SessionTable::resolve_session(const RequestHeader& request) {
   return {};
 }
 
-void SessionTable::close_session(WorkerId worker) {
+void SessionTable::close_session(const RequestHeader& request) {
+  const WorkerId worker = request.worker;
   const Session* session = find_session(worker);
   if (session == nullptr || !is_anonymous(worker) || !session->staged.empty()) return;
+  if (request.ballot != Ballot{} && request.ballot != session->record.ballot) return;
   owner_floor_ = std::max(owner_floor_, session->record.owner);
   sessions_.erase(worker);
 }
@@ -162,6 +168,14 @@ std::vector<SessionRecord> SessionTable::list_records() const {
   for (const auto& [worker, session] : sessions_) records.push_back(session.record);
   std::ranges::sort(records, {}, &SessionRecord::worker);
   return records;
+}
+
+std::vector<WorkerId> SessionTable::list_anonymous_workers() const {
+  std::vector<WorkerId> workers;
+  for (const auto& [worker, session] : sessions_) {
+    if (is_anonymous(worker)) workers.push_back(worker);
+  }
+  return workers;
 }
 
 std::vector<Buffer> SessionTable::list_fragments() const {

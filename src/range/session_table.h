@@ -35,7 +35,7 @@ class SessionTable {
   Outcome stage_fragment(const Buffer& fragment);
   Outcome fence_session(const RequestHeader& request, OwnerNumber owner);
   Outcome resolve_session(const RequestHeader& request);
-  void close_session(WorkerId worker);
+  void close_session(const RequestHeader& request);
 
   /// Returns UINT64_MAX if no fragment awaits its commit.
   [[nodiscard]] LogIndex find_oldest_staged_index() const;
@@ -47,6 +47,9 @@ class SessionTable {
   [[nodiscard]] std::vector<SessionRecord> list_records() const;
   /// In worker and sequence order.
   [[nodiscard]] std::vector<Buffer> list_fragments() const;
+  /// In no particular order.
+  [[nodiscard]] std::vector<WorkerId> list_anonymous_workers() const;
+  [[nodiscard]] size_t get_record_count() const { return sessions_.size(); }
   /// No record is created for an anonymous worker whose owner number is at most this.
   [[nodiscard]] OwnerNumber get_owner_floor() const { return owner_floor_; }
   [[nodiscard]] size_t get_staged_bytes() const { return staged_bytes_; }

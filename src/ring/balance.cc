@@ -21,7 +21,7 @@ constexpr Tolerance kSplitTolerance{0.75, 1.1};
 /// The smallest part that is worth a split, relative to a server's mean share.
 constexpr double kMinSplitShare = 0.03;
 /// Even replica shares permit uneven token shares, and so uneven head and tail work. This weights the latter.
-constexpr double kTokenWeight = 0.25;
+constexpr double kTokenWeight = 1;
 constexpr double kRoundingError = 1e-9;
 
 size_t get_ring_index(const ClusterMap& map, ServerId server) {
@@ -142,7 +142,8 @@ class TokenBalancer {
     const double curvature = shares_.get_curvature(transfer.source, transfer.destination);
     const double share = get_slope(transfer) / (2 * curvature);
     if (share < kMinSplitShare * shares_.get_mean_share() || share >= transfer.share) return transfer;
-    transfer.share = share;
+    // Equal halves gain a little less now, but can be rearranged without further splits.
+    transfer.share = share > transfer.share / 3.5 ? transfer.share / 2 : share;
     transfer.score = share * std::sqrt(curvature);
     return transfer;
   }
@@ -168,23 +169,39 @@ class TokenBalancer {
   bool is_even_ = shares_.is_within(kMoveTolerance);
 };
 
+/// Counts, in every replica_count consecutive servers, the pairs that share a failure domain.
+int64_t count_domain_conflicts(const ClusterMap& map, const std::vector<ServerId>& servers) {
+  int64_t count = 0;
+  for (uint32_t distance = 1; distance < map.replica_count; ++distance) {
+    for (size_t index = distance; index < servers.size(); ++index) {
+      if (map.share_failure_domain(servers[index - distance], servers[index])) count += map.replica_count - distance;
+    }
+  }
+  return count;
+}
+
+int64_t count_added_conflicts(const ClusterMap& map, ServerId server, size_t ring_index) {
+  const uint32_t radius = map.replica_count - 1;
+  std::vector<ServerId> neighbours;
+  for (uint32_t offset = 0; offset < 2 * radius; ++offset) {
+    neighbours.push_back(map.ring[(ring_index + map.ring.size() - radius + offset) % map.ring.size()]);
+  }
+  const int64_t previous_count = count_domain_conflicts(map, neighbours);
+  neighbours.insert(neighbours.begin() + radius, server);
+  return count_domain_conflicts(map, neighbours) - previous_count;
+}
+
 }  // namespace
 
 void insert_into_ring(ClusterMap& map, ServerId server) {
   const RingShares shares(map);
   const size_t ring_size = map.ring.size();
   const auto score_position = [&](size_t index) {
-    int conflict_count = 0;
     double relieved_share = 0;
     for (size_t distance = 0; distance + 1 < map.replica_count; ++distance) {
-      const size_t successor = (index + distance) % ring_size;
-      const size_t predecessor = (index + ring_size - 1 - distance) % ring_size;
-      for (const size_t neighbour : {successor, predecessor}) {
-        if (map.share_failure_domain(server, map.ring[neighbour])) ++conflict_count;
-      }
-      relieved_share += shares.get_replica_share(successor);
+      relieved_share += shares.get_replica_share((index + distance) % ring_size);
     }
-    return std::pair(-conflict_count, std::llround(relieved_share / kRoundingError));
+    return std::pair(-count_added_conflicts(map, server, index), std::llround(relieved_share / kRoundingError));
   };
   size_t best_index = 0;
   for (size_t index = 1; index < ring_size; ++index) {

@@ -21,7 +21,7 @@ void for_each_unconfirmed_range(RouteTable& routes, const Visitor& visitor) {
 }  // namespace
 
 CommitSender::CommitSender(Router& router)
-    : RequestGroup(router), timer_(router.get_transport(), [this] { send_commits(); }) {}
+    : RequestGroup(router), timer_(router.get_transport(), [this] { send_commits(); }), reconnect_timer_(router.get_transport(), [this] { reconnect_heads(); }) {}
 
 void CommitSender::require_commit(const Arc& arc) {
   RouteTable& routes = get_router().get_routes();
@@ -46,6 +46,18 @@ void CommitSender::send_commits() {
     if (range.is_lost) return;
     if (progress.sent_commit < progress.required_commit) send_request(make_commit_request(range.arc));
     timer_.fire_within(kConfirmationInterval);
+  });
+}
+
+void CommitSender::reconnect_heads() {
+  if (get_router().is_stopped()) return;
+  keep_heads_connected();
+  cancel_requests();  // Otherwise they would accumulate while a range is unavailable.
+  schedule_commits();
+  RouteTable& routes = get_router().get_routes();
+  routes.for_each_range({}, [&](uint32_t range_index) {
+    if (routes.get_route(range_index).head_connection != ConnectionId{}) return;
+    send_request(make_commit_request(routes.get_map().ranges[range_index].arc));
   });
 }
 

@@ -15,14 +15,18 @@ class CommitSender final : public RequestGroup {
   /// Records that the ranges in `arc` need the router's current commit.
   void require_commit(const Arc& arc);
   void schedule_commits();
+  /// Periodically sends a commit to each head without a connection, which opens one or reveals a newer map.
+  void keep_heads_connected() { reconnect_timer_.fire_within(kAnonymousReconnectInterval); }
   /// Returns a kCommit request for each range that has not confirmed the commit that it needs.
   [[nodiscard]] std::vector<Buffer> build_flush_requests() const;
 
  private:
   void handle_reply(const Reply& /*reply*/) override {}
   void send_commits();
+  void reconnect_heads();
 
   Timer timer_;
+  Timer reconnect_timer_;
 };
 
 }  // namespace chainps

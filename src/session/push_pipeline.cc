@@ -28,6 +28,7 @@ PushPipeline::PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, A
       commit_sender_(router),
       heartbeat_timer_(router.get_transport(), [this] { send_heartbeats(); }) {
   recovery_.start_attempt();
+  if (is_anonymous(worker)) commit_sender_.keep_heads_connected();
 }
 
 void PushPipeline::submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion) {

@@ -15,6 +15,12 @@ void Recovery::start_attempt(Duration delay) {
   send_request(encode_frame(header, FenceRequest{owner_}), 0, delay);
 }
 
+void Recovery::delete_records(const Ballot& ballot, Completion handler) {
+  handler_ = std::move(handler);
+  phase_ = Phase::kDeleting;
+  send_request(make_request({.operation = Operation::kCloseSession, .worker = worker_, .ballot = ballot}));
+}
+
 void Recovery::handle_reply(const Reply& reply) {
   if (reply.status.code == StatusCode::kConflict) {
     // The remaining replies are awaited, so that the next ballot exceeds those of all ranges.
@@ -34,6 +40,7 @@ void Recovery::handle_reply(const Reply& reply) {
       record_probe("recovery_preempted");
       return finish_attempt({StatusCode::kConflict, "a higher ballot preempted the recovery"});
     case Phase::kResolving:
+    case Phase::kDeleting:
       return finish_attempt({});
   }
 }

@@ -18,6 +18,9 @@ class Recovery final : public RequestGroup {
 
   /// Uses a ballot above all that earlier attempts have seen.
   void start_attempt(Duration delay = {});
+  /// Deletes an anonymous worker's records, except where a later recovery has replaced `ballot`. The default ballot
+  /// deletes all, which is safe once a range has no record: the worker can then never stage a fragment.
+  void delete_records(const Ballot& ballot, Completion handler);
 
   [[nodiscard]] uint64_t get_attempt_count() const { return attempt_count_; }
   [[nodiscard]] const Ballot& get_ballot() const { return ballot_; }
@@ -25,7 +28,7 @@ class Recovery final : public RequestGroup {
   [[nodiscard]] const Commit& get_commit() const { return commit_; }
 
  private:
-  enum class Phase : uint8_t { kFencing, kPreempted, kResolving };
+  enum class Phase : uint8_t { kFencing, kPreempted, kResolving, kDeleting };
 
   void handle_reply(const Reply& reply) override;
   void add_fence_reply(const FenceReply& reply);

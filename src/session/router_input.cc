@@ -99,7 +99,8 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
       fail_request(request, {StatusCode::kSuperseded, "a newer client has connected with the same worker_id"});
       return true;
     case ReplyCode::kNoSession:
-      fail_request(request, {StatusCode::kNotFound, "a range has no record of the session"});
+      // kConflict makes a push start a recovery, whose fence meets the same refusal.
+      fail_request(request, {request.operation == Operation::kStage ? StatusCode::kConflict : StatusCode::kNotFound, "a range has no record of the session"});
       return true;
     case ReplyCode::kUnknownTable:
     case ReplyCode::kDroppedTable:

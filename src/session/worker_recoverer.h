@@ -8,6 +8,8 @@
 
 namespace chainps {
 
+enum class RecoveryGoal : uint8_t { kResolvePushes, kDeleteRecords };
+
 /// Completes or discards, on behalf of a manager, the pushes that dead workers left staged. It may be destroyed at any
 /// time, which closes its connections.
 class WorkerRecoverer {
@@ -17,14 +19,14 @@ class WorkerRecoverer {
   /// `map` must have ranges.
   void update_map(const ClusterMap& map);
   /// Starts a recovery that leaves the owner unchanged, unless one is running for `worker` or there is no map yet.
-  /// It gives up when it is preempted or a range has no record: servers report the worker again if necessary.
-  void recover_worker(WorkerId worker);
+  /// It gives up when it is preempted: servers report the worker again if necessary.
+  void recover_worker(WorkerId worker, RecoveryGoal goal = RecoveryGoal::kResolvePushes);
 
   [[nodiscard]] bool is_idle() const { return recoveries_.empty(); }
   [[nodiscard]] size_t get_active_count() const { return recoveries_.size(); }
 
  private:
-  void handle_outcome(WorkerId worker, const Status& status);
+  void handle_outcome(WorkerId worker, RecoveryGoal goal, const Status& status);
 
   Transport& transport_;
   std::optional<Router> router_;

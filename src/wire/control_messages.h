@@ -23,6 +23,8 @@ struct ClientHello {
 
 /// A head reports a worker with staged fragments whose owner has sent it no frame for this long.
 inline constexpr Duration kOwnerSilenceTimeout = 5s;
+/// An idle anonymous worker connects to new heads this often, so that its session does not expire.
+inline constexpr Duration kAnonymousReconnectInterval = 5s;
 
 struct ClientHeartbeat {
   static constexpr FrameType kType = FrameType::kClientHeartbeat;
@@ -95,6 +97,7 @@ struct ServerHeartbeat {
   std::vector<ReplicaReport> replicas;
   std::vector<LinkReport> links;
   std::vector<WorkerId> abandoned_workers;  // Have staged fragments, and a disconnected or silent owner.
+  std::vector<WorkerId> expired_workers;  // Anonymous and long disconnected: their records should be deleted.
   RegistryVersion registry;                 // Of the copy that thread 0 keeps.
 };
 

@@ -31,7 +31,7 @@ enum class Operation : uint16_t {
   kCommit,        // No body.
   kFence,         // Body: FenceRequest. Reply: FenceReply.
   kResolve,       // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
-  kCloseSession,  // No body. Deletes an anonymous worker's record. Send it only after a flush.
+  kCloseSession,  // No body. Deletes an anonymous worker's record: after a flush, or the recovery of `ballot`.
   kBarrier,       // No body. Reply: BarrierReply.
   kCreateTable,   // Body: TableRecord.
   kDropTable,     // Body: TableId.

@@ -14,9 +14,9 @@ TABLES = [
 ]
 
 
-def run_chainps(*arguments, expect_success=True, executable="chainps", **options):
+def run_chainps(*arguments, expect_success=True, executable="chainps", timeout=2 * TIMEOUT_S, **options):
     command = [executable, *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=2 * TIMEOUT_S, **options)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
     assert result.returncode >= 0 and (result.returncode == 0) == expect_success, (
         f"{command} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
     )
@@ -69,11 +69,19 @@ def list_servers(status, state):
 
 
 def is_in_ring_order(status):
-    """Checks that each chain is its head followed by the next two distinct heads clockwise."""
-    heads = [entry["members"][0] for entry in status["ranges"]]
-    return status["healthy"] and all(
-        entry["members"] == list(dict.fromkeys(heads[index:] + heads[:index]))[:3]
-        for index, entry in enumerate(status["ranges"])
+    """Checks that each chain is the first three serving servers clockwise from the range's owner."""
+    ring = status["ring"]
+    serving = {server["id"] for server in status["servers"] if server["state"] == "serving"}
+
+    def get_expected_chain(owner):
+        index = ring.index(owner)
+        return [server for server in ring[index:] + ring[:index] if server in serving][:3]
+
+    return (
+        status["healthy"]
+        and serving <= set(ring)
+        and all(entry["members"] == get_expected_chain(entry["owner"]) for entry in status["ranges"])
+        and not any(entry["standbys"] for entry in status["ranges"])
     )
 
 

@@ -43,6 +43,11 @@ def check_crashes(cluster, roles, has_spares, interval_s=0.0, thread_count=1):
     status = cluster.wait_for_status(is_in_ring_order)
     survivors = {f"server-{index}" for index in range(5 + spare_count)} - {chain[role]["name"] for role in roles}
     assert list_servers(status, "serving") == sorted(survivors)
+    # A crash moves no token and no survivor, so only the dead servers' replicas are copied.
+    assert [entry["owner"] for entry in status["ranges"]] == status["ring"] * 3
+    ids = {server["name"]: server["id"] for server in status["servers"]}
+    for index, server in enumerate(status["ring"]):
+        assert f"server-{index}" not in survivors or server == ids[f"server-{index}"]
     if has_spares:
         assert list(Counter(entry["members"][0] for entry in status["ranges"]).values()) == [3] * 5
     assert "at least 3 replicas" in cluster.run_command("verify").stdout

@@ -18,7 +18,7 @@ bool is_status_justified(const History& history, const Call& call) {
     case StatusCode::kOk:
       return true;
     case StatusCode::kSuperseded:
-      return may_be_superseded(history, call);
+      return may_be_superseded(history, call) || history.had_expired_session;
     case StatusCode::kResourceExhausted:
       return call.kind == CallKind::kPush && history.had_full_server;
     case StatusCode::kDataLoss:

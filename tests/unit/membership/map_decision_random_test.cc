@@ -75,7 +75,8 @@ class RandomHistory {
     return std::ranges::count_if(participants, [&](ServerId server) { return crashed_.contains(server); });
   }
 
-  void apply_observations(const Observations& observations) {
+  void apply_observations(Observations observations) {
+    observations.has_recent_registration = true;  // Growth would split the range.
     auto decision = decide_map(map_, observations, {});
     if (!decision) return;
     ++decision->map.version;

@@ -1,0 +1,29 @@
+#include "chain/session_expiry.h"
+
+#include <algorithm>
+
+namespace chainps {
+
+std::vector<WorkerId> SessionExpiry::sweep_sessions(const SessionTable& sessions) {
+  constexpr size_t kMaxReportedCount = 1024;
+  const TimePoint now = server_.transport.get_time();
+  std::vector<std::pair<WorkerId, TimePoint>> disconnected;
+  for (const WorkerId worker : sessions.list_anonymous_workers()) {
+    if (server_.clients.is_connected(ClientId{get_anonymous_owner(worker)})) continue;
+    disconnected.emplace_back(*disconnection_times_.try_emplace(worker, now).first);
+  }
+  disconnection_times_ = {disconnected.begin(), disconnected.end()};
+  if (disconnected.size() <= server_.limits.disconnected_session_count) return {};
+
+  const size_t count = std::min(disconnected.size() - server_.limits.disconnected_session_count, kMaxReportedCount);
+  std::ranges::partial_sort(disconnected, disconnected.begin() + static_cast<ptrdiff_t>(count), {},
+                            [](const auto& entry) { return std::pair(entry.second, entry.first); });
+  disconnected.resize(count);
+  std::vector<WorkerId> expired;
+  for (const auto& [worker, time] : disconnected) {
+    if (now - time >= server_.limits.session_expiry_delay) expired.push_back(worker);
+  }
+  return expired;
+}
+
+}  // namespace chainps

@@ -1,0 +1,67 @@
+"""Grows a loaded cluster by half, drains it back and restarts every node. Run this file for the standard load."""
+
+import json
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import Cluster, is_in_ring_order
+
+
+def measure_imbalance(cluster, server_count):
+    """Waits until `server_count` servers have their shares, and returns the largest share over the mean."""
+    status = cluster.wait_for_status(lambda status: len(status["ring"]) == server_count and is_in_ring_order(status))
+    shares = Counter()
+    for entry in status["ranges"]:
+        shares.update(dict.fromkeys(entry["members"], entry["share"]))
+    return max(shares.values()) * server_count / shares.total()
+
+
+def resize_under_load(cluster, workload_file, duration_s, start_delay_s):
+    """Returns the bench's report, and the duration and the final imbalance of each phase."""
+    server_count = len(cluster.get_status()["ring"])
+    added_count = server_count // 2
+    report_file = cluster.data_directory.parent / "report.json"
+    phases = {}
+
+    def run_phase(name, expected_server_count, action):
+        start_time = time.monotonic()
+        result = action()
+        imbalance = measure_imbalance(cluster, expected_server_count)
+        phases[name] = {"imbalance": imbalance, "duration_s": round(time.monotonic() - start_time, 1)}
+        return result
+
+    def add_servers():
+        return [cluster.control_nodes("add-server").stdout.strip() for _ in range(added_count)]
+
+    with ThreadPoolExecutor() as executor:
+        arguments = ["bench", workload_file, "--set", f"duration_s={duration_s}", "--report", report_file]
+        bench = executor.submit(cluster.run_command, *arguments, timeout=duration_s + 120)
+        time.sleep(start_delay_s)
+        added_servers = run_phase("grow", server_count + added_count, add_servers)
+        run_phase("drain", server_count, lambda: cluster.run_command("drain", *added_servers))
+        run_phase("restart", server_count, lambda: cluster.control_nodes("rolling-restart"))
+        has_ended_early = bench.done()
+        bench.result()
+    assert not has_ended_early, f"duration_s={duration_s} is too short for {phases}"
+    return json.loads(report_file.read_text()), phases
+
+
+def main():
+    with tempfile.TemporaryDirectory() as directory:
+        standard_workload = (Path(__file__).parents[2] / "workloads/standard.toml").read_text()
+        workload_file = Path(directory, "workload.toml")
+        workload_file.write_text(standard_workload.partition("[[faults]]")[0])
+        cluster = Cluster(Path(directory, "cluster"))
+        cluster.start(servers=8, spares=1, ranges=64)
+        try:
+            report, phases = resize_under_load(cluster, workload_file, duration_s=90, start_delay_s=20)
+        finally:
+            cluster.stop()
+    print(json.dumps({"phases": phases, **report}))
+
+
+if __name__ == "__main__":
+    main()
