@@ -49,9 +49,8 @@ void run_server_action(ServerAction action, const ServerArguments& arguments, co
 
 void add_server_action(CLI::App& app, const std::string& name, const std::string& description, ServerAction action) {
   const auto arguments = std::make_shared<ServerArguments>();
-  CLI::App& command = add_cluster_command(app, name, description, [=](const ClusterArguments& target) {
-    run_server_action(action, *arguments, target);
-  });
+  CLI::App& command = add_cluster_command(
+      app, name, description, [=](const ClusterArguments& target) { run_server_action(action, *arguments, target); });
   command.add_option("SERVER", arguments->servers, "Names or ids, as in 'chainps status'")->required();
   if (action != ServerAction::kRemove) return;
   command.add_flag("--accept-data-loss", arguments->accepts_data_loss,

@@ -39,8 +39,8 @@ Json describe_range(const StatusResponse& response, const RangeConfig& range) {
   const StalledRange* stall = find_element(response.stalled_ranges, range.id, &StalledRange::range);
   return {{"id", range.id},
           {"epoch", range.epoch},
-{"share", range.arc.get_share()},
-{"owner", format_id(range.owner)},
+          {"share", range.arc.get_share()},
+          {"owner", format_id(range.owner)},
           {"members", make_array(range.members, format_id<ServerId>)},
           {"joiners", make_array(range.joiners, format_id<ServerId>)},
           {"standbys", make_array(range.standbys, [](const Standby& standby) { return format_id(standby.server); })},
@@ -63,13 +63,13 @@ Json describe_local_nodes(std::vector<LocalNode> nodes, NodeRole role) {
 std::string format_status_json(const StatusReport& report) {
   const StatusResponse& response = report.response;
   Json document = {{"healthy", response.is_healthy},
-{"settled", is_settled(response.map)},
+                   {"settled", is_settled(response.map)},
                    {"cluster_id", format_id(response.map.cluster_id)},
                    {"map_version", response.map.version},
                    {"etcd_error", response.store_status.is_ok() ? Json() : Json(response.store_status.message)},
                    {"servers", make_array(response.servers, std::bind_front(describe_server, std::cref(response)))},
                    {"ring", make_array(response.map.ring, format_id<ServerId>)},
-{"ranges", make_array(response.map.ranges, std::bind_front(describe_range, std::cref(response)))}};
+                   {"ranges", make_array(response.map.ranges, std::bind_front(describe_range, std::cref(response)))}};
   if (!report.local_nodes.empty()) {
     document["managers"] = describe_local_nodes(report.local_nodes, NodeRole::kManager);
     document["etcd_members"] = describe_local_nodes(report.local_nodes, NodeRole::kEtcd);

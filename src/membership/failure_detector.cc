@@ -83,9 +83,9 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     const ServerRecord* record = map.find_server(id);
     const bool was_available = server.is_available();
     if (record != nullptr && !server.state) {
- server.listed_version = map.version;
- registration_time_ = now;
-}
+      server.listed_version = map.version;
+      registration_time_ = now;
+    }
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
     if (server.state == ServerState::kCrashed) server.crash_reason = "an earlier map confirmed it";
     if (was_available && !server.is_available()) start_quarantine(server, now);
@@ -183,7 +183,9 @@ void FailureDetector::collect_reports(const ServerView& server, TimePoint now, P
 }
 
 Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint now) const {
-  Observations observations{.share_limits = compute_share_limits(map, servers_), .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_};
+  Observations observations{
+      .share_limits = compute_share_limits(map, servers_),
+      .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_};
   const bool is_current = has_current_view(now);
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);

@@ -117,12 +117,14 @@ void ManagerNode::handle_message(ConnectionId connection, const StatusRequest& r
 }
 
 void ManagerNode::handle_message(ConnectionId connection, const ServerActionRequest& request) {
-  transport_.send_frame(connection, encode_message(ServerActionResponse{request.call_id, propose_server_action(request)}));
+  transport_.send_frame(connection,
+                        encode_message(ServerActionResponse{request.call_id, propose_server_action(request)}));
 }
 
 // The caller repeats the request after kUnavailable, so a manager need not remember it.
 Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
-  if (const Status& status = publisher_.get_store_status(); !status.is_ok()) return {StatusCode::kUnavailable, status.message};
+  if (const Status& status = publisher_.get_store_status(); !status.is_ok())
+    return {StatusCode::kUnavailable, status.message};
   if (!can_reconfigure()) return {StatusCode::kUnavailable, "the manager is loading the latest map"};
   std::vector<ServerId> heard_servers;
   for (const auto& [id, server] : detector_.get_servers()) {

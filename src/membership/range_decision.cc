@@ -91,7 +91,9 @@ class RangePlanner {
 
   void converge_members(std::vector<ServerId>& members) const {
     const auto get_removal_priority = [&](ServerId member) {
-      const auto shares_domain = [&](ServerId other) { return other != member && map_.share_failure_domain(member, other); };
+      const auto shares_domain = [&](ServerId other) {
+        return other != member && map_.share_failure_domain(member, other);
+      };
       return std::pair(!contains_value(target_, member), std::ranges::any_of(members, shares_domain));
     };
     while (members.size() > map_.replica_count) {
@@ -105,7 +107,8 @@ class RangePlanner {
     const size_t missing_count = map_.replica_count - next.members.size();
     for (const ServerId server : target_) {
       if (next.has_member(server) || next.has_joiner(server)) continue;
-      const bool may_join = missing_count > 0 ? next.joiners.size() < missing_count : budget_.can_add_joiner(next, server);
+      const bool may_join =
+          missing_count > 0 ? next.joiners.size() < missing_count : budget_.can_add_joiner(next, server);
       if (may_join) next.joiners.push_back(server);
     }
   }
@@ -199,7 +202,8 @@ class RangePlanner {
 
 }  // namespace
 
-RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports, const MoveBudget& budget) {
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports,
+                           const MoveBudget& budget) {
   return RangePlanner(map, range, reports, budget).make_decision();
 }
 

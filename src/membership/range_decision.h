@@ -25,6 +25,7 @@ struct RangeDecision {
 ///
 /// No serving epoch has fewer participants than replica_count minus the confirmed crashes: the range waits instead.
 /// A range that has all its members gets only the joiners that `budget` permits.
-RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports, const MoveBudget& budget);
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports,
+                           const MoveBudget& budget);
 
 }  // namespace chainps

@@ -80,7 +80,8 @@ std::vector<ServerId> get_target_chain(const ClusterMap& map, ServerId owner) {
   for (const bool allows_shared_domain : {false, true}) {
     for (size_t offset = 0; offset < map.ring.size() && chain.size() < map.replica_count; ++offset) {
       const ServerRecord* server = map.find_server(map.ring[(owner_index + offset) % map.ring.size()]);
-      if (server == nullptr || server->state != ServerState::kServing || contains_value(chain, server->info.id)) continue;
+      if (server == nullptr || server->state != ServerState::kServing || contains_value(chain, server->info.id))
+        continue;
       const std::string_view domain = server->info.failure_domain;
       if (!allows_shared_domain && !domain.empty() && contains_value(domains, domain)) continue;
       chain.push_back(server->info.id);

@@ -21,7 +21,9 @@ void for_each_unconfirmed_range(RouteTable& routes, const Visitor& visitor) {
 }  // namespace
 
 CommitSender::CommitSender(Router& router)
-    : RequestGroup(router), timer_(router.get_transport(), [this] { send_commits(); }), reconnect_timer_(router.get_transport(), [this] { reconnect_heads(); }) {}
+    : RequestGroup(router),
+      timer_(router.get_transport(), [this] { send_commits(); }),
+      reconnect_timer_(router.get_transport(), [this] { reconnect_heads(); }) {}
 
 void CommitSender::require_commit(const Arc& arc) {
   RouteTable& routes = get_router().get_routes();

@@ -100,7 +100,8 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
       return true;
     case ReplyCode::kNoSession:
       // kConflict makes a push start a recovery, whose fence meets the same refusal.
-      fail_request(request, {request.operation == Operation::kStage ? StatusCode::kConflict : StatusCode::kNotFound, "a range has no record of the session"});
+      fail_request(request, {request.operation == Operation::kStage ? StatusCode::kConflict : StatusCode::kNotFound,
+                             "a range has no record of the session"});
       return true;
     case ReplyCode::kUnknownTable:
     case ReplyCode::kDroppedTable:

@@ -116,7 +116,9 @@ void Session::handle_pipeline_state(CallId open_call, const Status& status) {
     record_probe("owner_number_replaced");
     delete_records(open_call, [this](CallId call) { request_owner(call); });
   } else if (status.code == StatusCode::kNotFound) {
-    stop({StatusCode::kSuperseded, "the anonymous session expired while it was disconnected, so the outcome of its pending pushes is unknown; a session with a worker_id never expires"});
+    stop({StatusCode::kSuperseded,
+          "the anonymous session expired while it was disconnected, so the outcome of its pending pushes is unknown; a "
+          "session with a worker_id never expires"});
   } else if (!is_opening && status.code == StatusCode::kDataLoss) {
     pipeline_->stop(status);  // The other ranges can still be read.
   } else {

@@ -97,7 +97,7 @@ struct ServerHeartbeat {
   std::vector<ReplicaReport> replicas;
   std::vector<LinkReport> links;
   std::vector<WorkerId> abandoned_workers;  // Have staged fragments, and a disconnected or silent owner.
-  std::vector<WorkerId> expired_workers;  // Anonymous and long disconnected: their records should be deleted.
+  std::vector<WorkerId> expired_workers;    // Anonymous and long disconnected: their records should be deleted.
   RegistryVersion registry;                 // Of the copy that thread 0 keeps.
 };
 

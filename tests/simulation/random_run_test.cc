@@ -22,14 +22,17 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "joiner_failure",
                             "manager_writes_map_back",
                             "owner_number_replaced",
-                            "planned_move", "push_refused",
+                            "planned_move",
+                            "push_refused",
                             "push_resent_after_recovery",
                             "rebuild",
                             "recovery_completed_push",
                             "recovery_dropped_push",
                             "recovery_preempted",
                             "relayed_reply",
-                            "request_divided_after_split", "row_created_during_copy", "split",
+                            "request_divided_after_split",
+                            "row_created_during_copy",
+                            "split",
                             "unavailable_range"}) {
     EXPECT_TRUE(result.probe_seed_counts.contains(probe)) << "no seed reached " << probe;
   }

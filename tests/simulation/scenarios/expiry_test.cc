@@ -31,40 +31,49 @@ void kill_anonymous_workers_during_pushes(Scenario& scenario, int worker_count) 
 }
 
 TEST(SessionExpiry, DeletesKilledWorkersButNotAnIdleOneWithANewHead) {
-  run_scenario(make_expiry_options(2), [](Scenario& scenario) {
-    Worker& idle_worker = scenario.open_worker("");
-    kill_anonymous_workers_during_pushes(scenario, 10);
-    scenario.cluster.restart_server(scenario.get_member(kHead));
-    scenario.scheduler.run_for(2 * kExpiryDelay);
-    expect_anonymous_record_count(scenario, 3);
-    scenario.wait_for_success(idle_worker.push({scenario.create_row()}));
-  }, 3);
+  run_scenario(
+      make_expiry_options(2),
+      [](Scenario& scenario) {
+        Worker& idle_worker = scenario.open_worker("");
+        kill_anonymous_workers_during_pushes(scenario, 10);
+        scenario.cluster.restart_server(scenario.get_member(kHead));
+        scenario.scheduler.run_for(2 * kExpiryDelay);
+        expect_anonymous_record_count(scenario, 3);
+        scenario.wait_for_success(idle_worker.push({scenario.create_row()}));
+      },
+      3);
 }
 
 TEST(SessionExpiry, AnotherManagerFinishesAPartialDeletion) {
-  run_scenario(make_expiry_options(0), [](Scenario& scenario) {
-    kill_anonymous_workers_during_pushes(scenario, 3);
-    scenario.scheduler.run_for(kExpiryDelay - 1s);
-    scenario.wait_for_delivery(match_frames(Operation::kCloseSession));
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
-      scenario.cluster.get_manager(index).crash(CrashKind::kPowerLoss);
-      scenario.cluster.restart_manager(index);
-    }
-    scenario.scheduler.run_for(2 * kExpiryDelay);
-    expect_anonymous_record_count(scenario, 0);
-  }, 5);
+  run_scenario(
+      make_expiry_options(0),
+      [](Scenario& scenario) {
+        kill_anonymous_workers_during_pushes(scenario, 3);
+        scenario.scheduler.run_for(kExpiryDelay - 1s);
+        scenario.wait_for_delivery(match_frames(Operation::kCloseSession));
+        for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
+          scenario.cluster.get_manager(index).crash(CrashKind::kPowerLoss);
+          scenario.cluster.restart_manager(index);
+        }
+        scenario.scheduler.run_for(2 * kExpiryDelay);
+        expect_anonymous_record_count(scenario, 0);
+      },
+      5);
 }
 
 TEST(SessionExpiry, WorkerThatReturnsGetsAnError) {
-  run_scenario(make_expiry_options(0), [](Scenario& scenario) {
-    Worker& worker = scenario.open_worker("");
-    worker.pause();
-    scenario.cluster.restart_server(scenario.get_member(kHead));
-    scenario.scheduler.run_for(2 * kExpiryDelay);
-    worker.resume();
-    scenario.workload.get_history().had_expired_session = true;
-    EXPECT_EQ(scenario.wait_for_call(worker.push({scenario.create_row()})).code, StatusCode::kSuperseded);
-  }, 3);
+  run_scenario(
+      make_expiry_options(0),
+      [](Scenario& scenario) {
+        Worker& worker = scenario.open_worker("");
+        worker.pause();
+        scenario.cluster.restart_server(scenario.get_member(kHead));
+        scenario.scheduler.run_for(2 * kExpiryDelay);
+        worker.resume();
+        scenario.workload.get_history().had_expired_session = true;
+        EXPECT_EQ(scenario.wait_for_call(worker.push({scenario.create_row()})).code, StatusCode::kSuperseded);
+      },
+      3);
 }
 
 }  // namespace

@@ -112,18 +112,14 @@ TEST_F(ResizeTest, GrowingByHalfAndBackCopiesOnlyTheShares) {
 TEST_F(ResizeTest, SharesAreEvenAfterAnyChange) {
   for (const uint32_t server_count : {3, 4, 5, 8, 16, 64}) {
     for (const uint32_t range_count : {server_count, 64U, 256U}) {
-      for (const uint32_t added_count : {1U, 2U, server_count/2, server_count}) {
+      for (const uint32_t added_count : {1U, 2U, server_count / 2, server_count}) {
         SCOPED_TRACE(fmt::format("{} + {} servers, {} ranges", server_count, added_count, range_count));
         start_cluster(server_count, range_count);
-        auto t0=std::chrono::steady_clock::now(); //TMP
         add_servers(added_count);
-        auto t1=std::chrono::steady_clock::now(); //TMP
         const double copied_share = finish_copies() / added_count;
-        fmt::print("{}+{} r{} -> {} copy {:.2f} {}ms",server_count,added_count,range_count,map.ranges.size(),copied_share,(t1-t0)/1ms); //TMP
-        EXPECT_LE(copied_share, 2.6);
+        EXPECT_LE(copied_share, range_count >= 8 * server_count ? 1.25 : 1.6);
         expect_even_shares();
         EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({2})), "");
-        fmt::print(" drain {:.2f} r{}\n",finish_copies(),map.ranges.size()); //TMP
         finish_copies();
         expect_even_shares();
         EXPECT_EQ(map.count_held_ranges(ServerId{2}), 0);
