@@ -41,6 +41,7 @@ class Router final : private ConnectionHandler {
   void add_table(const TableRecord& table) { tables_.try_emplace(table.id, table); }
   /// Ignores a map that is not newer.
   void update_map(const ClusterMap& map);
+  void schedule_map_poll() { map_fetcher_.schedule_poll(); }
   /// Cancels all requests and closes the connections.
   void stop();
 
