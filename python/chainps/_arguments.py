@@ -58,7 +58,7 @@ def convert_timeout(timeout: float | None) -> float | None:
     return min(seconds, _MAX_TIMEOUT_S)
 
 
-def convert_ids(ids: ArrayLike) -> NDArray[np.uint64]:
+def convert_ids(ids: object) -> NDArray[np.uint64]:
     """Returns `ids` modulo 2**64. A contiguous array of 64-bit integers is not copied."""
     array = _convert_array("ids", ids)
     if array.dtype == np.int64:
@@ -78,7 +78,9 @@ def convert_values(parameter: str, values: ArrayLike, expected_shape: tuple[int,
     array = _convert_array(parameter, values)
     if array.dtype.kind not in "fiu":
         raise ArgumentTypeError(f"{parameter} must have a floating-point or integer dtype, got {array.dtype}")
-    if array.shape != expected_shape and not (array.shape == (0,) and 0 in expected_shape):
+    # An empty list has no row dimension, and a scalar tensor is stored with shape (1,).
+    is_empty, is_scalar = array.shape == (0,) and 0 in expected_shape, array.shape == () and expected_shape == (1,)
+    if array.shape != expected_shape and not is_empty and not is_scalar:
         raise InvalidArgumentError(f"{parameter} must have shape {expected_shape}, got {array.shape}")
     return _make_contiguous(array, np.float32)
 

@@ -4,6 +4,7 @@ import logging
 import os
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import NoReturn, Self, TypeAlias
 
 from numpy.typing import ArrayLike
@@ -17,7 +18,7 @@ from chainps._arguments import (
     convert_string,
     convert_timeout,
 )
-from chainps.errors import ArgumentTypeError, Error
+from chainps.errors import ArgumentTypeError, Error, SupersededError
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
@@ -46,12 +47,12 @@ def connect(
         max_pending_bytes: While incomplete calls hold more memory than this, a new call waits.
     """
     native = _native.Client.connect(
-        os.fsencode(check_type("cluster_file", cluster_file, str | bytes | os.PathLike, "a path")),
+        os.fsencode(check_type("cluster_file", cluster_file, str | os.PathLike, "a path")),
         "" if worker_id is None else convert_string("worker_id", worker_id),
         convert_timeout(_DEFAULT_TIMEOUT_S if timeout is None else timeout),
         convert_integer("max_pending_bytes", max_pending_bytes),
     )
-    return Client(native)
+    return Client(native, Path(cluster_file).absolute())
 
 
 class Client:
@@ -61,8 +62,9 @@ class Client:
     seconds; None selects the one given to `connect`.
     """
 
-    def __init__(self, native: _native.Client) -> None:
+    def __init__(self, native: _native.Client, cluster_file: Path) -> None:
         self._native = native
+        self.cluster_file = cluster_file
         weakref.finalize(self, _close_abandoned_client, native)
 
     def __enter__(self) -> Self:
@@ -174,6 +176,8 @@ def _close_abandoned_client(native: _native.Client) -> None:
     """Closes a client without delaying exit for long or masking another exception."""
     try:
         native.close(_FINALIZER_TIMEOUT_S)
+    except SupersededError:
+        pass  # The successor has completed or discarded this client's pushes.
     except Error as error:
         logging.getLogger("chainps").warning("closing a chainps client failed: %s", error)
 

@@ -17,6 +17,10 @@ class InvalidArgumentError(Error, ValueError):
     """An argument has an invalid value. The call changed nothing."""
 
 
+class IdOutOfRangeError(InvalidArgumentError, IndexError):
+    """An id is outside the `num_embeddings` of a PyTorch module."""
+
+
 class ArgumentTypeError(Error, TypeError):
     """An argument has an invalid type. The call changed nothing."""
 

@@ -33,7 +33,7 @@ class Table:
         self.client = client
         self.name = spec.name
         self.dim = spec.dim
-        self.lr = spec.optimizer.learning_rate
+        self.lr = float(str(np.float32(spec.optimizer.learning_rate)))  # 0.1 instead of 0.10000000149.
         self.shape = tuple(spec.tensor_shape) or None  # None for a sparse table.
 
     def __repr__(self) -> str:

@@ -1,0 +1,40 @@
+"""Many embedding modules that share one round trip."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+
+from chainps._arguments import check_type
+from chainps.errors import InvalidArgumentError
+from chainps.table import Ids
+from chainps.torch.module import ServerModule, prefetch
+
+
+class EmbeddingCollection(torch.nn.ModuleDict):
+    """A dictionary of `Embedding` and `EmbeddingBag` modules of one client, whose rows are pulled in one call.
+
+    Inputs map some or all of its keys to the module's ids, or to a tuple of its arguments, such as `(ids, offsets)`.
+    """
+
+    def forward(self, inputs: Mapping[str, Any]) -> dict[str, torch.Tensor]:
+        ids = self._get_ids(inputs)
+        prefetch({module: ids[module] for module in ids if not module._is_prefetched(ids[module])})
+        return {key: self[key](*_get_arguments(value)) for key, value in inputs.items()}
+
+    def prefetch(self, inputs: Mapping[str, Any]) -> None:
+        """Calls `chainps.torch.prefetch` for a later forward pass with `inputs`."""
+        prefetch(self._get_ids(inputs))
+
+    def _get_ids(self, inputs: Mapping[str, Any]) -> dict[ServerModule, Ids]:
+        ids: dict[ServerModule, Ids] = {}
+        for key, value in check_type("inputs", inputs, Mapping, "a dictionary").items():
+            module = self._modules.get(key)
+            if not isinstance(module, ServerModule):
+                raise InvalidArgumentError(f"inputs has the key {key!r}, which names no chainps.torch module")
+            ids.setdefault(module, _get_arguments(value)[0])  # A module with several keys pulls the others by itself.
+        return ids
+
+
+def _get_arguments(value: Any) -> tuple[Any, ...]:
+    return value if isinstance(value, tuple) else (value,)

@@ -1,0 +1,94 @@
+"""Pulling and prefetching, for all kinds of modules."""
+
+import collections
+import dataclasses
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from chainps._arguments import check_type, convert_ids
+from chainps.client import Client
+from chainps.errors import InvalidArgumentError
+from chainps.future import Future
+from chainps.table import Ids, Rows, Table
+
+_MAX_PREFETCH_DEPTH = 8
+
+
+@dataclasses.dataclass(frozen=True)
+class Selection:
+    """The rows that one forward pass reads."""
+
+    ids: Mapping[Table, NDArray[np.int64] | None]
+    row_indices: NDArray[np.intp] | None = None  # For each input id, the index of its row in the pull.
+
+
+@dataclasses.dataclass(frozen=True)
+class _Prefetch:
+    key: bytes
+    selection: Selection
+    future: Future[dict[Table, Rows]]
+    forward_count: int  # The module's, when the pull started.
+
+
+class ServerModule(torch.nn.Module):
+    """A module whose forward pass pulls its parameters, unless they were prefetched."""
+
+    def __init__(self, client: Client) -> None:
+        super().__init__()
+        self.client = check_type("client", client, Client, "the result of chainps.connect()")
+        self._prefetches: collections.deque[_Prefetch] = collections.deque(maxlen=_MAX_PREFETCH_DEPTH)
+        self._forward_count = 0
+
+    def prefetch(self, input: Ids = None) -> None:
+        """Calls `chainps.torch.prefetch` for this module alone."""
+        prefetch({self: input})
+
+    def _select_rows(self, input: Ids) -> Selection:
+        raise NotImplementedError
+
+    def _is_prefetched(self, input: Ids) -> bool:
+        return bool(self._prefetches) and _make_key(input) in (entry.key for entry in self._prefetches)
+
+    def _fetch_rows(self, input: Ids) -> tuple[Selection, dict[Table, Rows]]:
+        if self._prefetches and (entry := self._take_prefetch(_make_key(input))):
+            return entry.selection, entry.future.result()
+        selection = self._select_rows(input)
+        return selection, self.client.pull(selection.ids)
+
+    def _take_prefetch(self, key: bytes) -> _Prefetch | None:
+        """Returns the oldest match. Discards skipped and expired entries, so that a much later batch cannot match."""
+        self._forward_count += 1
+        match = next((entry for entry in self._prefetches if entry.key == key), None)
+        while match and self._prefetches.popleft() is not match:
+            pass
+        while self._prefetches and self._forward_count - self._prefetches[0].forward_count >= _MAX_PREFETCH_DEPTH:
+            self._prefetches.popleft()
+        return match
+
+
+def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
+    """Starts one pull for the ids that each module will receive, or None for a `Dense`.
+
+    Each module's next forward pass with equal ids uses the result, which may lack pushes submitted after this call.
+    """
+    if not inputs:
+        return
+    selections = {module: module._select_rows(input) for module, input in inputs.items()}
+    ids = {table: ids for selection in selections.values() for table, ids in selection.ids.items()}
+    future = get_common_client(ids).pull_async(ids)
+    for module, selection in selections.items():
+        module._prefetches.append(_Prefetch(_make_key(inputs[module]), selection, future, module._forward_count))
+
+
+def get_common_client(tables: Iterable[Table]) -> Client:
+    clients = {table.client for table in tables}
+    if len(clients) != 1:
+        raise InvalidArgumentError(f"expected chainps.torch modules of exactly one client, got {len(clients)} clients")
+    return clients.pop()
+
+
+def _make_key(input: Ids) -> bytes:
+    return b"" if input is None else convert_ids(input).tobytes()
