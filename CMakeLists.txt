@@ -51,6 +51,7 @@ set_target_properties(chainps_manager PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 set_source_files_properties(src/base/fmt_library.cc src/manager/etcd_connection.cc
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
+include(cmake/install.cmake)
 add_subdirectory(python)
 
 if(CHAINPS_BUILD_TESTS)

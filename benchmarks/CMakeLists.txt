@@ -1,2 +1,4 @@
 add_executable(store_benchmark store_benchmark.cc)
 target_link_libraries(store_benchmark PRIVATE chainps_server)
+add_executable(step_benchmark step_benchmark.cc)
+target_link_libraries(step_benchmark PRIVATE chainps_client)

@@ -3,6 +3,7 @@
 import dataclasses
 import hashlib
 from collections.abc import MutableSequence
+from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 import numpy as np
@@ -88,13 +89,18 @@ def train_batches(
         optimizer.step()
 
 
-def run_worker(job: Job, cluster_file: Path, worker_index: int, losses: MutableSequence[float]) -> None:
+def run_worker(
+    job: Job, cluster_file: Path, worker_index: int, losses: MutableSequence[float], start_barrier: Barrier | None
+) -> None:
     """Trains on this worker's share of the batches. Its only state is `last_step`, which the cluster keeps."""
     torch.set_num_threads(1)
     with chainps.connect(cluster_file, worker_id=f"trainer-{worker_index}") as client:
         model = build_chainps_model(job, client)
+        optimizer = chainps.torch.Optimizer(model)
+        if start_barrier is not None:
+            start_barrier.wait()  # Otherwise the first worker could finish a small job before the last has started.
         batch_indices = range(worker_index, job.batch_count, job.worker_count)
-        train_batches(job, model, chainps.torch.Optimizer(model), batch_indices[client.last_step :], losses)
+        train_batches(job, model, optimizer, batch_indices[client.last_step :], losses)
 
 
 @dataclasses.dataclass(frozen=True)

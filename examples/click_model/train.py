@@ -10,6 +10,7 @@ import sys
 import time
 from collections.abc import Callable
 from multiprocessing.process import BaseProcess
+from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 import numpy as np
@@ -45,10 +46,11 @@ class WorkerPool:
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload(["torch._dynamo"])  # Optimizers import it, which takes seconds.
         self.losses = self._context.RawArray("d", [math.nan] * job.batch_count)  # A killed worker could hold a lock.
-        self.processes = [self._start_worker(index) for index in range(job.worker_count)]
+        self._start_barrier = self._context.Barrier(job.worker_count)
+        self.processes = [self._start_worker(index, self._start_barrier) for index in range(job.worker_count)]
 
-    def _start_worker(self, index: int) -> BaseProcess:
-        arguments = (self._job, self._cluster_file, index, self.losses)
+    def _start_worker(self, index: int, start_barrier: Barrier | None = None) -> BaseProcess:
+        arguments = (self._job, self._cluster_file, index, self.losses, start_barrier)
         process = self._context.Process(target=run_worker, args=arguments, daemon=True)
         process.start()
         return process
@@ -64,21 +66,18 @@ class WorkerPool:
     def is_finished(self) -> bool:
         return all(process.exitcode == 0 for process in self.processes)
 
-    def count_trained_batches(self) -> int:
-        return int(np.count_nonzero(~np.isnan(self.losses)))
-
 
 def supervise_workers(pool: WorkerPool, crashes: list[tuple[str, Callable[[], None]]]) -> None:
-    """Shows progress until the workers finish, and injects the named `crashes` at equal intervals."""
-    crash_interval = next_crash = len(pool.losses) // (len(crashes) + 1)
+    """Shows progress until the workers finish, and injects the named `crashes` at equal intervals of worker 0."""
+    crash_interval = next_crash = 1 / (len(crashes) + 1)
     with tqdm(total=len(pool.losses), unit="batch", disable=None) as progress:
         while not pool.is_finished():
             time.sleep(POLL_INTERVAL_S)
-            trained_count = pool.count_trained_batches()
-            progress.update(trained_count - progress.n)
-            if crashes and trained_count >= next_crash:
+            is_trained = ~np.isnan(pool.losses)
+            progress.update(is_trained.sum() - progress.n)
+            if crashes and is_trained[:: len(pool.processes)].mean() >= next_crash:
                 name, kill_process = crashes.pop(0)
-                tqdm.write(f"Killing {name} after {trained_count} batches")
+                tqdm.write(f"Killing {name} after {is_trained.sum()} batches")
                 kill_process()
                 next_crash += crash_interval
             pool.restart_killed_workers()

@@ -1,5 +1,6 @@
 """Small dense modules whose parameters are on the servers."""
 
+import warnings
 from typing import Any
 
 import torch
@@ -31,14 +32,14 @@ class Dense(ServerModule):
             )
             for tensor_name, parameter in parameters.items()
         ]
-        assignments = [{parameter.table: (None, parameter)} for parameter in self._server_parameters]
-        initialize_once(client, name, assignments)
+        initialize_once(client, name, [{parameter.table: (None, parameter) for parameter in self._server_parameters}])
         self.pull_parameters()
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
         self.pull_parameters()
         return self.module(*args, **kwargs)
 
+    @torch.inference_mode(False)  # Inference tensors could not be trained later.
     def pull_parameters(self) -> None:
         """Updates the parameters of `module` from the servers."""
         _, values = self._fetch_rows(None)
@@ -52,3 +53,7 @@ class Dense(ServerModule):
     def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
         self._prefetches.clear()
         self.pull_parameters()
+
+    def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
+        if keys := [key for key, _ in self.module.named_parameters(prefix + "module") if key in state_dict]:
+            warnings.warn(f"the servers' values replace {keys}; overwrite them with Table.assign()", stacklevel=2)

@@ -19,7 +19,7 @@ from chainps.optimizers import SGD, Optimizer
 from chainps.table import Ids
 from chainps.torch.initialization import UNINITIALIZED, initialize_once
 from chainps.torch.module import Selection, ServerModule
-from chainps.torch.parameter import ServerParameter
+from chainps.torch.parameter import ServerParameter, find_distinct_ids
 
 _ASSIGNMENT_ELEMENT_COUNT = 1 << 22
 
@@ -88,7 +88,7 @@ class _EmbeddingBase(ServerModule):
         initialize_once(self.client, self.table.name, [{self.table: chunk} for chunk in chunks])
 
     def _select_rows(self, input: Ids) -> Selection:
-        ids, row_indices = np.unique(convert_ids(input).view(np.int64).ravel(), return_inverse=True)
+        ids, row_indices = find_distinct_ids(convert_ids(input).view(np.int64))
         if self.num_embeddings is not None and len(ids) > 0 and (ids[0] < 0 or int(ids[-1]) >= self.num_embeddings):
             raise IdOutOfRangeError(
                 f"ids of {self.table.name!r} must be from 0 to {self.num_embeddings - 1}, got {ids[0]} to {ids[-1]}"

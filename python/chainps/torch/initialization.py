@@ -24,7 +24,7 @@ def initialize_once(client: Client, name: str, assignments: Sequence[Updates]) -
     overwrite trained values.
     """
     backoff_s = _FIRST_BACKOFF_S
-    while any(_is_pending(client, assignment) for assignment in assignments):
+    while any(_select_pending(client, assignment) for assignment in assignments):
         try:
             with connect(client.cluster_file, f"initializer/{name}") as session:
                 _assign_pending(session, assignments)
@@ -36,10 +36,10 @@ def initialize_once(client: Client, name: str, assignments: Sequence[Updates]) -
 
 def _assign_pending(session: Client, assignments: Iterable[Updates]) -> None:
     for assignment in assignments:
-        if _is_pending(session, assignment):
-            session.assign(assignment)
+        if pending := _select_pending(session, assignment):
+            session.assign(pending)
 
 
-def _is_pending(client: Client, assignment: Updates) -> bool:
+def _select_pending(client: Client, assignment: Updates) -> Updates:
     rows = client.pull({table: ids for table, (ids, _) in assignment.items()})
-    return all(np.all(values == UNINITIALIZED.value) for values in rows.values())
+    return {table: update for table, update in assignment.items() if np.all(rows[table] == UNINITIALIZED.value)}

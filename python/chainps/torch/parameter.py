@@ -29,7 +29,7 @@ class ServerParameter(torch.nn.Parameter):
         """Adds the `gradients` of distinct `ids` to `grad`."""
         # Rows that zero_grad(set_to_none=False) has cleared are dropped, or every later push would include them.
         if self.gradient_ids is not None and self.grad is not None and self.grad.any():
-            ids, indices = np.unique(np.concatenate([self.gradient_ids, ids]), return_inverse=True)
+            ids, indices = find_distinct_ids(np.concatenate([self.gradient_ids, ids]))
             gradients = gradients.new_zeros(len(ids), self.table.dim).index_add_(
                 0, torch.as_tensor(indices, device=self.device), torch.cat([self.grad, gradients])
             )
@@ -37,3 +37,8 @@ class ServerParameter(torch.nn.Parameter):
             self.data = gradients.new_zeros(()).expand_as(gradients)  # PyTorch requires the shapes to be equal.
         self.grad = gradients
         self.gradient_ids = ids
+
+
+def find_distinct_ids(ids: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
+    """Returns the distinct ids in ascending order, and the index in those of each of the flattened `ids`."""
+    return np.unique(ids.ravel(), return_inverse=True)

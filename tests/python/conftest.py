@@ -1,0 +1,46 @@
+import itertools
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+import chainps
+
+_name_counter = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with chainps.LocalCluster(ranges=8) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.connect() as client:
+        yield client
+
+
+@pytest.fixture
+def name():
+    """A table name or worker id that no other test uses."""
+    return f"name_{next(_name_counter)}"
+
+
+@pytest.fixture
+def table(client, name):
+    return client.create_table(name, dim=2, optimizer=chainps.SGD(lr=1.0), initializer=chainps.Zeros())
+
+
+@pytest.fixture
+def run_script(tmp_path):
+    """Runs Python source in a new process, and returns its output."""
+
+    def run_source(source, *arguments, expected_exit_code=0):
+        command = [sys.executable, "-c", textwrap.dedent(source), *arguments]
+        result = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path, timeout=120)
+        assert result.returncode == expected_exit_code, result.stderr
+        return result.stdout
+
+    return run_source
