@@ -68,6 +68,7 @@ run_sanitizer_tests() {
   build_targets "$preset" tests/all
   rm -rf "$report_directory" && mkdir "$report_directory"
   export {ASAN,UBSAN,TSAN}_OPTIONS="log_path='$report_directory/report'"
+  TSAN_OPTIONS+=" suppressions='$root/tests/tsan_suppressions.txt'"
   (
     trap 'find "$report_directory" -type f -exec cat {} + >&2' EXIT
     # These suites assert on resident memory and on the absence of evictions, which sanitizers distort.
