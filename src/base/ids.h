@@ -10,6 +10,8 @@ namespace chainps {
 enum class ClusterId : uint64_t {};
 /// Random and nonzero. Names one process incarnation: a restarted server has a new id.
 enum class ServerId : uint64_t {};
+/// Random and nonzero. Names a data directory, and survives restarts.
+enum class DiskId : uint64_t {};
 enum class RangeId : uint32_t {};
 /// Assigned by the managers and never reused.
 enum class TableId : uint32_t {};

@@ -46,6 +46,7 @@ void Testbed::start_cluster(const Workload& workload, bool pins_servers) {
   options.server_count = workload.server_count;
   options.spare_count = workload.spare_count;
   options.encryption = workload.encryption;
+  options.durability = workload.durability;
   options.range_count = workload.range_count;
   options.replica_count = workload.replica_count;
   options.thread_count = workload.server_thread_count;

@@ -84,6 +84,7 @@ void read_cluster_keys(TomlReader& reader, Workload& workload) {
   workload.replica_count = reader.read_integer("replicas", 1, 3, workload.replica_count);
   workload.server_count = reader.read_integer("servers", workload.replica_count, kMaxProcessCount);
   workload.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, workload.encryption);
+  workload.durability = reader.read_enum<Durability>("durability", kDurabilityNames, workload.durability);
   workload.spare_count = reader.read_integer("spare_servers", 0, kMaxProcessCount, 0);
   workload.range_count = reader.read_integer("ranges", 1, 65536, workload.range_count);
   workload.server_thread_count = reader.read_integer("server_threads", 1, 1024, workload.server_thread_count);

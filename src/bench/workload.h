@@ -8,7 +8,7 @@
 
 #include "chainps/client_options.h"
 #include "chainps/table_spec.h"
-#include "net/credentials.h"
+#include "net/cluster_file.h"
 
 // The contents of a workload file. docs/bench.md describes each key.
 namespace chainps::bench {
@@ -63,6 +63,7 @@ struct Workload {
   uint32_t replica_count = 3;
   uint32_t server_thread_count = 0;  // 0: the servers' default, or 1 if they are pinned.
   Encryption encryption = Encryption::kRemote;
+  Durability durability = Durability::kMemory;
 
   uint32_t worker_count = 0;
   uint32_t workers_per_process = 0;  // 0: chosen by the bench.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "chain/stream_messages.h"
 
 namespace chainps {
 
@@ -13,66 +14,73 @@ Joiner::Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog
       echo_timer_(server.transport, [this] { send_echo(); }) {}
 
 ReplicaPhase Joiner::get_phase() const {
+  const bool has_source_crashed = server_.map.has_crashed(config_.members.back());
+  if (log_file_ && log_file_->has_failed() && !has_source_crashed) return ReplicaPhase::kStreamBroken;
   if (is_caught_up_) return ReplicaPhase::kCaughtUp;
-  return server_.map.has_crashed(config_.members.back()) ? ReplicaPhase::kSourceCrashed : ReplicaPhase::kCopying;
+  return has_source_crashed ? ReplicaPhase::kSourceCrashed : ReplicaPhase::kCopying;
 }
 
 void Joiner::handle_link_frame(Link& link, Buffer frame) {
   if (&link != tail_.get()) return;
-  if (get_frame_type(frame) == FrameType::kStreamBegin) {
-    begin_copy(frame);
-  } else if (log_) {
-    continue_copy(frame);
-  }
-}
-
-void Joiner::begin_copy(const Buffer& frame) {
-  const auto snapshot = decode_value<RangeSnapshot>(get_chain_body(frame).get_bytes());
-  CHAINPS_CHECK(snapshot.has_value());
-  log_ = std::make_unique<RangeLog>(server_.memory, get_header<ChainHeader>(frame).index, *snapshot);
-  log_->get_state().tables.set_missing_rows(MissingRows::kSkip);
-}
-
-void Joiner::continue_copy(const Buffer& frame) {
-  const auto& header = get_header<ChainHeader>(frame);
-  RangeState& state = log_->get_state();
+  CHAINPS_CHECK(load_stream_message(frame, server_.memory, log_) || !log_);
+  if (!log_) return;
   switch (get_frame_type(frame)) {
     case FrameType::kRequest:
-      CHAINPS_CHECK(log_->try_append(frame));
-      if (!config_.standbys.empty() && !is_bug_seeded("no_joiner_log")) joiner_log_.append_entry(frame);
-      echo_timer_.fire_within(0s);
-      break;
-    case FrameType::kStreamFragment:
-      state.sessions.restore_fragment(get_chain_body(frame));
-      break;
-    case FrameType::kStreamChunk:
-      state.tables.import_records(header.table, get_chain_body(frame).get_bytes());
-      received_chunk_number_ = header.index;
+      record_frame(frame);
+      if (log_file_) log_file_->request_sync(log_->get_last_index());
       echo_timer_.fire_within(0s);
       break;
     case FrameType::kStreamApply:
-      log_->apply_entries(header.index, [](const Buffer&, const Outcome&) {});
+      record_frame(frame);
+      break;
+    case FrameType::kStreamChunk:
+      received_chunk_number_ = get_header<ChainHeader>(frame).index;
+      echo_timer_.fire_within(0s);
       break;
     case FrameType::kStreamEnd:
-      if (get_phase() == ReplicaPhase::kSourceCrashed) break;
-      state.tables.set_missing_rows(MissingRows::kCreate);
-      is_caught_up_ = true;
-      server_.report_timer.fire_within(0s);
+      if (get_phase() != ReplicaPhase::kSourceCrashed) finish_copy();
       break;
     default:
       break;
   }
 }
 
-void Joiner::send_echo() {
-  // A full joiner log stops the entries, and full memory stops the chunks, until there is space again.
-  const bool is_log_full = joiner_log_.get_byte_count() > server_.limits.joiner_log_bytes;
-  const bool is_memory_full = server_.memory.is_full();
-  if (is_log_full || is_memory_full) echo_timer_.fire_within(kHeartbeatInterval);
-  if (!is_memory_full) echoed_chunk_number_ = received_chunk_number_;
+void Joiner::record_frame(const Buffer& frame) {
+  if (config_.standbys.empty() || is_bug_seeded("no_joiner_log") || joiner_log_.try_append_to_memory(frame)) return;
+  if (!log_file_) {
+    log_file_ = std::make_unique<LogWriter>(server_.transport, server_.directory, joiner_log_.add_file(config_),
+                                            [this](const LogWriter&) { echo_timer_.fire_within(0s); });
+  }
+  log_file_->append_frame(frame);
+}
 
-  Buffer echo = RangeEpoch{config_.id, config_.epoch}.build_message(FrameType::kStreamEcho,
-                                                                    is_log_full ? 0 : log_->get_last_index(),
+void Joiner::finish_copy() {
+  server_.attach_store(*log_, config_.arc);
+  if (ReplicaStore* store = log_->get_store()) store->set_observer([this] { handle_store_sync(); });
+  handle_store_sync();
+}
+
+void Joiner::handle_store_sync() {
+  echo_timer_.fire_within(0s);
+  if (is_caught_up_ || log_->get_durable_index() < echoed_index_) return;
+  is_caught_up_ = true;
+  server_.report_timer.fire_within(0s);
+}
+
+LogIndex Joiner::get_safe_index() const {
+  // Until its first snapshot is durable the copy cannot become a member, so only the joiner log counts.
+  const LogIndex index = log_->get_durable_index().value_or(log_->get_last_index());
+  return log_file_ && !config_.standbys.empty() ? std::min(index, log_file_->get_synced_index().value_or(0)) : index;
+}
+
+void Joiner::send_echo() {
+  // Full memory stops the chunks until there is space again.
+  const bool is_memory_full = server_.memory.is_full();
+  if (is_memory_full) echo_timer_.fire_within(kHeartbeatInterval);
+  if (!is_memory_full) echoed_chunk_number_ = received_chunk_number_;
+  echoed_index_ = std::max(echoed_index_, get_safe_index());
+
+  Buffer echo = RangeEpoch{config_.id, config_.epoch}.build_message(FrameType::kStreamEcho, echoed_index_,
                                                                     std::as_bytes(std::span(&echoed_chunk_number_, 1)));
   get_header<ChainHeader>(echo).is_memory_full = is_memory_full ? 1 : 0;
   tail_->send_frame(std::move(echo));

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "chain/joiner_log.h"
+#include "chain/log_writer.h"
 #include "chain/role.h"
 
 namespace chainps {
 
 /// A replica that is being filled from the tail's CopyStream. It echoes each entry before the tail may apply it, so
-/// it is in the acknowledgement path from the start.
+/// it is in the acknowledgement path from the start. It echoes an entry that it writes to disk only after the sync.
 class Joiner final : public Role {
  public:
   /// `config` and `joiner_log` outlive the role.
@@ -18,8 +19,11 @@ class Joiner final : public Role {
   std::unique_ptr<RangeLog> release_log() override { return is_caught_up_ ? std::move(log_) : nullptr; }
 
  private:
-  void begin_copy(const Buffer& frame);
-  void continue_copy(const Buffer& frame);
+  void record_frame(const Buffer& frame);
+  void finish_copy();
+  void handle_store_sync();
+  /// The last entry that may be echoed.
+  [[nodiscard]] LogIndex get_safe_index() const;
   void send_echo();
 
   const ServerContext& server_;
@@ -28,6 +32,8 @@ class Joiner final : public Role {
   std::shared_ptr<Link> tail_;
   Timer echo_timer_;
   std::unique_ptr<RangeLog> log_;
+  std::unique_ptr<LogWriter> log_file_;  // This epoch's part of the joiner log, once that is on disk.
+  LogIndex echoed_index_ = 0;
   uint64_t received_chunk_number_ = 0;
   uint64_t echoed_chunk_number_ = 0;
   bool is_caught_up_ = false;

@@ -2,31 +2,81 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace chainps {
 
-void JoinerLog::append_entry(const Buffer& entry) {
-  if (segments_.empty() || segments_.back().used_bytes + entry.size() > segments_.back().storage.size()) {
-    segments_.push_back({Buffer::allocate(std::max(entry.size(), Buffer::kBlockBytes))});
+bool JoinerLog::try_append_to_memory(const Buffer& frame) {
+  if (!files_.empty() || server_.is_durable() ||
+      server_.joiner_log_bytes + frame.size() > server_.limits.joiner_log_bytes) {
+    return false;
   }
-  StoredSegment& segment = segments_.back();
-  std::ranges::copy(entry.get_bytes(), segment.storage.data() + segment.used_bytes);
-  segment.used_bytes += entry.size();
-  segment.last_epoch = get_header<RequestHeader>(entry).epoch;
-  byte_count_ += entry.size();
+  if (segments_.empty() || segments_.back().used_bytes + frame.size() > segments_.back().storage.size()) {
+    segments_.push_back({Buffer::allocate(std::max(frame.size(), Buffer::kBlockBytes))});
+  }
+  Segment& segment = segments_.back();
+  std::ranges::copy(frame.get_bytes(), segment.storage.data() + segment.used_bytes);
+  segment.used_bytes += frame.size();
+  segment.last_epoch = get_header<ChainHeader>(frame).epoch;
+  server_.joiner_log_bytes += frame.size();
+  return true;
+}
+
+DataFile JoinerLog::add_file(const RangeConfig& config) {
+  files_.push_back({server_.directory.allocate_file(config.arc, DataFileKind::kJoinerLog), config.epoch});
+  return files_.back().file;
 }
 
 void JoinerLog::discard_before(Epoch epoch) {
-  for (; !segments_.empty() && segments_.front().last_epoch < epoch; ++first_segment_number_) {
-    byte_count_ -= segments_.front().used_bytes;
-    segments_.pop_front();
+  for (; !segments_.empty() && segments_.front().last_epoch < epoch; segments_.pop_front()) {
+    server_.joiner_log_bytes -= segments_.front().used_bytes;
   }
+  std::erase_if(files_, [epoch](const EpochFile& file) { return file.epoch < epoch; });
 }
 
-JoinerLog::Segment JoinerLog::read_segment(uint64_t segment_number) const {
-  segment_number = std::max(segment_number, first_segment_number_);
-  if (segment_number - first_segment_number_ >= segments_.size()) return {};
-  const StoredSegment& segment = segments_[segment_number - first_segment_number_];
-  return {segment.storage.slice(0, segment.used_bytes), segment_number + 1};
+JoinerLogReader::JoinerLogReader(const JoinerLog& log, const Arc& arc)
+    : file_system_(log.server_.directory.get_file_system()),
+      timer_(log.server_.transport, [this] { read_next_part(); }) {
+  const DataDirectory& directory = log.server_.directory;
+  for (const DataFileName& name : directory.list_inherited_files(arc)) {
+    if (name.kind == DataFileKind::kJoinerLog) parts_.push_back({directory.get_path(name)});
+  }
+  for (const auto& segment : log.segments_) parts_.push_back({.frames = segment.storage.slice(0, segment.used_bytes)});
+  for (const auto& [file, epoch] : log.files_) parts_.push_back({*file});
+}
+
+void JoinerLogReader::read_frames(LogReader::Callback callback) {
+  callback_ = std::move(callback);
+  timer_.fire_within(0s);
+}
+
+void JoinerLogReader::read_next_part() {
+  if (!file_) {
+    const Part part = parts_.empty() ? Part{} : parts_.front();
+    if (!parts_.empty()) parts_.pop_front();
+    if (part.path.empty()) {
+      std::exchange(callback_, {})({}, split_frames(part.frames));
+      return;
+    }
+    record_probe("joiner_log_file_read");
+    file_.emplace(file_system_, part.path);
+  }
+  file_->read_frames([this](const Status& status, std::vector<Buffer> frames) {
+    if (status.is_ok() && frames.empty()) {
+      file_.reset();
+      read_next_part();
+    } else {
+      std::exchange(callback_, {})(status, std::move(frames));
+    }
+  });
+}
+
+std::vector<Buffer> split_frames(Buffer bytes) {
+  std::vector<Buffer> frames;
+  for (; !bytes.empty(); bytes.remove_prefix(frames.back().size())) {
+    frames.push_back(bytes.slice(0, get_header<FrameHeader>(bytes).size));
+  }
+  return frames;
 }
 
 }  // namespace chainps

@@ -1,38 +1,74 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
-#include "wire/request.h"
+#include "chain/log_reader.h"
+#include "chain/role.h"
 
 namespace chainps {
 
-/// The entries that a server received as a joiner while its range had a standby. A rebuild replays them on the standby.
-/// They are packed into numbered segments, each a concatenation of kRequest frames stamped with the epoch of receipt.
+/// The entries and kStreamApply messages that a server received as a joiner while its range had a standby, stamped with
+/// the epoch of receipt. A rebuild replays them on the standby. They are kept in memory up to the thread's
+/// joiner_log_bytes, and from then on in files. With durability = "disk", all are kept in files.
 class JoinerLog {
  public:
-  struct Segment {
-    Buffer entries;  // Empty at the end of the log.
-    uint64_t next_segment_number = 0;
-  };
+  explicit JoinerLog(const ServerContext& server) : server_(server) {}
+  ~JoinerLog() { discard_before(UINT64_MAX); }
+  JoinerLog(const JoinerLog&) = delete;
+  JoinerLog& operator=(const JoinerLog&) = delete;
 
-  void append_entry(const Buffer& entry);
-  /// Releases the segments that hold only entries received before `epoch`.
+  /// Returns false if `frame` and all later ones belong in a file.
+  bool try_append_to_memory(const Buffer& frame);
+  /// Adds the file to which the joiner of `config` writes.
+  DataFile add_file(const RangeConfig& config);
+  /// Releases the segments and files that hold only frames received before `epoch`.
   void discard_before(Epoch epoch);
 
-  /// Returns the first remaining segment whose number is at least `segment_number`.
-  [[nodiscard]] Segment read_segment(uint64_t segment_number) const;
-  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
-
  private:
-  struct StoredSegment {
+  friend class JoinerLogReader;
+
+  struct Segment {
     Buffer storage;
     size_t used_bytes = 0;
     Epoch last_epoch = 0;
   };
 
-  std::deque<StoredSegment> segments_;
-  uint64_t first_segment_number_ = 0;
-  size_t byte_count_ = 0;
+  struct EpochFile {
+    DataFile file;
+    Epoch epoch = 0;
+  };
+
+  const ServerContext& server_;
+  std::deque<Segment> segments_;
+  std::vector<EpochFile> files_;
 };
+
+/// Reads all that a server holds of a range's joiner logs, the inherited ones included, in the order of receipt.
+class JoinerLogReader {
+ public:
+  JoinerLogReader(const JoinerLog& log, const Arc& arc);
+
+  /// As LogReader::read_frames().
+  void read_frames(LogReader::Callback callback);
+
+ private:
+  void read_next_part();
+
+  /// A file, or else a segment.
+  struct Part {
+    std::string path;
+    Buffer frames;
+  };
+
+  FileSystem& file_system_;
+  std::deque<Part> parts_;
+  std::optional<LogReader> file_;
+  LogReader::Callback callback_;
+  Timer timer_;
+};
+
+/// Splits a concatenation of frames.
+std::vector<Buffer> split_frames(Buffer bytes);
 
 }  // namespace chainps

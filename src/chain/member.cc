@@ -13,6 +13,7 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
       log_(std::move(log)),
       admission_(server, *log_),
       acknowledge_timer_(server.transport, [this] { send_acknowledgement(); }) {
+  if (ReplicaStore* store = log_->get_store()) store->set_observer([this] { propagate_entries(); });
   const auto position = std::ranges::find(config.members, server.id);
   if (position != config.members.begin()) {
     predecessor_ = server.acquire_link(config, position[-1], LinkDirection::kUpstream);
@@ -84,6 +85,9 @@ void Member::handle_predecessor_frame(Buffer frame) {
     CHAINPS_CHECK(log_->get_last_index() == get_header<ChainHeader>(frame).index);
     if (!is_synced_) finish_sync();
     send_acknowledgement();
+  } else if (get_frame_type(frame) == FrameType::kDurable) {
+    upstream_durable_index_ = get_header<ChainHeader>(frame).index;
+    propagate_entries();
   }
 }
 
@@ -96,6 +100,7 @@ void Member::handle_successor_frame(Buffer frame) {
     case FrameType::kLogOffer:
       CHAINPS_CHECK(header.index <= log_->get_last_index() && header.index >= log_->get_applied_index());
       successor_index_ = header.index;
+      announced_durable_index_ = 0;
       if (is_synced_) sync_successor();
       if (!is_collected_) finish_collection();
       break;
@@ -157,10 +162,23 @@ void Member::propagate_entries() {
   while (successor_index_ && *successor_index_ < log_->get_last_index()) {
     successor_->send_frame(log_->stamp_entry(++*successor_index_, messages_.epoch));
   }
+  if (successor_index_ && server_.is_durable()) announce_durable_index();
+}
+
+LogIndex Member::get_durable_index() const {
+  const LogIndex index = log_->get_durable_index().value_or(0);
+  if (is_head() || !server_.is_durable() || is_bug_seeded("only_tail_syncs")) return index;
+  return std::min(index, upstream_durable_index_);
+}
+
+void Member::announce_durable_index() {
+  if (get_durable_index() <= announced_durable_index_) return;
+  announced_durable_index_ = get_durable_index();
+  successor_->send_frame(messages_.build_message(FrameType::kDurable, announced_durable_index_));
 }
 
 void Member::commit_entries() {
-  LogIndex index = log_->get_last_index();
+  LogIndex index = get_durable_index();
   for (const CopyStream& stream : streams_) index = std::min(index, stream.get_echoed_index());
   if (index > log_->get_applied_index()) {
     apply_entries(index);

@@ -15,6 +15,9 @@ namespace chainps {
 /// so that the head holds the longest log; then SYNC carries what each lacks back down. A link that reconnects repeats
 /// the exchange. After SYNC, entries travel down, the tail applies them once every joiner has echoed them, and the
 /// other members apply them when the tail's acknowledgement arrives.
+///
+/// With durability = "disk", a member forwards an entry while it syncs it, and kDurable follows down the chain. The
+/// tail applies only what every member has synced, so the syncs overlap.
 class Member final : public Role {
  public:
   Member(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog> log);
@@ -50,6 +53,9 @@ class Member final : public Role {
   void append_request(Buffer request);
   /// Sends new entries to the successor or, at the tail, commits them.
   void propagate_entries();
+  /// The last entry that is durable on this member and on all before it.
+  [[nodiscard]] LogIndex get_durable_index() const;
+  void announce_durable_index();
   void commit_entries();
   void apply_entries(LogIndex index);
   void send_reply(const Buffer& reply, bool is_relayed);
@@ -68,6 +74,8 @@ class Member final : public Role {
   bool is_synced_ = false;
   std::optional<LogIndex> successor_index_;  // The successor's last entry, once it has offered on this connection.
   bool is_downstream_full_ = false;
+  LogIndex upstream_durable_index_ = 0;
+  LogIndex announced_durable_index_ = 0;
 };
 
 }  // namespace chainps

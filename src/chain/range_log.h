@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "chain/replica_store.h"
 #include "range/range_state.h"
 #include "wire/sections.h"
 
@@ -39,6 +40,14 @@ class RangeLog {
     }
   }
 
+  void set_store(std::unique_ptr<ReplicaStore> store) { store_ = std::move(store); }
+  /// Null unless the replica is kept on disk.
+  [[nodiscard]] ReplicaStore* get_store() const { return store_.get(); }
+  /// The last entry that is as durable as the cluster requires, or nullopt if not even the rows are yet.
+  [[nodiscard]] std::optional<LogIndex> get_durable_index() const {
+    return store_ ? store_->get_durable_index() : get_last_index();
+  }
+
   [[nodiscard]] RangeState& get_state() { return state_; }
   [[nodiscard]] const RangeState& get_state() const { return state_; }
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
@@ -61,6 +70,7 @@ class RangeLog {
     if (get_header<RequestHeader>(entry).index != get_last_index() + 1) return false;
     retained_bytes_ += entry.size();
     retained_.push_back(std::move(entry));
+    if (store_) store_->append_entry(retained_.back());
     return true;
   }
 
@@ -77,10 +87,12 @@ class RangeLog {
     }
   }
 
-  /// Only a rebuild does this: a member's log is never truncated.
-  void discard_retained_entries() {
-    retained_.clear();
-    retained_bytes_ = 0;
+  /// Replaces the retained entry at the same index, if there is one. Only a rebuild does this.
+  void replace_entry(Buffer entry) {
+    const LogIndex index = get_header<RequestHeader>(entry).index;
+    if (index <= applied_index_ || index > get_last_index()) return;
+    retained_bytes_ += entry.size() - get_entry(index).size();
+    retained_[index - applied_index_ - 1] = std::move(entry);
   }
 
  private:
@@ -89,6 +101,7 @@ class RangeLog {
   std::deque<Buffer> retained_;
   size_t retained_bytes_ = 0;
   LogFollower* follower_ = nullptr;
+  std::unique_ptr<ReplicaStore> store_;
 };
 
 }  // namespace chainps

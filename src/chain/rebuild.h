@@ -1,37 +1,46 @@
 #pragma once
 
-#include <map>
+#include <deque>
+#include <optional>
 #include <vector>
 
 #include "chain/joiner_log.h"
-#include "chain/role.h"
+#include "chain/replica_loader.h"
 
 // The two roles of a rebuild epoch. Having adopted it, the sources echo nothing in older epochs, so no old chain can
-// acknowledge an entry that their logs lack.
+// acknowledge an entry that their logs lack. The constructors' `config` and `joiner_log` outlive the roles.
 namespace chainps {
 
-/// Serves its joiner log to the target, one segment per request.
+/// Serves its joiner logs to the target, one batch per request.
 class RebuildSource final : public Role {
  public:
-  RebuildSource(const ServerContext& server, const RangeConfig& config, ServerId target, const JoinerLog& joiner_log);
+  RebuildSource(const ServerContext& server, const RangeConfig& config, const JoinerLog& joiner_log);
 
+  void handle_link_close(Link& link) override;
   void handle_link_frame(Link& link, Buffer frame) override;
-  [[nodiscard]] ReplicaPhase get_phase() const override { return ReplicaPhase::kIdle; }
+  [[nodiscard]] ReplicaPhase get_phase() const override { return phase_; }
   [[nodiscard]] RangeLog* get_log() const override { return nullptr; }
   std::unique_ptr<RangeLog> release_log() override { return nullptr; }
 
  private:
-  RangeEpoch messages_;
+  void send_batch(const Status& status, const std::vector<Buffer>& frames);
+
+  const ServerContext& server_;
+  const RangeConfig& config_;
   const JoinerLog& joiner_log_;
   std::shared_ptr<Link> target_;
+  std::optional<JoinerLogReader> reader_;
+  ReplicaPhase phase_ = ReplicaPhase::kIdle;
 };
 
-/// Extends a standby with the sources' logs. At each index, the entry received in the latest epoch wins.
+/// Replays one joiner's log of each epoch since a standby's eviction on the standby, in epoch order, so that at each
+/// index the entry received in the latest epoch wins. It applies only what a tail had applied. That bounds its memory,
+/// and leaves a valid standby if the rebuild is abandoned.
 class RebuildTarget final : public Role {
  public:
-  /// `standby` stays unchanged until release_log(), because the rebuild may be abandoned.
-  RebuildTarget(const ServerContext& server, const RangeConfig& config, const std::vector<ServerId>& sources,
-                std::unique_ptr<RangeLog>& standby, const JoinerLog& joiner_log);
+  /// The standby is `own_standby`, unless the rebuild names a crashed server whose files this one has inherited.
+  RebuildTarget(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& own_standby,
+                const JoinerLog& joiner_log);
 
   void handle_link_open(Link& link) override;
   void handle_link_frame(Link& link, Buffer frame) override;
@@ -40,22 +49,32 @@ class RebuildTarget final : public Role {
   std::unique_ptr<RangeLog> release_log() override;
 
  private:
-  struct Source {
-    ServerId server{};
-    std::shared_ptr<Link> link;
-    uint64_t next_segment_number = 0;
-    bool is_finished = false;
+  /// The epochs that one source supplies.
+  struct Step {
+    Epoch first_epoch = 0;
+    Epoch last_epoch = 0;
+    ServerId source{};
+    std::shared_ptr<Link> link;  // Null if this server is the source.
   };
 
-  void request_segment(const Source& source);
-  void merge_segment(const Buffer& segment);
+  void plan_steps();
+  void handle_loaded_standby(const Status& status, std::unique_ptr<RangeLog> log);
+  [[nodiscard]] bool is_reading_from(const Link& link) const;
+  void start_step();
+  void request_batch(bool is_first);
+  void handle_batch(const Status& status, const std::vector<Buffer>& frames);
+  /// Returns false if entries before `frame` are missing.
+  bool replay_frame(const Buffer& frame);
 
   const ServerContext& server_;
-  RangeEpoch messages_;
-  Epoch eviction_epoch_;
+  const RangeConfig& config_;
+  const JoinerLog& joiner_log_;
+  std::unique_ptr<RangeLog> loaded_standby_;
   std::unique_ptr<RangeLog>& standby_;
-  std::vector<Source> sources_;
-  std::map<LogIndex, Buffer> entries_;  // After the standby's applied index.
+  std::optional<ReplicaLoader> loader_;
+  std::deque<Step> steps_;  // The unfinished ones.
+  std::optional<JoinerLogReader> local_reader_;
+  ReplicaPhase phase_ = ReplicaPhase::kCopying;
 };
 
 }  // namespace chainps

@@ -11,9 +11,7 @@
 namespace chainps {
 
 bool Replica::is_needed(const RangeConfig& config, ServerId server) {
-  const auto was_joiner = [&](const EpochJoiners& epoch) { return contains_value(epoch.joiners, server); };
-  return config.has_member(server) || config.has_joiner(server) || config.find_standby(server) != nullptr ||
-         std::ranges::any_of(config.joiner_history, was_joiner);
+  return contains_value(config.list_referenced_servers(), server);
 }
 
 void Replica::adopt_config(const RangeConfig& config) {
@@ -34,6 +32,7 @@ std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {
   role_.reset();
   auto replica =
       std::make_unique<Replica>(server_, standby_ ? std::make_unique<RangeLog>(*standby_, part.id, part.arc) : nullptr);
+  if (standby_) server_.attach_store(*replica->standby_, part.arc, standby_->get_store());
   replica->config_.epoch = config_.epoch;
   return replica;
 }
@@ -46,6 +45,7 @@ bool Replica::separate_rows() {
 void Replica::end_role(bool keeps_log) {
   if (head_ != nullptr) std::exchange(head_, nullptr)->refuse_held_requests();
   if (role_ && keeps_log) standby_ = role_->release_log();
+  if (standby_ && standby_->get_store() != nullptr) standby_->get_store()->set_observer({});
 }
 
 void Replica::start_epoch(const RangeConfig& config) {
@@ -55,6 +55,7 @@ void Replica::start_epoch(const RangeConfig& config) {
       config.has_member(server_.id) || (standby != nullptr && standby->eviction_epoch > config_.epoch);
   end_role(keeps_log);
   CHAINPS_CHECK(standby_ || !keeps_log);
+  if (keeps_log) server_.attach_store(*standby_, config.arc);
   config_ = config;
   role_ = create_role();  // The old role holds its links until the new one has acquired them.
 }
@@ -69,10 +70,10 @@ std::unique_ptr<Role> Replica::create_role() {
     return std::make_unique<Joiner>(server_, config_, joiner_log_);
   }
   if (!config_.rebuild) return nullptr;
-  const auto& [target, sources] = *config_.rebuild;
-  if (target == server_.id) return std::make_unique<RebuildTarget>(server_, config_, sources, standby_, joiner_log_);
-  if (!contains_value(sources, server_.id)) return nullptr;
-  return std::make_unique<RebuildSource>(server_, config_, target, joiner_log_);
+  if (config_.rebuild->target == server_.id)
+    return std::make_unique<RebuildTarget>(server_, config_, standby_, joiner_log_);
+  if (!contains_value(config_.rebuild->sources, server_.id)) return nullptr;
+  return std::make_unique<RebuildSource>(server_, config_, joiner_log_);
 }
 
 std::vector<SessionRecord> Replica::sweep_fragments() {

@@ -44,7 +44,7 @@ class Replica {
   const ServerContext& server_;
   RangeConfig config_;
   std::unique_ptr<RangeLog> standby_;  // A complete replica that no role is using.
-  JoinerLog joiner_log_;
+  JoinerLog joiner_log_{server_};
   std::unique_ptr<Role> role_;
   Member* head_ = nullptr;
 };

@@ -20,6 +20,19 @@ struct ServerContext {
   LinkSet& links;
   ClientRegistry& clients;
   Timer& report_timer;  // Sends a heartbeat. Fire it when the managers wait for a new phase.
+  DataDirectory& directory;
+  /// Of all joiner logs in memory.
+  mutable size_t joiner_log_bytes = 0;
+  /// A ReplicaStore holds a copy while it compacts its file, so that only one does at a time.
+  std::shared_ptr<void> compaction_token = std::make_shared<char>();
+
+  [[nodiscard]] bool is_durable() const { return map.durability == Durability::kDisk; }
+
+  /// With durability = "disk", starts to keep the complete replica `log` on disk, unless it is kept already.
+  void attach_store(RangeLog& log, const Arc& arc, const ReplicaStore* whole = nullptr) const {
+    if (is_durable() && log.get_store() == nullptr)
+      log.set_store(std::make_unique<ReplicaStore>(*this, arc, log, whole));
+  }
 
   [[nodiscard]] std::shared_ptr<Link> acquire_link(const RangeConfig& range, ServerId peer,
                                                    LinkDirection direction) const {

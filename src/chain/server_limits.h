@@ -14,7 +14,7 @@ struct ServerLimits {
   size_t retained_bytes = 64 * kMiB;
   /// Per range: beyond it, only a worker's oldest pending push is admitted.
   size_t staged_bytes = 256 * kMiB;
-  /// Per range: a joiner whose log is this large stops echoing, until the map has no standby.
+  /// Per thread: beyond it, joiner logs spill to the data directory.
   size_t joiner_log_bytes = 2 * kGiB;
   /// Per connection: beyond it, pulls are answered with RETRY.
   size_t client_queue_bytes = 32 * kMiB;
@@ -22,6 +22,10 @@ struct ServerLimits {
   size_t copy_window_bytes = 3 * kMiB;
   /// The rows that one loop iteration examines to separate the halves of a split range.
   size_t separation_step_bytes = 256 * kKiB;
+  /// The row bytes that a snapshot appends to its file between two syncs.
+  size_t snapshot_step_bytes = kMiB;
+  /// Per range: a replica's file is compacted once it is this much larger than twice its snapshot.
+  size_t compaction_slack_bytes = 16 * kMiB;
   /// How long a tail batches acknowledgements. They only release memory upstream; no client waits for them.
   Duration acknowledge_delay = 1ms;
   /// Per range: the records of disconnected anonymous workers. Those beyond it expire after session_expiry_delay.

@@ -14,16 +14,17 @@ Status make_malformed_status(const Buffer& frame) {
 
 }  // namespace
 
-ServerNode::ServerNode(Transport& transport, MemorySource& memory, ServerNodeOptions options)
+ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& file_system, ServerNodeOptions options)
     : transport_(transport),
       options_(std::move(options)),
+      directory_(file_system, options_.data_directory, transport, map_, options_.info.id),
       links_(transport, *this, options_.info.id, options_.thread_index),
       clients_(transport, options_.limits.client_queue_bytes),
       managers_(transport, options_.manager_addresses, std::bind_front(&ServerNode::handle_manager_frame, this)),
       tick_timer_(transport, [this] { handle_tick(); }),
       last_tick_time_(transport.get_time()),
-      context_{options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, links_, clients_,
-               tick_timer_} {
+      context_{options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, links_,
+               clients_,         tick_timer_,           directory_} {
   tick_timer_.fire_within(0s);
 }
 
@@ -114,10 +115,19 @@ void ServerNode::handle_link_frame(Link& link, Buffer frame) {
   }
 }
 
+Status ServerNode::validate_map(const ClusterMap& map) const {
+  if ((map.durability == Durability::kDisk) != (options_.info.disk_id != DiskId{})) {
+    return make_status(StatusCode::kConflict,
+                       "the cluster was created with durability '{}', but the cluster file differs",
+                       kDurabilityNames.at(map.durability == Durability::kDisk));
+  }
+  return validate_successor_map(map_, map);
+}
+
 void ServerNode::adopt_map(const Buffer& frame) {
   auto update = decode_message<MapUpdate>(frame);
   if (!update || update->map.version <= map_.version) return;
-  if (const Status status = validate_successor_map(map_, update->map); !status.is_ok()) {
+  if (const Status status = validate_map(update->map); !status.is_ok()) {
     if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
       write_log("refused cluster map version {}: {}", update->map.version, status.message);
     }
@@ -130,6 +140,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   replicas_.adopt_map();
   for (const ConnectionId subscriber : std::exchange(map_subscribers_, {}))
     transport_.send_frame(subscriber, map_frame_);
+  directory_.remove_obsolete_inherited_files();
   tick_timer_.fire_within(0s);
 }
 
@@ -139,6 +150,7 @@ void ServerNode::handle_tick() {
   tick_timer_.fire_within(kHeartbeatInterval);
   links_.handle_tick(std::max<Duration>(pause, 0s));
   replicas_.handle_tick();
+  directory_.remove_released_files();
 
   ServerHeartbeat heartbeat = build_heartbeat();
   if (now - last_sweep_time_ >= kSweepInterval) {
@@ -158,7 +170,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .memory_limit_bytes = context_.memory.get_limit_bytes(),
           .replicas = replicas_.build_reports(),
           .links = links_.build_reports(),
-          .registry = registry_.get_version()};
+          .registry = registry_.get_version(),
+          .write_error = directory_.get_write_error()};
 }
 
 }  // namespace chainps

@@ -14,13 +14,14 @@ struct ServerNodeOptions {
   uint32_t thread_index = 0;
   std::vector<std::string> manager_addresses;
   ServerLimits limits;
+  DataDirectoryOptions data_directory;
 };
 
 /// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,
 /// reports to the managers and dispatches frames. The threads of a server share only `memory`.
 class ServerNode final : public ConnectionHandler, private LinkObserver {
  public:
-  ServerNode(Transport& transport, MemorySource& memory, ServerNodeOptions options);
+  ServerNode(Transport& transport, MemorySource& memory, FileSystem& file_system, ServerNodeOptions options);
 
   void handle_frame(ConnectionId connection, Buffer frame) override;
   void handle_close(ConnectionId connection, CloseReason reason) override;
@@ -39,6 +40,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   Status handle_client_frame(ConnectionId connection, Buffer frame);
   void handle_manager_frame(ConnectionId connection, const Buffer& frame);
   void answer_map_request(ConnectionId connection, const MapRequest& request);
+  [[nodiscard]] Status validate_map(const ClusterMap& map) const;
   void adopt_map(const Buffer& frame);
   void handle_tick();
 
@@ -49,6 +51,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   std::set<ConnectionId> map_subscribers_;  // Clients that wait for the next map.
   MapVersion refused_map_version_ = 0;
   Registry registry_;
+  DataDirectory directory_;
   LinkSet links_;
   ClientRegistry clients_;
   ManagerConnections managers_;

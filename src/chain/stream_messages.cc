@@ -20,4 +20,36 @@ Buffer build_chunk_message(const RangeEpoch& messages, const RowChunk& chunk, ui
   return message;
 }
 
+bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_ptr<RangeLog>& log) {
+  static_assert(offsetof(RequestHeader, index) == offsetof(ChainHeader, index));
+  const auto& header = get_header<ChainHeader>(frame);
+  if (header.frame.type == FrameType::kStreamBegin) {
+    const auto snapshot = decode_value<RangeSnapshot>(get_chain_body(frame).get_bytes());
+    if (!snapshot) return false;
+    log = std::make_unique<RangeLog>(memory, header.index, *snapshot);
+    log->get_state().tables.set_missing_rows(MissingRows::kSkip);
+  }
+  if (!log) return false;
+  RangeState& state = log->get_state();
+  switch (header.frame.type) {
+    case FrameType::kRequest:
+      return log->try_append(frame) || header.index <= log->get_last_index();
+    case FrameType::kStreamApply:
+      log->apply_entries(header.index, [](const Buffer&, const Outcome&) {});
+      return header.index <= log->get_applied_index();
+    case FrameType::kStreamFragment:
+      state.sessions.restore_fragment(get_chain_body(frame));
+      break;
+    case FrameType::kStreamChunk:
+      state.tables.import_records(header.table, get_chain_body(frame).get_bytes());
+      break;
+    case FrameType::kStreamEnd:
+      state.tables.set_missing_rows(MissingRows::kCreate);
+      break;
+    default:
+      break;
+  }
+  return true;
+}
+
 }  // namespace chainps

@@ -12,4 +12,8 @@ namespace chainps {
 std::vector<Buffer> build_snapshot_messages(const RangeEpoch& messages, const RangeLog& log);
 Buffer build_chunk_message(const RangeEpoch& messages, const RowChunk& chunk, uint64_t chunk_number = 0);
 
+/// Applies one message or entry of a stream to the copy `log`, which kStreamBegin creates.
+/// Returns false if earlier frames are missing.
+[[nodiscard]] bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_ptr<RangeLog>& log);
+
 }  // namespace chainps

@@ -86,6 +86,7 @@ void add_init_command(CLI::App& app) {
       ->required();
   add_ring_options(command, cluster.server_count, cluster.range_count, cluster.replica_count);
   add_encryption_option(command, cluster.encryption);
+  add_durability_option(command, cluster.durability);
   CLI::Option* etcd =
       command.add_option("--etcd", cluster.etcd_endpoints, "Use this etcd, instead of one that the managers run")
           ->type_name("URL,...")

@@ -58,6 +58,10 @@ void add_server_command(CLI::App& app) {
   command.add_option("--name", options.name, "Name in status and logs (default: the advertised address)");
   command.add_option("--failure-domain", options.failure_domain,
                      "Label, such as a rack, that a range's replicas avoid sharing (default: the advertised host)");
+  command
+      .add_option("--data-dir", options.data_directory,
+                  "Directory for this server's files (default: servers/NAME beside the cluster file)")
+      ->type_name("DIR");
   command.add_flag("--spare", options.is_spare, "Stay idle until a server fails");
   add_server_resource_options(command, options.thread_count, options.memory_limit_bytes);
 }

@@ -3,6 +3,20 @@
 #include "membership/manager_settings.h"
 
 namespace chainps {
+namespace {
+
+/// `mode_names` has the name of each enumerator of `Mode`, in order.
+template <class Mode>
+void add_mode_option(CLI::App& command, const std::string& name, Mode& mode,
+                     std::span<const std::string_view> mode_names, const std::string& description) {
+  const std::vector<std::string> names(mode_names.begin(), mode_names.end());
+  const auto set_mode = [&mode, names](const std::string& value) {
+    mode = static_cast<Mode>(std::ranges::find(names, value) - names.begin());
+  };
+  command.add_option_function<std::string>(name, set_mode, description)->check(CLI::IsMember(names))->type_name("MODE");
+}
+
+}  // namespace
 
 constexpr uint32_t kMaxThreadCount = 256;
 constexpr uint32_t kMaxReplicaCount = 3;
@@ -47,15 +61,13 @@ void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint
 }
 
 void add_encryption_option(CLI::App& command, Encryption& encryption) {
-  const std::vector<std::string> names(kEncryptionNames.begin(), kEncryptionNames.end());
-  const auto set_encryption = [&encryption, names](const std::string& name) {
-    encryption = static_cast<Encryption>(std::ranges::find(names, name) - names.begin());
-  };
-  command
-      .add_option_function<std::string>("--encryption", set_encryption,
-                                        "Which connections use TLS (default: remote, those that leave the machine)")
-      ->check(CLI::IsMember(names))
-      ->type_name("MODE");
+  add_mode_option(command, "--encryption", encryption, kEncryptionNames,
+                  "Which connections use TLS (default: remote, those that leave the machine)");
+}
+
+void add_durability_option(CLI::App& command, Durability& durability) {
+  add_mode_option(command, "--durability", durability, kDurabilityNames,
+                  "With disk, acknowledged pushes survive a power loss of all machines (default: memory)");
 }
 
 CLI::App& add_cluster_command(CLI::App& app, const std::string& name, const std::string& description,

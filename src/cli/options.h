@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/time.h"
-#include "net/credentials.h"
+#include "net/cluster_file.h"
 
 // Options that several subcommands share. Each variable must outlive `command`.
 namespace chainps {
@@ -21,6 +21,7 @@ void add_ring_options(CLI::App& command, uint32_t& server_count, uint32_t& range
 /// Adds --threads and --memory-limit.
 void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint64_t& memory_limit_bytes);
 void add_encryption_option(CLI::App& command, Encryption& encryption);
+void add_durability_option(CLI::App& command, Durability& durability);
 
 struct ClusterArguments {
   std::string cluster_file;

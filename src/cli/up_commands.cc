@@ -83,6 +83,7 @@ void add_up_commands(CLI::App& app) {
   add_count_option(up, "--spares", options.spare_count, 0, kMaxSpareCount, "Idle servers that replace failed ones");
   add_server_resource_options(up, options.thread_count, options.memory_limit_bytes);
   add_encryption_option(up, options.encryption);
+  add_durability_option(up, options.durability);
   up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");
   up.add_flag_callback(
         "--stop-with-parent", [] { prctl(PR_SET_PDEATHSIG, SIGTERM); },

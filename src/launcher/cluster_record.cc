@@ -14,8 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessId, pid, start_ticks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, arguments, log_file, cpus)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, spec, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalClusterOptions, server_count, spare_count, range_count, replica_count,
-                                   thread_count, memory_limit_bytes, encryption, server_cpus, server_arguments,
-                                   executable, is_detached, is_owner_dedicated)
+                                   thread_count, memory_limit_bytes, encryption, durability, server_cpus,
+                                   server_arguments, executable, is_detached, is_owner_dedicated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, options, owner, nodes)
 
 constexpr const char* kRecordFileName = "processes.json";

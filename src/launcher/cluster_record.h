@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "launcher/process.h"
-#include "net/credentials.h"
+#include "net/cluster_file.h"
 #include "net/file.h"
 
 namespace chainps {
@@ -20,6 +20,7 @@ struct LocalClusterOptions {
   uint32_t thread_count = 0;        // Per server. 0: by the machine's cores.
   uint64_t memory_limit_bytes = 0;  // Per server. 0: the servers share one server's default equally.
   Encryption encryption = Encryption::kRemote;
+  Durability durability = Durability::kMemory;
   /// If not empty, servers and spares are pinned to `thread_count` of these CPUs each, taken in turn.
   std::vector<int> server_cpus;
   std::vector<std::string> server_arguments;  // Appended to each `chainps server` command.

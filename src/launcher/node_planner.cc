@@ -21,6 +21,7 @@ std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& opti
   for (EtcdAddresses& member : members) member = {reserve_address(), reserve_address()};
   create_directory(data_directory_ / kLogDirectoryName);
   ClusterFile cluster{.encryption = options.encryption,
+                      .durability = options.durability,
                       .server_count = options.server_count,
                       .range_count = options.range_count,
                       .replica_count = options.replica_count};

@@ -28,6 +28,14 @@ bool needs_decision(const ReplicaReport& report) {
          report.phase == ReplicaPhase::kRebuildFailed || report.phase == ReplicaPhase::kSourceCrashed;
 }
 
+std::optional<ServerFailure> find_write_failure(const ServerView& server) {
+  for (const ThreadView& thread : server.threads) {
+    if (!server.is_available() || thread.heartbeat.write_error.empty()) continue;
+    return ServerFailure{server.info.id, ServerState::kEvicted, thread.heartbeat.write_error};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 FailureDetector::FailureDetector(Duration failure_timeout, TimePoint now)
@@ -195,6 +203,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       }
     } else if (is_current) {
       if (const auto failure = find_silent_failure(server, now)) observations.failures.push_back(*failure);
+      if (const auto failure = find_write_failure(server)) observations.failures.push_back(*failure);
       if (is_candidate(server, now)) observations.candidates.push_back(server.info);
     }
   }

@@ -8,12 +8,13 @@
 
 namespace chainps {
 
-/// The counts are used only to bootstrap a new cluster.
+/// The counts and the durability are used only to bootstrap a new cluster.
 struct ManagerSettings {
   uint32_t server_count = 0;  // The cluster starts once this many servers other than spares have registered.
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
   Duration failure_timeout = 500ms;  // The silence after which a witness suspects a server.
+  Durability durability = Durability::kMemory;
 };
 
 /// Returns kInvalidArgument, naming the setting and its value, unless a cluster can start with `settings`.

@@ -20,6 +20,7 @@ std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& serv
   if (addresses.size() < servers.size()) return std::nullopt;
   if (std::ranges::count(servers, false, &ServerInfo::starts_as_spare) < settings.server_count) return std::nullopt;
   MapDecision decision{create_initial_map(servers, settings.range_count, settings.replica_count)};
+  decision.map.durability = settings.durability;
   decision.reasons.push_back(fmt::format("created {} ranges with {} replicas on {} servers", settings.range_count,
                                          settings.replica_count, decision.map.ring.size()));
   return decision;

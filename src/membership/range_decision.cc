@@ -5,30 +5,20 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "membership/rebuild_decision.h"
 #include "ring/placement.h"
 
 namespace chainps {
 namespace {
 
-/// Returns a rebuild of `standby` from a usable joiner of each serving epoch since its eviction, if there is one.
-template <class Predicate>
-std::optional<Rebuild> plan_rebuild(const RangeConfig& range, const Standby& standby, const Predicate& is_usable) {
-  if (!is_usable(standby.server)) return std::nullopt;
-  Rebuild rebuild{.target = standby.server};
-  for (const auto& [epoch, joiners] : range.joiner_history) {
-    if (epoch < standby.eviction_epoch || std::ranges::find_first_of(joiners, rebuild.sources) != joiners.end())
-      continue;
-    const auto source = std::ranges::find_if(joiners, is_usable);
-    if (source == joiners.end()) return std::nullopt;
-    rebuild.sources.push_back(*source);
-  }
-  return rebuild;
-}
-
 class RangePlanner {
  public:
   RangePlanner(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports, const MoveBudget& budget)
-      : map_(map), current_(range), reports_(reports), budget_(budget), target_(get_target_chain(map, range.owner)) {}
+      : map_(map),
+        current_(record_rebuild_failures(map, range, reports)),
+        reports_(reports),
+        budget_(budget),
+        target_(get_target_chain(map, range.owner)) {}
 
   [[nodiscard]] RangeDecision make_decision() const {
     RangeConfig survivors = select_survivors();
@@ -119,7 +109,8 @@ class RangePlanner {
     const size_t participant_count = failed.size();
     std::erase_if(failed, [&](ServerId server) { return map_.is_available(server); });
     if (!failed.empty()) return fmt::format("{} failed", map_.format_names(failed));
-    if (has_reported(current_.members.back(), ReplicaPhase::kStreamBroken)) return "a copy stream broke";
+    const auto is_stream_broken = [&](ServerId server) { return has_reported(server, ReplicaPhase::kStreamBroken); };
+    if (std::ranges::any_of(current_.list_participants(), is_stream_broken)) return "a copy stream broke";
     if (participant_count < map_.replica_count && next.members.size() + next.joiners.size() > participant_count) {
       return "a server became available";
     }
@@ -139,62 +130,49 @@ class RangePlanner {
   }
 
   [[nodiscard]] std::optional<RangeDecision> plan_rebuild_epoch() const {
-    const auto is_available = [&](ServerId server) { return map_.is_available(server); };
-    const auto& running = current_.rebuild;
-    const bool has_failed = running && has_reported(running->target, ReplicaPhase::kRebuildFailed);
-    if (running && !has_failed && is_available(running->target) &&
-        std::ranges::all_of(running->sources, is_available)) {
-      return std::nullopt;
-    }
+    if (is_rebuild_running(map_, current_)) return std::nullopt;
     RangeConfig next = current_;
     next.members.clear();
     next.joiners.clear();
     record_standbys(next);
-    // The latest standby needs the fewest entries. If the logs do not suffice for it, they suffice for no earlier one.
-    for (auto standby = next.standbys.rbegin(); standby != next.standbys.rend(); ++standby) {
-      if (has_failed && standby->server == running->target) break;
-      next.rebuild = plan_rebuild(next, *standby, is_available);
-      if (next.rebuild) {
-        record_probe("manager_plans_rebuild");
-        return RangeDecision{std::move(next), "no member is reachable"};
-      }
-    }
-    return std::nullopt;
+    next.rebuild = plan_rebuild(map_, next);
+    if (!next.rebuild) return std::nullopt;
+    record_probe("manager_plans_rebuild");
+    return RangeDecision{std::move(next), "no member is reachable"};
+  }
+
+  [[nodiscard]] bool has_lost_data(ServerId server) const {
+    return map_.has_crashed(server) && map_.durability == Durability::kMemory;
   }
 
   /// Drops the standbys and past joiners that no rebuild can use, and counts each crashed server as it is dropped.
   void prune_repair_state(RangeConfig& next) const {
     const bool is_repaired = next.members.size() >= map_.replica_count;
-    std::erase_if(next.standbys,
-                  [&](const Standby& standby) { return is_repaired || map_.has_crashed(standby.server); });
+    std::erase_if(next.standbys, [&](const Standby& standby) { return is_repaired || has_lost_data(standby.server); });
     std::erase_if(next.joiner_history, [&](const EpochJoiners& entry) {
       return next.standbys.empty() || entry.epoch < next.standbys.front().eviction_epoch;
     });
     for (EpochJoiners& entry : next.joiner_history) {
-      std::erase_if(entry.joiners, [&](ServerId joiner) { return map_.has_crashed(joiner); });
+      std::erase_if(entry.joiners, [&](ServerId joiner) { return has_lost_data(joiner); });
     }
     next.crash_count =
         is_repaired ? 0 : current_.crash_count + count_crashed_servers(current_) - count_crashed_servers(next);
   }
 
   [[nodiscard]] bool is_lost(const RangeConfig& range) const {
-    const auto may_be_alive = [&](ServerId server) { return !map_.has_crashed(server); };
     // The end of a copy, or the report of it, may still be in flight, and workers treat a loss as final.
     const auto may_be_complete = [&](ServerId server) {
-      return may_be_alive(server) && !has_reported(server, ReplicaPhase::kSourceCrashed) &&
+      return !map_.has_crashed(server) && !has_reported(server, ReplicaPhase::kSourceCrashed) &&
              !has_reported(server, ReplicaPhase::kRebuildFailed);
     };
-    const auto may_be_rebuilt = [&](const Standby& standby) {
-      return plan_rebuild(range, standby, may_be_alive).has_value();
-    };
     if (range.is_lost && range.epoch == current_.epoch) return true;
-    return std::ranges::none_of(range.members, may_be_alive) && std::ranges::none_of(range.joiners, may_be_complete) &&
-           !(range.rebuild && may_be_complete(range.rebuild->target)) &&
-           std::ranges::none_of(range.standbys, may_be_rebuilt);
+    return std::ranges::all_of(range.members, std::bind_front(&RangePlanner::has_lost_data, this)) &&
+           std::ranges::none_of(range.joiners, may_be_complete) &&
+           !(range.rebuild && may_be_complete(range.rebuild->target)) && !may_be_rebuilt(map_, range);
   }
 
   const ClusterMap& map_;
-  const RangeConfig& current_;
+  RangeConfig current_;
   const PhaseReports& reports_;
   const MoveBudget& budget_;
   std::vector<ServerId> target_;

@@ -26,6 +26,7 @@ constexpr std::array kPathKeys = {
     std::pair{"etcd_certificate_file", &ClusterFile::etcd_certificate_file},
     std::pair{"etcd_key_file", &ClusterFile::etcd_key_file},
     std::pair{"secret_file", &ClusterFile::secret_file},
+    std::pair{"servers_directory", &ClusterFile::servers_directory},
 };
 
 Path get_directory(const Path& path) { return std::filesystem::absolute(path).parent_path(); }
@@ -66,6 +67,7 @@ ClusterFile ClusterFile::read(const Path& path) {
   for (const auto& [key, member] : kCountKeys)
     cluster.*member = reader.read_integer(key, 1, UINT32_MAX, cluster.*member);
   cluster.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, cluster.encryption);
+  cluster.durability = reader.read_enum<Durability>("durability", kDurabilityNames, cluster.durability);
   for (const auto& [key, member] : kPathKeys) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
     cluster.*member = value.empty() ? Path() : get_directory(path) / value;
@@ -86,6 +88,7 @@ void ClusterFile::write(const Path& path) const {
                     {"etcd_endpoints", make_array(etcd_endpoints)},
                     {"etcd_peers", make_array(etcd_peers)},
                     {"etcd_prefix", etcd_prefix},
+                    {"durability", kDurabilityNames.at(to_underlying(durability))},
                     {"encryption", kEncryptionNames.at(static_cast<size_t>(encryption))}};
   for (const auto& [key, member] : kPathKeys) {
     if (!(this->*member).empty()) table.insert(key, make_relative_if_inside(this->*member, directory).native());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "net/credentials.h"
+#include "ring/cluster_map.h"
 
 namespace chainps {
 
@@ -21,6 +22,8 @@ struct ClusterFile {
   std::filesystem::path etcd_key_file;
   std::filesystem::path secret_file = "cluster.secret";
   Encryption encryption = Encryption::kRemote;
+  Durability durability = Durability::kMemory;
+  std::filesystem::path servers_directory = "servers";  // The parent of each server's default data directory.
   // The size at which a new cluster starts.
   uint32_t server_count = 3;
   uint32_t range_count = 64;

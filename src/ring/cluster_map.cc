@@ -21,6 +21,10 @@ Status validate_range(const ClusterMap& map, const RangeConfig& range) {
   if (std::ranges::adjacent_find(participants) != participants.end()) {
     return make_status(StatusCode::kInvalidArgument, "range {} has a duplicate participant", to_underlying(range.id));
   }
+  if (range.rebuild && !map.has_crashed(range.rebuild->target) &&
+      range.find_standby(range.rebuild->standby) == nullptr) {
+    return make_status(StatusCode::kInvalidArgument, "range {} rebuilds an unknown standby", to_underlying(range.id));
+  }
   if (range.members.empty() && !range.joiners.empty()) {
     return make_status(StatusCode::kInvalidArgument, "range {} has joiners but no member", to_underlying(range.id));
   }
@@ -126,6 +130,12 @@ size_t ClusterMap::count_held_ranges(ServerId server) const {
 bool ClusterMap::is_stable(const RangeConfig& range) const {
   return range.members.size() == replica_count && range.joiners.empty() && range.standbys.empty() &&
          std::ranges::all_of(range.members, [this](ServerId member) { return is_available(member); });
+}
+
+bool ClusterMap::holds_data(ServerId holder, ServerId server) const {
+  if (has_crashed(holder)) return false;
+  return holder == server || (durability == Durability::kDisk && has_crashed(server) &&
+                              find_server(holder)->info.disk_id == find_server(server)->info.disk_id);
 }
 
 std::string ClusterMap::format_names(const std::vector<ServerId>& ids) const {

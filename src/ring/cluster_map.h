@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -12,6 +14,16 @@
 namespace chainps {
 
 inline constexpr uint32_t kMaxRangeCount = 4096;
+
+enum class Durability : uint8_t {
+  kMemory,
+  // Acknowledged pushes survive a power loss of every machine. Off by default, because each request then waits for a
+  // sync, and each push is written to three disks. Use it when the training since the last checkpoint cannot be
+  // repeated. See journal/disk-durability.md.
+  kDisk,
+};
+
+inline constexpr std::array<std::string_view, 2> kDurabilityNames = {"memory", "disk"};
 
 /// What a server process states about itself. Constant for the life of the process.
 struct ServerInfo {
@@ -23,6 +35,7 @@ struct ServerInfo {
   uint32_t pid = 0;
   uint32_t thread_count = 1;
   bool starts_as_spare = false;
+  DiskId disk_id{};  // 0 unless the durability is kDisk.
 
   bool operator==(const ServerInfo&) const = default;
 };
@@ -65,12 +78,21 @@ struct EpochJoiners {
   bool operator==(const EpochJoiners&) const = default;
 };
 
-/// In a rebuild epoch, the standby `target` merges the joiner logs of `sources` into its replica.
+/// In a rebuild epoch, `target` merges the joiner logs that `sources` hold into the replica of `standby`.
 struct Rebuild {
   ServerId target{};
   std::vector<ServerId> sources;
+  ServerId standby{};  // `target`, or a crashed server whose files it has inherited.
 
   bool operator==(const Rebuild&) const = default;
+};
+
+/// What one server contributes to a rebuild: the replica of `standby` or, without one, its joiner logs.
+struct RebuildInput {
+  ServerId holder{};
+  std::optional<ServerId> standby;
+
+  bool operator==(const RebuildInput&) const = default;
 };
 
 /// One range in one epoch. A change of arc, members, joiners or rebuild, or a new standby, needs a new epoch.
@@ -87,6 +109,7 @@ struct RangeConfig {
   std::optional<Rebuild> rebuild;
   bool is_lost = false;
   uint32_t crash_count = 0;  // Confirmed crashes among its participants since it last had replica_count members.
+  std::vector<RebuildInput> failed_inputs;  // No further rebuild uses these.
 
   [[nodiscard]] bool has_member(ServerId server) const;
   [[nodiscard]] bool has_joiner(ServerId server) const;
@@ -111,6 +134,7 @@ struct ClusterMap {
   /// The servers in clockwise order. A dead one keeps its position and its tokens until another takes them over.
   std::vector<ServerId> ring;
   bool is_balance_pending = false;  // The shares are uneven until a range can be split.
+  Durability durability = Durability::kMemory;
 
   [[nodiscard]] const ServerRecord* find_server(ServerId server) const;
   [[nodiscard]] ServerRecord* find_server(ServerId server);
@@ -122,6 +146,8 @@ struct ClusterMap {
   [[nodiscard]] size_t count_held_ranges(ServerId server) const;
   /// Returns whether `range` has replica_count available members, and no joiner or standby.
   [[nodiscard]] bool is_stable(const RangeConfig& range) const;
+  /// Whether `holder` may be alive, and either is `server` or has the data directory that `server` had when it crashed.
+  [[nodiscard]] bool holds_data(ServerId holder, ServerId server) const;
   /// Returns the names of `ids`, separated by commas.
   [[nodiscard]] std::string format_names(const std::vector<ServerId>& ids) const;
   [[nodiscard]] const RangeConfig* find_range(RangeId range) const;

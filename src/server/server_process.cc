@@ -10,6 +10,8 @@
 #include "chain/server_node.h"
 #include "net/address.h"
 #include "net/listener.h"
+#include "net/threaded_file_system.h"
+#include "server/data_directory_lock.h"
 #include "server/default_resources.h"
 #include "server/page_pool.h"
 
@@ -49,11 +51,19 @@ ServerInfo describe_server(const ServerOptions& options, const Listener& listene
           .starts_as_spare = options.is_spare};
 }
 
+std::filesystem::path choose_data_directory(const ServerOptions& options, std::string name) {
+  if (!options.data_directory.empty()) return options.data_directory;
+  std::ranges::replace(name, '/', '_');
+  if (name.starts_with('.')) name.front() = '_';
+  return options.cluster.servers_directory / name;
+}
+
 struct ServerThread {
   ServerThread(const Credentials& credentials, MemorySource& memory, ServerNodeOptions options)
-      : loop(credentials), node(loop, memory, std::move(options)) {}
+      : loop(credentials), node(loop, memory, data_files, std::move(options)) {}
 
   EventLoop loop;
+  ThreadedFileSystem data_files{loop};
   ServerNode node;
   LoopThread thread{loop};
 };
@@ -64,12 +74,15 @@ class ServerProcess::State {
  public:
   State(const ServerOptions& options, const Credentials& credentials)
       : memory_(choose_memory_limit(options)), listener_(options.listen_address, credentials) {
-    const ServerInfo info = describe_server(options, listener_);
+    ServerInfo info = describe_server(options, listener_);
+    directory_.emplace(choose_data_directory(options, info.name), options.cluster.durability);
+    info.disk_id = directory_->get_disk_id();
     id_ = info.id;
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
-      ServerThread& thread =
-          threads_.emplace_back(credentials, memory_, ServerNodeOptions{info, index, options.cluster.managers});
+      ServerThread& thread = threads_.emplace_back(
+          credentials, memory_,
+          ServerNodeOptions{info, index, options.cluster.managers, {}, directory_->get_options()});
       targets.push_back({&thread.loop, &thread.node});
     }
     listener_.start(std::move(targets));
@@ -81,6 +94,7 @@ class ServerProcess::State {
  private:
   ServerId id_{};
   PagePool memory_;
+  std::optional<DataDirectoryLock> directory_;
   std::list<ServerThread> threads_;
   Listener listener_;
 };

@@ -19,6 +19,7 @@ struct ServerOptions {
   uint32_t thread_count = 0;       // 0: by the machine's cores.
   size_t memory_limit_bytes = 0;   // Of rows and indexes. 0: 80% of the machine's memory.
   bool is_spare = false;
+  std::string data_directory;  // Empty: the name, under the cluster's servers_directory.
 };
 
 /// Runs a server on background threads until it is destroyed. The managers need not be up yet.

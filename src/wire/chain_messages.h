@@ -29,6 +29,7 @@ struct LinkPing {
 ///     Type               Sent to         index                  body
 ///     kLogOffer          predecessor     last entry
 ///     kSync              successor       last entry
+///     kDurable           successor       last entry that the sender and all members before it have synced
 ///     kAcknowledge       predecessor     last applied entry
 ///     kRelayedReply      predecessor                            a kReply frame
 ///     kStreamBegin       joiner          last applied entry     RangeSnapshot
@@ -37,8 +38,8 @@ struct LinkPing {
 ///     kStreamApply       joiner          last applied entry
 ///     kStreamEnd         joiner
 ///     kStreamEcho        tail            last entry             the last chunk number
-///     kJoinerLogRequest  rebuild source  segment number
-///     kJoinerLogBatch    rebuild target  next segment number    kRequest frames; empty after the last segment
+///     kJoinerLogRequest  rebuild source  0: first batch; 1: next
+///     kJoinerLogBatch    rebuild target                         kRequest and kStreamApply frames; empty at the end
 struct ChainHeader {
   FrameHeader frame;
   RangeId range{};

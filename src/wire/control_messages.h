@@ -61,8 +61,8 @@ enum class ReplicaPhase : uint32_t {
   kServing,        // A member.
   kCopying,        // A joiner, or the target of a rebuild.
   kCaughtUp,       // A joiner or rebuild target that may become a member of the next epoch.
-  kStreamBroken,   // A tail that lost a joiner's stream. Only a new epoch resumes the range.
-  kRebuildFailed,  // A rebuild target whose sources do not cover its log.
+  kStreamBroken,   // A tail that lost a joiner's stream, or a joiner that cannot log it. Needs a new epoch.
+  kRebuildFailed,  // A rebuild target or source whose data is incomplete or unreadable.
   kSourceCrashed,  // A joiner or rebuild target that will never catch up in this epoch, whatever is still in flight.
 };
 
@@ -99,6 +99,7 @@ struct ServerHeartbeat {
   std::vector<WorkerId> abandoned_workers;  // Have staged fragments, and a disconnected or silent owner.
   std::vector<WorkerId> expired_workers;    // Anonymous and long disconnected: their records should be deleted.
   RegistryVersion registry;                 // Of the copy that thread 0 keeps.
+  std::string write_error;                  // Not empty if a write to the data directory has just failed.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

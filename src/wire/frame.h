@@ -45,6 +45,10 @@ enum class FrameType : uint32_t {
   kStreamEcho,
   kJoinerLogRequest,
   kJoinerLogBatch,
+  kDurable,
+
+  // chain/log_writer.h
+  kSyncMarker = 88,
 
   // wire/manager_messages.h
   kOpenSessionRequest = 96,

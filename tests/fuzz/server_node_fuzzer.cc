@@ -13,6 +13,20 @@ namespace {
 constexpr ClientId kClient{1};
 constexpr uint32_t kDim = 3;
 
+/// No client request may make a member with the default durability use its disk.
+struct ForbiddenFileSystem final : FileSystem {
+  using ListCallback = std::function<void(const Status&, std::vector<std::string>)>;
+
+  std::unique_ptr<OutputFile> create_file(const std::string& /*path*/) override { std::abort(); }
+  std::unique_ptr<InputFile> open_file(const std::string& /*path*/) override { std::abort(); }
+  void replace_file(const std::string& /*path*/, Buffer /*content*/,
+                    std::function<void(const Status&)> /*callback*/) override {
+    std::abort();
+  }
+  void remove_file(const std::string& /*path*/) override { std::abort(); }
+  void list_directory(const std::string& /*path*/, ListCallback /*callback*/) override { std::abort(); }
+};
+
 const ClusterMap& get_map() {
   static const ClusterMap map = [] {
     ClusterMap initial_map = create_initial_map(make_servers(1), 1, 1);
@@ -56,7 +70,8 @@ class Server {
  private:
   FakeTransport transport_;
   HeapMemory memory_{16 * kMiB};
-  ServerNode node_{transport_, memory_, {.info = make_server(1), .manager_addresses = {"manager"}}};
+  ForbiddenFileSystem file_system_;
+  ServerNode node_{transport_, memory_, file_system_, {.info = make_server(1), .manager_addresses = {"manager"}}};
   ConnectionId connection_{};
 };
 

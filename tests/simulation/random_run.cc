@@ -22,7 +22,10 @@ ClusterOptions draw_cluster_options(Random& random) {
   limits.acknowledge_delay = random.draw_choice({0ms, 1ms, 1ms, 30ms});
   if (random.draw_boolean(10)) limits.retained_bytes = kKiB;
   if (random.draw_boolean(10)) limits.staged_bytes = 1;
-  if (random.draw_boolean(10)) limits.joiner_log_bytes = 2 * kKiB;
+  if (random.draw_boolean(30)) limits.joiner_log_bytes = random.draw_choice<size_t>({0, 2 * kKiB});
+  if (random.draw_boolean(20)) options.durability = Durability::kDisk;
+  limits.snapshot_step_bytes = random.draw_choice<size_t>({1, kKiB, kMiB});
+  limits.compaction_slack_bytes = random.draw_choice<size_t>({0, 0, kMiB});
   if (random.draw_boolean(10)) limits.client_queue_bytes = kKiB;
   if (random.draw_boolean(20)) {
     options.counter_origin = uint64_t{1} << random.draw_integer(31, 32);
@@ -54,6 +57,7 @@ SimulationOptions draw_options(Random random) {
   if (options.checks_latency) {
     options.cluster.server_count = random.draw_integer(5, 6);
     options.cluster.replica_count = 3;
+    options.cluster.durability = Durability::kMemory;
     options.cluster.failure_timeout = ManagerSettings{}.failure_timeout;
     options.cluster.limits = {.copy_window_bytes = options.cluster.limits.copy_window_bytes};
   }
@@ -63,7 +67,7 @@ SimulationOptions draw_options(Random random) {
 std::vector<Fault> list_faults() {
   std::vector<Fault> faults;
   for (const auto& group : {list_server_faults(), list_process_faults(), list_network_faults(), list_worker_faults(),
-                            list_control_plane_faults(), list_resize_faults()}) {
+                            list_control_plane_faults(), list_resize_faults(), list_disk_faults()}) {
     faults.insert(faults.end(), group.begin(), group.end());
   }
   return faults;

@@ -15,11 +15,14 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "ambiguous_store_call",
                             "broken_stream",
                             "commit_spans_entries",
+                            "compaction",
                             "duplicate_fragment",
                             "entry_from_successor",
                             "fenced_worker",
                             "head_retry",
+                            "incomplete_snapshot",
                             "joiner_failure",
+                            "joiner_log_file_read",
                             "manager_writes_map_back",
                             "owner_number_replaced",
                             "planned_move",
@@ -30,10 +33,13 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "recovery_dropped_push",
                             "recovery_preempted",
                             "relayed_reply",
+                            "replica_loaded",
                             "request_divided_after_split",
                             "row_created_during_copy",
                             "split",
-                            "unavailable_range"}) {
+                            "torn_file_end",
+                            "unavailable_range",
+                            "write_error"}) {
     EXPECT_TRUE(result.probe_seed_counts.contains(probe)) << "no seed reached " << probe;
   }
 }
@@ -59,7 +65,8 @@ INSTANTIATE_TEST_SUITE_P(Protocol, SeededBug,
                                          "stale_caught_up_report", "copy_without_sessions", "copy_without_fragments",
                                          "no_duplicate_check", "no_ballot_check", "no_joiner_log",
                                          "rebuild_keeps_stale_entry", "recovery_drops_staged_push", "partial_resolve",
-                                         "two_participants", "refusal_confirms_crash", "lose_update", "double_update"),
+                                         "two_participants", "refusal_confirms_crash", "no_sync", "only_tail_syncs",
+                                         "lose_update", "double_update"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "checkers/checkers.h"
 #include "cluster/descriptions.h"
+#include "cluster/power.h"
 #include "wire/codec.h"
 #include "workload/row_encoding.h"
 
@@ -119,17 +120,21 @@ void Simulation::end_faults() {
   write_trace("all faults end");
   network.remove_all_rules();
   for (VirtualProcess* process : network.list_processes()) process->end_faults();
-  for (SimulatedServer* server : cluster.list_live_servers()) server->memory.set_limit_bytes(SIZE_MAX);
+  for (SimulatedServer* server : cluster.list_live_servers()) {
+    server->memory.set_limit_bytes(SIZE_MAX);
+    server->data_disk.capacity_bytes = SIZE_MAX;
+  }
   cluster.get_store().is_available = true;
   cluster.get_store().ambiguous_percent = 0;
   for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
     if (!cluster.get_manager(index).is_alive()) cluster.restart_manager(index);
   }
+  if (is_durable(cluster)) restore_power(cluster);
   while (cluster.list_live_servers().size() < cluster.get_options().replica_count) cluster.add_server();
 }
 
 bool Simulation::may_stay_unavailable(const RangeConfig& range) {
-  return !cluster.must_survive(range) &&
+  return !is_durable(cluster) && !cluster.must_survive(range) &&
          std::ranges::none_of(range.members, [this](ServerId member) { return cluster.get_server(member).is_alive(); });
 }
 

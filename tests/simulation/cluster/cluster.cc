@@ -5,11 +5,16 @@
 
 namespace chainps::simulation {
 
-SimulatedServer::SimulatedServer(VirtualNetwork& network, ServerNodeOptions options)
-    : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count), info(options.info) {
+SimulatedServer::SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, ServerNodeOptions options)
+    : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count),
+      info(options.info),
+      data_disk(data_disk) {
+  DataDirectoryOptions& directory = options.data_directory = {.path = "data"};
+  for (const auto& [path, file] : data_disk.files) directory.file_names.push_back(path.substr(path.find('/') + 1));
   for (; options.thread_index < info.thread_count; ++options.thread_index) {
     VirtualLoop& loop = get_loop(options.thread_index);
-    loop.set_accept_handler(nodes.emplace_back(loop, memory, options));
+    FileSystem& data_files = data_file_systems.emplace_back(data_disk, network.get_scheduler(), loop);
+    loop.set_accept_handler(nodes.emplace_back(loop, memory, data_files, options));
   }
 }
 
@@ -45,6 +50,7 @@ void Cluster::store_initial_records() {
   map.cluster_id = ClusterId{1};
   map.version = options_.counter_origin;
   map.lineage = {0};
+  map.durability = options_.durability;
   for (RangeConfig& range : map.ranges) range.epoch = options_.counter_origin;
   store_.records = {{kMapKey, encode_record(map)}, {kOwnersKey, encode_record(options_.counter_origin)}};
 }
@@ -70,7 +76,7 @@ SimulatedServer& Cluster::add_server(bool is_spare) {
 }
 
 SimulatedServer& Cluster::restart_server(SimulatedServer& server) {
-  server.crash();
+  current_servers_.at(server.info.address)->crash();
   return start_server(server.info.address, server.info.starts_as_spare);
 }
 
@@ -84,8 +90,9 @@ SimulatedServer& Cluster::start_server(const std::string& address, bool is_spare
   if (options_.failure_domain_count > 0) {
     info.failure_domain = fmt::format("rack{}", random.draw_integer(1, options_.failure_domain_count));
   }
-  SimulatedServer& server =
-      servers_.emplace_back(network_, ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
+  if (options_.durability == Durability::kDisk) info.disk_id = DiskId{hash_string(address)};
+  SimulatedServer& server = servers_.emplace_back(network_, data_disks_[address],
+                                                  ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
   servers_by_id_[info.id] = current_servers_[address] = &server;
   return server;
 }
@@ -94,7 +101,7 @@ void Cluster::restart_manager(uint32_t manager_index) {
   SimulatedManager*& manager = current_managers_[manager_index];
   if (manager != nullptr) manager->crash();
   const ManagerSettings settings{options_.server_count, options_.range_count, options_.replica_count,
-                                 options_.failure_timeout};
+                                 options_.failure_timeout, options_.durability};
   manager =
       &managers_.emplace_back(network_, store_, maps_, ManagerNodeOptions{settings, manager_addresses_, manager_index});
 }

@@ -7,6 +7,7 @@
 #include "chain/server_node.h"
 #include "cluster/map_history.h"
 #include "membership/manager_node.h"
+#include "runtime/virtual_disk.h"
 #include "runtime/virtual_store.h"
 #include "store/heap_memory.h"
 
@@ -23,16 +24,19 @@ struct ClusterOptions {
   ServerLimits limits{.copy_window_bytes = kKiB};  // A copy of a few rows then takes many round trips.
   /// If not 0, map versions, epochs, log indexes, owner numbers, ballots, sequences and steps start here.
   uint64_t counter_origin = 0;
+  Durability durability = Durability::kMemory;
 };
 
 struct SimulatedServer : VirtualProcess {
-  SimulatedServer(VirtualNetwork& network, ServerNodeOptions options);
+  SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, ServerNodeOptions options);
 
   /// Returns null unless the server is running, and has a role in this epoch of `range`.
   [[nodiscard]] const Role* find_role(const RangeConfig& range) const;
 
   ServerInfo info;
   HeapMemory memory;
+  VirtualDisk& data_disk;
+  std::deque<VirtualFileSystem> data_file_systems;
   std::deque<ServerNode> nodes;  // One per thread.
 };
 
@@ -61,7 +65,7 @@ class Cluster {
 
   /// Starts a server on a new host.
   SimulatedServer& add_server(bool is_spare = false);
-  /// Crashes `server` if it is alive, and starts an empty one at its address.
+  /// Crashes the process at the address of `server` if it is alive, and starts an empty one there.
   SimulatedServer& restart_server(SimulatedServer& server);
   void restart_manager(uint32_t manager_index);
 
@@ -88,6 +92,7 @@ class Cluster {
   std::vector<std::string> manager_addresses_;
   std::deque<SimulatedManager> managers_;
   std::vector<SimulatedManager*> current_managers_;
+  std::map<std::string, VirtualDisk> data_disks_;  // By address.
   std::deque<SimulatedServer> servers_;
   std::map<ServerId, SimulatedServer*> servers_by_id_;
   std::map<std::string, SimulatedServer*> current_servers_;  // By address.

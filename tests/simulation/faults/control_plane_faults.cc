@@ -1,3 +1,4 @@
+#include "cluster/power.h"
 #include "faults/fault.h"
 #include "membership/stored_record.h"
 
@@ -26,6 +27,7 @@ void time_out_store_calls(FaultContext& context) {
 
 /// The servers are the store's only backup, so a rollback is tolerated only while the managers can hear them.
 void roll_back_store(FaultContext& context) {
+  if (is_durable(context.cluster)) return;  // These seeds also erase the memory of all servers.
   Simulation& simulation = context.simulation;
   VirtualStore& store = context.cluster.get_store();
   simulation.end_faults();

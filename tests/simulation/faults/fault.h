@@ -56,6 +56,7 @@ struct Fault {
 // One source file each.
 std::vector<Fault> list_server_faults();
 std::vector<Fault> list_process_faults();
+std::vector<Fault> list_disk_faults();
 std::vector<Fault> list_network_faults();
 std::vector<Fault> list_worker_faults();
 std::vector<Fault> list_control_plane_faults();

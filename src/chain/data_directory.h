@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ring/cluster_map.h"
+#include "wire/file_system.h"
+#include "wire/transport.h"
+
+namespace chainps {
+
+enum class DataFileKind : uint8_t {
+  kSnapshot,      // A copy stream of a replica, and the entries after it.
+  kContinuation,  // The entries of one part of a split range. They continue the file of the whole.
+  kJoinerLog,
+};
+
+/// The name of a file in a server's data directory.
+struct DataFileName {
+  ClusterId cluster{};
+  MapVersion map_version = 0;  // With `number`, orders the files of one range by creation.
+  uint64_t number = 0;
+  ServerId server{};
+  Arc arc;
+  DataFileKind kind{};
+
+  static std::optional<DataFileName> parse_text(std::string_view text);
+  [[nodiscard]] std::string format_text() const;
+
+  auto operator<=>(const DataFileName&) const = default;
+};
+
+/// The path of a file that this process created. The file is removed once nothing holds it.
+using DataFile = std::shared_ptr<const std::string>;
+
+struct DataDirectoryOptions {
+  std::string path;
+  std::vector<std::string> file_names;  // The entries of the directory when the process started.
+};
+
+/// One server thread's view of the data directory. It names the files and removes those that nothing needs.
+/// The files that earlier processes left are called inherited. Destroying it removes nothing.
+class DataDirectory {
+ public:
+  /// `map` is the thread's current map.
+  DataDirectory(FileSystem& file_system, const DataDirectoryOptions& options, const Transport& transport,
+                const ClusterMap& map, ServerId server);
+
+  [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
+  DataFile allocate_file(const Arc& arc, DataFileKind kind);
+  [[nodiscard]] std::string get_path(const DataFileName& name) const;
+  /// Returns this cluster's inherited files whose arcs contain `arc`, oldest first.
+  [[nodiscard]] std::vector<DataFileName> list_inherited_files(const Arc& arc) const;
+
+  void remove_released_files();
+  /// Removes the inherited files of the servers that their ranges no longer name. Another cluster's files stay.
+  void remove_obsolete_inherited_files();
+
+  void record_write_error(const Status& status);
+  /// Returns an empty string unless a write has failed recently.
+  [[nodiscard]] std::string get_write_error() const;
+
+ private:
+  FileSystem& file_system_;
+  const Transport& transport_;
+  const ClusterMap& map_;
+  ServerId server_;
+  std::string path_;
+  std::vector<DataFileName> inherited_files_;
+  std::vector<DataFile> own_files_;
+  uint64_t last_number_ = 0;
+  std::string write_error_;
+  TimePoint write_error_time_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,73 @@
+#include "chain/replica_loader.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "chain/stream_messages.h"
+
+namespace chainps {
+
+ReplicaLoader::ReplicaLoader(const ServerContext& server, const RangeConfig& config, ServerId writer, Callback callback)
+    : server_(server),
+      range_(config.id),
+      arc_(config.arc),
+      callback_(std::move(callback)),
+      files_(server.directory.list_inherited_files(config.arc)) {
+  std::erase_if(files_, [&](const DataFileName& name) { return name.server != writer; });
+  file_index_ = files_.size();
+  open_previous_snapshot();
+}
+
+void ReplicaLoader::open_previous_snapshot() {
+  log_.reset();
+  while (file_index_ > 0) {
+    if (files_[--file_index_].kind != DataFileKind::kSnapshot) continue;
+    log_arc_ = files_[file_index_].arc;
+    open_file();
+    return;
+  }
+  callback_({StatusCode::kDataLoss, "the data directory has no complete snapshot of it"}, nullptr);
+}
+
+void ReplicaLoader::open_next_continuation() {
+  while (++file_index_ < files_.size()) {
+    if (files_[file_index_].kind != DataFileKind::kContinuation) continue;
+    record_probe("continuation_loaded");
+    restrict_log(files_[file_index_].arc);
+    open_file();
+    return;
+  }
+  restrict_log(arc_);
+  callback_({}, std::move(log_));
+}
+
+void ReplicaLoader::open_file() {
+  reader_.emplace(server_.directory.get_file_system(), server_.directory.get_path(files_[file_index_]));
+  read_frames();
+}
+
+void ReplicaLoader::read_frames() { reader_->read_frames(std::bind_front(&ReplicaLoader::handle_frames, this)); }
+
+void ReplicaLoader::handle_frames(const Status& status, const std::vector<Buffer>& frames) {
+  const bool is_contiguous = std::ranges::all_of(frames, [this](const Buffer& frame) {
+    if (get_frame_type(frame) == FrameType::kStreamEnd) is_snapshot_complete_ = true;
+    return load_stream_message(frame, server_.memory, log_);
+  });
+  if (!status.is_ok() || !is_contiguous) {
+    log_.reset();
+    const std::string path = server_.directory.get_path(files_[file_index_]);
+    callback_(is_contiguous ? status : make_status(StatusCode::kDataLoss, "{} skips log entries", path), nullptr);
+  } else if (!frames.empty()) {
+    read_frames();
+  } else if (is_snapshot_complete_) {
+    open_next_continuation();
+  } else {
+    record_probe("incomplete_snapshot");
+    open_previous_snapshot();
+  }
+}
+
+void ReplicaLoader::restrict_log(const Arc& arc) {
+  if (std::exchange(log_arc_, arc) != arc) log_ = std::make_unique<RangeLog>(*log_, range_, arc);
+}
+
+}  // namespace chainps

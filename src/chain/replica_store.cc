@@ -1,0 +1,139 @@
+#include "chain/replica_store.h"
+
+#include "base/test_hooks.h"
+#include "chain/stream_messages.h"
+
+namespace chainps {
+namespace {
+/// A file spans epochs, and its name identifies the range.
+constexpr RangeEpoch kStoredMessages;
+}  // namespace
+
+ReplicaStore::ReplicaStore(const ServerContext& server, const Arc& arc, RangeLog& log, const ReplicaStore* whole)
+    : server_(server), arc_(arc), log_(log) {
+  if (whole == nullptr || !whole->get_durable_index()) {
+    start_snapshot();
+    return;
+  }
+  // The files of the whole hold every applied entry, but perhaps not the retained ones.
+  retired_files_ = whole->retired_files_;
+  if (whole->current_) retired_files_.push_back(whole->current_->get_file());
+  retired_index_ = log.get_applied_index();
+  current_ = create_writer(DataFileKind::kContinuation);
+  append_retained_entries(*current_);
+}
+
+std::optional<LogIndex> ReplicaStore::get_durable_index() const {
+  const bool is_current_valid = current_ && current_->get_synced_bytes() >= snapshot_bytes_;
+  return is_current_valid ? std::max(retired_index_, current_->get_synced_index()) : retired_index_;
+}
+
+std::unique_ptr<LogWriter> ReplicaStore::create_writer(DataFileKind kind) {
+  return std::make_unique<LogWriter>(server_.transport, server_.directory, server_.directory.allocate_file(arc_, kind),
+                                     [this](const LogWriter& writer) { handle_sync(writer); });
+}
+
+void ReplicaStore::append_entry(const Buffer& entry) {
+  record_applied_index();
+  append_frame(entry);
+  if (current_) current_->request_sync(log_.get_last_index());
+}
+
+void ReplicaStore::append_frame(const Buffer& frame) {
+  if (current_) current_->append_frame(frame);
+  if (next_) next_->append_frame(frame);
+}
+
+void ReplicaStore::append_retained_entries(LogWriter& writer) const {
+  for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index) {
+    writer.append_frame(log_.get_entry(index));
+  }
+  writer.request_sync(log_.get_last_index());
+}
+
+void ReplicaStore::record_applied_index() {
+  if (std::exchange(recorded_applied_index_, log_.get_applied_index()) == log_.get_applied_index()) return;
+  append_frame(kStoredMessages.build_message(FrameType::kStreamApply, recorded_applied_index_));
+}
+
+void ReplicaStore::suspend_writes() {
+  retire_current_file();
+  retired_index_.reset();
+  next_.reset();
+  compaction_token_.reset();
+}
+
+void ReplicaStore::start_snapshot() {
+  next_ = create_writer(DataFileKind::kSnapshot);
+  scan_ = {};
+  compensated_bytes_ = log_.get_state().tables.get_created_bytes();
+  for (Buffer& frame : build_snapshot_messages(kStoredMessages, log_)) next_->append_frame(std::move(frame));
+  append_retained_entries(*next_);
+}
+
+void ReplicaStore::handle_sync(const LogWriter& writer) {
+  if (&writer == current_.get()) {
+    handle_current_sync();
+  } else if (writer.has_failed()) {
+    start_snapshot();
+  } else {
+    continue_snapshot();
+  }
+}
+
+void ReplicaStore::handle_current_sync() {
+  if (current_->has_failed()) {
+    retire_current_file();
+    if (!next_) start_snapshot();
+  } else if (current_->get_synced_bytes() >= snapshot_bytes_) {
+    if (snapshot_bytes_ > 0) retired_files_.clear();
+    compact_if_due();
+    if (observer_) observer_();
+  }
+}
+
+void ReplicaStore::continue_snapshot() {
+  record_applied_index();
+  TableSet& tables = log_.get_state().tables;
+  if (tables.separate_rows(server_.limits.separation_step_bytes)) {
+    next_->append_frame(kStoredMessages.build_message(FrameType::kStreamApply, recorded_applied_index_));
+    next_->request_sync(log_.get_last_index());
+    return;
+  }
+  // As many bytes as pushes have created are added to the step, so the scan ends at any rate of row creation.
+  const uint64_t created_bytes = tables.get_created_bytes();
+  const uint64_t step_bytes = server_.limits.snapshot_step_bytes;
+  const uint64_t end_offset =
+      next_->get_byte_count() + step_bytes + created_bytes - std::exchange(compensated_bytes_, created_bytes);
+  LogWriter& writer = *next_;
+  while (next_ && writer.get_byte_count() < end_offset) {
+    if (const auto chunk = scan_.take_chunk(tables, std::min<size_t>(step_bytes, 32 * kKiB))) {
+      writer.append_frame(build_chunk_message(kStoredMessages, *chunk));
+      continue;
+    }
+    // From now on a reader may prefer the new file, so only its syncs make entries durable.
+    writer.append_frame(kStoredMessages.build_message(FrameType::kStreamEnd, 0));
+    retire_current_file();
+    current_ = std::move(next_);
+    snapshot_bytes_ = writer.get_byte_count();
+    compaction_token_.reset();
+  }
+  writer.request_sync(log_.get_last_index());
+}
+
+void ReplicaStore::retire_current_file() {
+  retired_index_ = get_durable_index();
+  if (current_) retired_files_.push_back(current_->get_file());
+  current_.reset();
+}
+
+void ReplicaStore::compact_if_due() {
+  const bool is_due =
+      snapshot_bytes_ == 0 || current_->get_byte_count() > 2 * snapshot_bytes_ + server_.limits.compaction_slack_bytes;
+  if (!is_due || next_ || server_.compaction_token.use_count() > 1 || log_.get_state().tables.is_shared()) return;
+  record_probe("compaction");
+  compaction_token_ = server_.compaction_token;
+  start_snapshot();
+}
+
+}  // namespace chainps

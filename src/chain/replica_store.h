@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "chain/log_writer.h"
+#include "range/row_scan.h"
+
+namespace chainps {
+
+class RangeLog;
+struct ServerContext;
+
+/// Keeps a complete replica on disk, for durability = "disk".
+///
+/// The current file holds a snapshot, written like a copy stream while entries keep arriving, and every later entry.
+/// Once it has doubled, or a write has failed, a new snapshot replaces it. At every instant, the newest file whose
+/// snapshot is complete holds all entries up to get_durable_index().
+class ReplicaStore {
+ public:
+  /// Starts a snapshot of `log`. If `log` is a part of a split, `whole` is the store whose files it continues.
+  ReplicaStore(const ServerContext& server, const Arc& arc, RangeLog& log, const ReplicaStore* whole = nullptr);
+
+  /// Call it with each entry that the log has appended.
+  void append_entry(const Buffer& entry);
+  /// Keeps the files as they are until start_snapshot(), so that a rebuild may replace entries of the log.
+  void suspend_writes();
+  void start_snapshot();
+
+  /// Returns nullopt until the first snapshot is durable.
+  [[nodiscard]] std::optional<LogIndex> get_durable_index() const;
+  /// `observer`, which may be empty, is called when the durable index may have advanced.
+  void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
+ private:
+  std::unique_ptr<LogWriter> create_writer(DataFileKind kind);
+  void append_frame(const Buffer& frame);
+  void append_retained_entries(LogWriter& writer) const;
+  void record_applied_index();
+
+  void handle_sync(const LogWriter& writer);
+  void handle_current_sync();
+  void continue_snapshot();
+  void retire_current_file();
+  void compact_if_due();
+
+  const ServerContext& server_;
+  Arc arc_;
+  RangeLog& log_;
+  std::function<void()> observer_;
+  LogIndex recorded_applied_index_ = 0;
+
+  std::vector<DataFile> retired_files_;  // Needed until a later snapshot is durable.
+  std::optional<LogIndex> retired_index_;
+
+  std::unique_ptr<LogWriter> current_;
+  uint64_t snapshot_bytes_ = 0;  // The offset at which the snapshot of `current_` ends. 0 for a continuation.
+
+  std::unique_ptr<LogWriter> next_;  // Its snapshot is incomplete.
+  RowScan scan_;
+  uint64_t compensated_bytes_ = 0;  // Follows TableSet::get_created_bytes().
+  std::shared_ptr<void> compaction_token_;
+};
+
+}  // namespace chainps

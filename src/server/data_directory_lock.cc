@@ -1,0 +1,41 @@
+#include "server/data_directory_lock.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <charconv>
+#include <random>
+
+namespace chainps {
+namespace {
+
+DiskId read_or_create_disk_id(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) {
+    std::random_device random;
+    write_file_atomically(path, fmt::format("{:016x}\n", std::uniform_int_distribution<uint64_t>(1)(random)));
+  }
+  const std::string text = read_file(path);
+  uint64_t id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  if (id == 0) throw_error(StatusCode::kDataLoss, "'{}' does not hold a hexadecimal disk id", path.string());
+  return DiskId{id};
+}
+
+}  // namespace
+
+DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durability durability)
+    : options_{.path = path} {
+  if (durability == Durability::kDisk) {
+    std::filesystem::create_directories(path);
+    lock_ = open_file(path, O_RDONLY | O_DIRECTORY);
+    if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+      throw_errno("cannot lock data directory '{}', which no other server may use", path.string());
+    }
+    disk_id_ = read_or_create_disk_id(path / "disk-id");
+  }
+  if (!std::filesystem::exists(path)) return;
+  for (const auto& entry : std::filesystem::directory_iterator(path))
+    options_.file_names.push_back(entry.path().filename());
+}
+
+}  // namespace chainps

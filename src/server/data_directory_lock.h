@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "chain/data_directory.h"
+#include "net/file.h"
+
+namespace chainps {
+
+/// A server process's claim on its data directory. With Durability::kMemory, it neither creates nor locks it.
+class DataDirectoryLock {
+ public:
+  /// Throws an Error that names the path if the directory is unusable or another server holds it.
+  DataDirectoryLock(const std::filesystem::path& path, Durability durability);
+
+  [[nodiscard]] DiskId get_disk_id() const { return disk_id_; }
+  [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }
+
+ private:
+  FileDescriptor lock_;
+  DiskId disk_id_{};
+  DataDirectoryOptions options_;
+};
+
+}  // namespace chainps
