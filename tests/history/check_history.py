@@ -149,7 +149,7 @@ def check_monotonic_reads(history):
         for event in select_events(events, "pull_result"):
             for row, worker, count, _ in history.iterate_cells(event):
                 if count < (previous_count := counts[reader, row, worker]):
-                    yield f"worker {reader} pulled count {previous_count}, then {count}, for worker {worker} in row {row}"
+                    yield f"worker {reader} pulled {previous_count}, then {count}, for worker {worker} in row {row}"
                 counts[reader, row, worker] = count
 
 
