@@ -28,6 +28,6 @@ target_compile_definitions(chainps_dependencies INTERFACE
   XXH_INLINE_ALL $<$<BOOL:${CHAINPS_TEST_HOOKS}>:CHAINPS_TEST_HOOKS>)
 # Fused multiply-add contraction would make replicas on different CPUs diverge.
 target_compile_options(chainps_dependencies INTERFACE
-  -Wall -Wextra -Wno-missing-field-initializers -Wno-subobject-linkage
+  -Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>
   -ffp-contract=off -fno-math-errno -fno-strict-aliasing -fno-semantic-interposition -fno-trapping-math)
 target_link_libraries(chainps_dependencies INTERFACE Threads::Threads)
