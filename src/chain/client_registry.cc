@@ -60,6 +60,7 @@ bool ClientRegistry::try_send_reply(const Buffer& reply) {
   Client& client = found->second;
   const ConnectionId connection = client.get_reply_connection();
   ++client.reply_count;
+  ++reply_count_;
   const size_t queued_bytes = transport_.get_queued_bytes(connection);
   if (queued_bytes > queue_limit_bytes_ + 2 * kMaxRequestBytes) {
     transport_.close_connection(connection);
@@ -75,6 +76,7 @@ bool ClientRegistry::try_send_reply(const Buffer& reply) {
 }
 
 void ClientRegistry::refuse_request(const Buffer& request, const Outcome& outcome) {
+  ++refusal_count_;
   const Buffer reply = encode_reply(request, outcome);
   get_header<ReplyHeader>(reply).index = 0;
   try_send_reply(reply);

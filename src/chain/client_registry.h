@@ -9,6 +9,12 @@
 
 namespace chainps {
 
+struct ClientCounters {
+  uint64_t client_count = 0;
+  uint64_t reply_count = 0;
+  uint64_t refusal_count = 0;
+};
+
 /// The clients that are connected to one server thread, and the delivery of replies to them.
 class ClientRegistry {
  public:
@@ -31,6 +37,8 @@ class ClientRegistry {
   bool try_send_reply(const Buffer& reply);
   void refuse_request(const Buffer& request, const Outcome& outcome);
 
+  [[nodiscard]] ClientCounters get_counters() const { return {clients_.size(), reply_count_, refusal_count_}; }
+
  private:
   struct Client {
     boost::container::small_vector<ConnectionId, 2> connections;
@@ -46,6 +54,8 @@ class ClientRegistry {
   size_t queue_limit_bytes_;
   size_t total_queued_bytes_ = 0;  // An upper bound: the sum at `recount_time_`, plus the replies since then.
   TimePoint recount_time_;
+  uint64_t reply_count_ = 0;
+  uint64_t refusal_count_ = 0;
   boost::unordered_flat_map<ClientId, Client> clients_;
   boost::unordered_flat_map<ConnectionId, ClientId> connections_;
 };

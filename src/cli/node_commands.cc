@@ -55,6 +55,8 @@ void add_server_command(CLI::App& app) {
                      "Address to listen on (default: derived from --advertise)");
   add_address_option(command, "--advertise", options.advertised_address,
                      "Address at which other machines reach this server (default: --listen, or HOSTNAME:7110)");
+  command.add_option("--metrics-port", options.metrics_port, "Port of /metrics (default: a free one)")
+      ->type_name("PORT");
   command.add_option("--name", options.name, "Name in status and logs (default: the advertised address)");
   command.add_option("--failure-domain", options.failure_domain,
                      "Label, such as a rack, that a range's replicas avoid sharing (default: the advertised host)");
@@ -125,6 +127,8 @@ void add_manager_command(CLI::App& app) {
   add_control_node_options(command, *arguments);
   add_address_option(command, "--listen", options->listen_address,
                      "Address to listen on (default: derived from its address in the cluster file)");
+  command.add_option("--metrics-port", options->metrics_port, "Port of /metrics (default: its own port plus 1)")
+      ->type_name("PORT");
   const CLI::Option* no_etcd = command.add_flag("--no-etcd", "Leave the etcd member to a separate 'chainps etcd'");
   command.callback([=] { run_manager(*arguments, *options, no_etcd->empty()); });
 }

@@ -1,19 +1,56 @@
+#include <unistd.h>
+
 #include <memory>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/status_report.h"
 
 namespace chainps {
+namespace {
+
+struct StatusArguments {
+  bool is_json = false;
+  bool is_watching = false;
+};
+
+std::string fetch_status_output(const ClusterArguments& cluster, bool is_json) {
+  const StatusReport report = fetch_status_report(cluster.cluster_file, cluster.timeout);
+  return is_json ? format_status_json(report) : format_status_text(report);
+}
+
+/// Prints each change, until a signal arrives or the output is closed. Outlasts an outage of the managers.
+void watch_status(const ClusterArguments& cluster, bool is_json) {
+  constexpr const char* kClearScreen = "\x1b[H\x1b[2J";
+  const char* separator = isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n";
+  for (std::string previous_output;; std::this_thread::sleep_for(1s)) {
+    std::string output;
+    try {
+      output = fetch_status_output(cluster, is_json);
+    } catch (const Error& error) {
+      if (error.get_status().code != StatusCode::kTimeout) throw;
+      fmt::print(stderr, "{}{}\n", separator, error.what());
+    }
+    if (std::exchange(previous_output, output) != output && !output.empty()) fmt::print("{}{}", separator, output);
+    if (std::fflush(stdout) != 0) return;
+  }
+}
+
+}  // namespace
 
 void add_status_command(CLI::App& app) {
-  const auto is_json = std::make_shared<bool>(false);
-  const auto print_status = [is_json](const ClusterArguments& arguments) {
-    const StatusReport report = fetch_status_report(arguments.cluster_file, arguments.timeout);
-    fmt::print("{}", *is_json ? format_status_json(report) : format_status_text(report));
+  const auto arguments = std::make_shared<StatusArguments>();
+  const auto print_status = [arguments](const ClusterArguments& cluster) {
+    if (arguments->is_watching) {
+      watch_status(cluster, arguments->is_json);
+    } else {
+      fmt::print("{}", fetch_status_output(cluster, arguments->is_json));
+    }
   };
   CLI::App& command = add_cluster_command(app, "status", "Show a cluster's health, servers and ranges", print_status);
-  command.add_flag("--json", *is_json, "Print JSON, with every range");
+  command.add_flag("--json", arguments->is_json, "Print JSON, with every range");
+  command.add_flag("--watch", arguments->is_watching, "Refresh every second");
 }
 
 }  // namespace chainps

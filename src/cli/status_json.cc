@@ -37,6 +37,7 @@ Json describe_server(const StatusResponse& response, const ServerStatus& server)
 
 Json describe_range(const StatusResponse& response, const RangeConfig& range) {
   const StalledRange* stall = find_element(response.stalled_ranges, range.id, &StalledRange::range);
+  const CopyProgress copy = get_copy_progress(response, {&range, 1});
   return {{"id", range.id},
           {"epoch", range.epoch},
           {"share", range.arc.get_share()},
@@ -44,6 +45,8 @@ Json describe_range(const StatusResponse& response, const RangeConfig& range) {
           {"members", make_array(range.members, format_id<ServerId>)},
           {"joiners", make_array(range.joiners, format_id<ServerId>)},
           {"standbys", make_array(range.standbys, [](const Standby& standby) { return format_id(standby.server); })},
+          {"copied_bytes", copy.copied_bytes},
+          {"copy_total_bytes", copy.total_bytes},
           {"lost", range.is_lost},
           {"stall_reason", stall != nullptr ? Json(stall->reason) : Json()}};
 }
@@ -51,10 +54,12 @@ Json describe_range(const StatusResponse& response, const RangeConfig& range) {
 Json describe_local_nodes(std::vector<LocalNode> nodes, NodeRole role) {
   std::erase_if(nodes, [&](const LocalNode& node) { return node.role != role; });
   return make_array(nodes, [](const LocalNode& node) -> Json {
-    return {{"name", node.name},
-            {"address", node.address},
-            {"pid", node.process.pid},
-            {"running", is_running(node.process)}};
+    Json entry = {{"name", node.name},
+                  {"address", node.address},
+                  {"pid", node.process.pid},
+                  {"running", is_running(node.process)}};
+    if (!node.metrics_address.empty()) entry["metrics_address"] = node.metrics_address;
+    return entry;
   });
 }
 

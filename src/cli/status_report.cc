@@ -10,14 +10,6 @@ StatusReport fetch_status_report(const std::filesystem::path& cluster_file, Dura
   return report;
 }
 
-std::string_view get_state_name(const ClusterMap& map, const ServerStatus& server) {
-  constexpr std::string_view kStateNames[] = {"serving", "spare", "draining", "evicted", "crashed"};
-  const ServerRecord* record = map.find_server(server.info.id);
-  const bool has_failed = record != nullptr && record->state >= ServerState::kEvicted;
-  if (!server.is_reachable && !has_failed) return "unreachable";
-  return record != nullptr ? kStateNames[to_underlying(record->state)] : "starting";
-}
-
 uint64_t count_rows(const ServerStatus& server) {
   uint64_t row_count = 0;
   for (const ReplicaReport& replica : server.replicas) row_count += replica.row_count;

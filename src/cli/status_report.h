@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "launcher/cluster_record.h"
-#include "wire/admin_messages.h"
+#include "manager/status_summary.h"
 
 namespace chainps {
 
@@ -18,8 +18,6 @@ struct StatusReport {
 
 StatusReport fetch_status_report(const std::filesystem::path& cluster_file, Duration timeout);
 
-/// A server's state in the map, or "unreachable" or "starting" where the map has yet to catch up.
-std::string_view get_state_name(const ClusterMap& map, const ServerStatus& server);
 uint64_t count_rows(const ServerStatus& server);
 
 std::string format_status_json(const StatusReport& report);

@@ -29,6 +29,16 @@ std::string format_bytes(uint64_t byte_count) {
   return fmt::format("{:.1f} GiB", static_cast<double>(byte_count) / kGiB);
 }
 
+std::string format_progress(const CopyProgress& progress) {
+  return fmt::format("{} of {} ({}%)", format_bytes(progress.copied_bytes), format_bytes(progress.total_bytes),
+                     100 * progress.copied_bytes / std::max<uint64_t>(progress.total_bytes, 1));
+}
+
+std::string format_copies(const StatusResponse& response) {
+  const CopyProgress progress = get_copy_progress(response, response.map.ranges);
+  return progress.total_bytes > 0 ? fmt::format("Copying: {}\n", format_progress(progress)) : "";
+}
+
 std::string format_summary(const StatusResponse& response) {
   const ClusterMap& map = response.map;
   if (map.ranges.empty()) return fmt::format("Starting: waiting for {} servers\n", response.expected_server_count);
@@ -51,7 +61,7 @@ std::string format_warnings(const StatusReport& report) {
 }
 
 std::string format_servers(const StatusResponse& response) {
-  std::vector<Row> rows = {{"SERVER", "STATE", "ADDRESS", "PID", "HEADS", "REPLICAS", "ROWS", "MEMORY"}};
+  std::vector<Row> rows = {{"SERVER", "STATE", "ADDRESS", "DOMAIN", "PID", "HEADS", "REPLICAS", "ROWS", "MEMORY"}};
   for (const ServerStatus& server : response.servers) {
     const ServerInfo& info = server.info;
     size_t head_count = 0;
@@ -62,7 +72,7 @@ std::string format_servers(const StatusResponse& response) {
       if (range.members.front() == info.id) ++head_count;
     }
     const std::string memory = format_bytes(server.allocated_bytes) + " of " + format_bytes(server.memory_limit_bytes);
-    rows.push_back({info.name, std::string(get_state_name(response.map, server)), info.address,
+    rows.push_back({info.name, std::string(get_state_name(response.map, server)), info.address, info.failure_domain,
                     std::to_string(info.pid), std::to_string(head_count), std::to_string(replica_count),
                     server.is_reachable ? std::to_string(count_rows(server)) : "-",
                     server.is_reachable ? memory : "-"});
@@ -76,7 +86,7 @@ std::string describe_problem(const StatusResponse& response, const RangeConfig& 
   if (const auto* stall = find_element(response.stalled_ranges, range.id, &StalledRange::range)) {
     return "stalled: " + stall->reason;
   }
-  if (!range.joiners.empty()) return "copying";
+  if (!range.joiners.empty()) return "copying: " + format_progress(get_copy_progress(response, {&range, 1}));
   return range.members.size() < response.map.replica_count ? "under-replicated: add a server" : "";
 }
 
@@ -94,8 +104,8 @@ std::string format_unhealthy_ranges(const StatusResponse& response) {
 }  // namespace
 
 std::string format_status_text(const StatusReport& report) {
-  return format_summary(report.response) + format_warnings(report) + format_servers(report.response) +
-         format_unhealthy_ranges(report.response);
+  return format_summary(report.response) + format_copies(report.response) + format_warnings(report) +
+         format_servers(report.response) + format_unhealthy_ranges(report.response);
 }
 
 }  // namespace chainps

@@ -12,7 +12,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole, {{NodeRole::kEtcd, "etcd"},
                                         {NodeRole::kServer, "server"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessId, pid, start_ticks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, arguments, log_file, cpus)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, spec, process)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, metrics_address, spec, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalClusterOptions, server_count, spare_count, range_count, replica_count,
                                    thread_count, memory_limit_bytes, encryption, durability, server_cpus,
                                    server_arguments, executable, is_detached, is_owner_dedicated)

@@ -35,7 +35,8 @@ enum class NodeRole { kEtcd, kManager, kServer };
 struct LocalNode {
   std::string name;  // etcd-N, manager-N or server-N (spares too). A server has this name in the cluster map.
   NodeRole role{};
-  std::string address;  // The host:port that its clients connect to.
+  std::string address;          // The host:port that its clients connect to.
+  std::string metrics_address;  // Only of a manager.
   ProcessSpec spec;
   ProcessId process;  // The latest incarnation.
 };

@@ -72,14 +72,20 @@ Status call_other_member(const ClusterFile& cluster, size_t member_index,
 }
 
 /// Returns the indexes of the other members.
-std::vector<size_t> replace_with_learner(EtcdMembership& membership, const std::vector<EtcdMembership::Member>& members,
-                                         size_t member_index, const std::filesystem::path& data_directory) {
-  std::vector<size_t> other_indexes;
-  for (const EtcdMembership::Member& member : members) {
-    member.index == member_index ? membership.remove_member(member) : other_indexes.push_back(member.index);
+std::vector<size_t> replace_with_learner(const ClusterFile& cluster, size_t member_index,
+                                         const std::filesystem::path& data_directory, EtcdMembership& membership) {
+  for (const EtcdMembership::Member& member : membership.list_members()) {
+    if (member.index == member_index) membership.remove_member(member);
   }
   remove_all(data_directory / "member");
   membership.add_learner(member_index);
+  std::vector<size_t> other_indexes;
+  for (const EtcdMembership::Member& member : membership.list_members()) {
+    if (member.index == member_index) continue;
+    // Waits until that member has applied the addition. A joining etcd exits if it asks one that has not.
+    EtcdMembership(cluster, member.index).list_members();
+    other_indexes.push_back(member.index);
+  }
   return other_indexes;
 }
 
@@ -91,11 +97,10 @@ std::vector<size_t> wait_for_admission(const ClusterFile& cluster, size_t member
   for (;; std::this_thread::sleep_for(kJoinRetryInterval)) {
     std::vector<size_t> other_indexes;
     const Status status = call_other_member(cluster, member_index, [&](EtcdMembership& membership) {
-      const auto members = membership.list_members();
+      membership.list_members();  // Throws unless the others have a quorum.
       deadline = TimePoint::clock::now() + kQuorumTimeout;
-      other_indexes = replace_with_learner(membership, members, member_index, data_directory);
-      // etcd exits if the member that it asks has not applied the addition yet.
-      for (const size_t index : other_indexes) EtcdMembership(cluster, index).list_members();
+      listener.reset();
+      other_indexes = replace_with_learner(cluster, member_index, data_directory, membership);
     });
     if (status.is_ok()) {
       write_log("etcd member {} joins as a learner", member_index);

@@ -1,6 +1,7 @@
 #include "launcher/node_planner.h"
 
 #include "launcher/etcd.h"
+#include "net/address.h"
 #include "server/default_resources.h"
 
 namespace chainps {
@@ -12,6 +13,10 @@ constexpr size_t kManagerCount = 3;
 uint64_t choose_memory_limit(const LocalClusterOptions& options) {
   if (options.memory_limit_bytes != 0) return options.memory_limit_bytes;
   return get_default_memory_limit() / options.server_count;
+}
+
+std::string make_metrics_argument(const std::string& address) {
+  return fmt::format("--metrics-port={}", HostPort::parse(address).port);
 }
 
 }  // namespace
@@ -45,9 +50,12 @@ std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& opti
 }
 
 LocalNode NodePlanner::plan_manager(const LocalClusterOptions& options, size_t manager_index) {
-  return make_node(NodeRole::kManager, fmt::format("manager-{}", manager_index), reserve_address(),
-                   {options.executable, "manager", "--cluster", data_directory_ / kClusterFileName,
-                    fmt::format("--index={}", manager_index), "--no-etcd"});
+  LocalNode node = make_node(NodeRole::kManager, fmt::format("manager-{}", manager_index), reserve_address(),
+                             {options.executable, "manager", "--cluster", data_directory_ / kClusterFileName,
+                              fmt::format("--index={}", manager_index), "--no-etcd"});
+  node.metrics_address = reserve_address();
+  node.spec.arguments.push_back(make_metrics_argument(node.metrics_address));
+  return node;
 }
 
 LocalNode NodePlanner::plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare) {
@@ -58,6 +66,7 @@ LocalNode NodePlanner::plan_server(const LocalClusterOptions& options, size_t se
   std::vector<std::string> command = {options.executable, "server", "--cluster", data_directory_ / kClusterFileName};
   command.insert(command.end(), {"--name=" + name, "--listen=" + address, fmt::format("--threads={}", thread_count)});
   command.push_back(fmt::format("--memory-limit={}", choose_memory_limit(options)));
+  command.push_back(make_metrics_argument(reserve_address()));
   if (is_spare) command.emplace_back("--spare");
   command.insert(command.end(), options.server_arguments.begin(), options.server_arguments.end());
 

@@ -2,10 +2,22 @@
 
 #include "base/log.h"
 #include "manager/etcd_store.h"
+#include "manager/manager_metrics.h"
 #include "membership/manager_node.h"
+#include "metrics/http_server.h"
+#include "metrics/loop_query.h"
+#include "metrics/metric_writer.h"
 #include "net/listener.h"
 
 namespace chainps {
+namespace {
+
+HostPort choose_metrics_address(const ManagerOptions& options, const Listener& listener) {
+  const HostPort address = HostPort::parse(listener.get_address());
+  return options.metrics_port == 0 ? address.add_port_offset(1) : HostPort{address.host, options.metrics_port};
+}
+
+}  // namespace
 
 struct ManagerProcess::State {
   State(const ManagerOptions& options, const Credentials& credentials)
@@ -16,9 +28,17 @@ struct ManagerProcess::State {
                      ? choose_listen_address(options.cluster.managers[options.manager_index]).to_string()
                      : options.listen_address,
                  credentials),
-        thread(loop) {
+        thread(loop),
+        metrics_server(
+            Socket::listen_on(choose_metrics_address(options, listener)),
+            {{"/metrics", MetricWriter::kContentType, [this] { return format_manager_metrics(query_status()); }},
+             {"/targets", "application/json", [this] { return format_scrape_targets(query_status()); }}}) {
     listener.start({{&loop, &node}});
     write_log("manager {} listens on {}", options.manager_index, listener.get_address());
+  }
+
+  StatusResponse query_status() {
+    return query_loop(loop, [this] { return node.get_status(); });
   }
 
   EventLoop loop;
@@ -26,6 +46,7 @@ struct ManagerProcess::State {
   ManagerNode node;
   Listener listener;
   LoopThread thread;
+  HttpServer metrics_server;
 };
 
 ManagerProcess::ManagerProcess(const ManagerOptions& options) {

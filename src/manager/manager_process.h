@@ -13,6 +13,7 @@ struct ManagerOptions {
   ClusterFile cluster;
   uint32_t manager_index = 0;  // This manager's index among the cluster file's manager addresses.
   std::string listen_address;  // Empty: derived from its address in the cluster file.
+  uint16_t metrics_port = 0;   // 0: the port after that of `listen_address`.
 };
 
 inline ManagerSettings get_manager_settings(const ClusterFile& cluster) {

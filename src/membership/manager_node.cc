@@ -109,10 +109,15 @@ void ManagerNode::handle_message(ConnectionId connection, TableRequest& request)
   }
 }
 
-void ManagerNode::handle_message(ConnectionId connection, const StatusRequest& request) {
+StatusResponse ManagerNode::get_status() const {
   StatusResponse response = describe_cluster(get_map(), detector_.get_servers(), settings_, transport_.get_time());
-  response.call_id = request.call_id;
   response.store_status = publisher_.get_store_status();
+  return response;
+}
+
+void ManagerNode::handle_message(ConnectionId connection, const StatusRequest& request) {
+  StatusResponse response = get_status();
+  response.call_id = request.call_id;
   transport_.send_frame(connection, encode_message(response));
 }
 

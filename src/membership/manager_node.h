@@ -34,6 +34,7 @@ class ManagerNode : public ConnectionHandler {
   void handle_close(ConnectionId connection, CloseReason reason) override;
 
   [[nodiscard]] const ClusterMap& get_map() const { return publisher_.get_map(); }
+  [[nodiscard]] StatusResponse get_status() const;
 
  private:
   struct OpenedSession {

@@ -8,11 +8,13 @@
 #include <cstdint>
 #include <vector>
 
+#include "net/cgroup.h"
+
 namespace chainps {
 
-/// The memory that the rows of one machine may use by default: 80% of its physical memory.
+/// The memory that the rows of one machine may use by default: 80% of its physical memory or of the cgroup's limit.
 inline size_t get_default_memory_limit() {
-  return static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 5 * 4;
+  return std::min<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE), read_cgroup_memory_limit()) / 5 * 4;
 }
 
 inline std::vector<int> list_allowed_cpus() {

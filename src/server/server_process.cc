@@ -8,12 +8,16 @@
 
 #include "base/log.h"
 #include "chain/server_node.h"
+#include "metrics/http_server.h"
+#include "metrics/loop_query.h"
+#include "metrics/metric_writer.h"
 #include "net/address.h"
 #include "net/listener.h"
 #include "net/threaded_file_system.h"
 #include "server/data_directory_lock.h"
 #include "server/default_resources.h"
 #include "server/page_pool.h"
+#include "server/server_metrics.h"
 
 namespace chainps {
 namespace {
@@ -34,7 +38,7 @@ ServerOptions apply_default_addresses(ServerOptions options) {
   return options;
 }
 
-ServerInfo describe_server(const ServerOptions& options, const Listener& listener) {
+ServerInfo describe_server(const ServerOptions& options, const Listener& listener, const Socket& metrics_socket) {
   const std::string address = options.advertised_address.empty() ? listener.get_address() : options.advertised_address;
   const std::string host = HostPort::parse(address).host;
   if (host == "0.0.0.0" || host == "::") {
@@ -45,6 +49,7 @@ ServerInfo describe_server(const ServerOptions& options, const Listener& listene
   return {.id = ServerId{std::uniform_int_distribution<uint64_t>(1)(random)},
           .name = options.name.empty() ? address : options.name,
           .address = address,
+          .metrics_address = HostPort{host, metrics_socket.get_local_address().port}.to_string(),
           .failure_domain = options.failure_domain.empty() ? host : options.failure_domain,
           .pid = static_cast<uint32_t>(getpid()),
           .thread_count = options.thread_count > 0 ? options.thread_count : get_default_thread_count(1),
@@ -74,7 +79,8 @@ class ServerProcess::State {
  public:
   State(const ServerOptions& options, const Credentials& credentials)
       : memory_(choose_memory_limit(options)), listener_(options.listen_address, credentials) {
-    ServerInfo info = describe_server(options, listener_);
+    Socket metrics_socket = Socket::listen_on({HostPort::parse(options.listen_address).host, options.metrics_port});
+    ServerInfo info = describe_server(options, listener_, metrics_socket);
     directory_.emplace(choose_data_directory(options, info.name), options.cluster.durability);
     info.disk_id = directory_->get_disk_id();
     id_ = info.id;
@@ -86,17 +92,30 @@ class ServerProcess::State {
       targets.push_back({&thread.loop, &thread.node});
     }
     listener_.start(std::move(targets));
+    metrics_server_.emplace(std::move(metrics_socket), std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType,
+                                                                              [this] { return render_metrics(); }}});
     write_log("server '{}' (id {:016x}) listens on {}", info.name, to_underlying(info.id), listener_.get_address());
   }
 
   [[nodiscard]] ServerId get_id() const { return id_; }
 
  private:
+  std::string render_metrics() {
+    std::vector<ServerThreadSample> samples;
+    for (ServerThread& thread : threads_) {
+      samples.push_back(query_loop(thread.loop, [&node = thread.node] {
+        return ServerThreadSample{node.build_heartbeat(), node.get_client_counters()};
+      }));
+    }
+    return format_server_metrics(samples);
+  }
+
   ServerId id_{};
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;
   std::list<ServerThread> threads_;
   Listener listener_;
+  std::optional<HttpServer> metrics_server_;
 };
 
 ServerProcess::ServerProcess(const ServerOptions& options) {

@@ -1,0 +1,48 @@
+#include "manager/manager_metrics.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+#include "manager/status_summary.h"
+#include "metrics/metric_writer.h"
+
+namespace chainps {
+
+std::string format_manager_metrics(const StatusResponse& status) {
+  const ClusterMap& map = status.map;
+  MetricWriter writer;
+  writer.add_process_metrics();
+  writer.add_metric("chainps_healthy", "1 if every range serves with all its members.", status.is_healthy ? 1 : 0);
+  writer.add_metric("chainps_etcd_available", "1 if this manager can use etcd.", status.store_status.is_ok() ? 1 : 0);
+  writer.add_metric("chainps_map_version", "Increases with each reconfiguration.", map.version);
+
+  writer.start_metric("chainps_servers", "Servers by state.");
+  for (const std::string_view state : kServerStateNames) {
+    const auto get_state = [&](const ServerStatus& server) { return get_state_name(map, server); };
+    writer.add_sample({{"state", state}}, std::ranges::count(status.servers, state, get_state));
+  }
+
+  const auto lacks_members = [&](const RangeConfig& range) { return range.members.size() < map.replica_count; };
+  writer.add_metric("chainps_ranges", "Ranges.", map.ranges.size());
+  writer.add_metric("chainps_ranges_under_replicated", "Ranges that lack a member.",
+                    std::ranges::count_if(map.ranges, lacks_members));
+  writer.add_metric("chainps_ranges_stalled", "Ranges that cannot serve, lost ones included.",
+                    status.stalled_ranges.size());
+  writer.add_metric("chainps_ranges_lost", "Ranges whose every replica is gone.",
+                    std::ranges::count_if(map.ranges, &RangeConfig::is_lost));
+  const CopyProgress copies = get_copy_progress(status, map.ranges);
+  writer.add_metric("chainps_copy_remaining_bytes", "State that joiners have yet to copy.",
+                    copies.total_bytes - copies.copied_bytes);
+  return writer.get_text();
+}
+
+std::string format_scrape_targets(const StatusResponse& status) {
+  std::vector<std::string> addresses;
+  for (const ServerStatus& server : status.servers) {
+    if (!status.map.has_crashed(server.info.id)) addresses.push_back(server.info.metrics_address);
+  }
+  return nlohmann::json::array({{{"targets", addresses}}}).dump();
+}
+
+}  // namespace chainps

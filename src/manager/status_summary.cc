@@ -1,0 +1,36 @@
+#include "manager/status_summary.h"
+
+#include "base/containers.h"
+
+namespace chainps {
+namespace {
+
+uint64_t get_state_bytes(const StatusResponse& status, ServerId server_id, RangeId range) {
+  const auto* server = find_element(status.servers, server_id, [](const ServerStatus& entry) { return entry.info.id; });
+  const auto* replica = server != nullptr ? find_element(server->replicas, range, &ReplicaReport::range) : nullptr;
+  return replica != nullptr ? replica->state_bytes : 0;
+}
+
+}  // namespace
+
+std::string_view get_state_name(const ClusterMap& map, const ServerStatus& server) {
+  const ServerRecord* record = map.find_server(server.info.id);
+  const bool has_failed = record != nullptr && !record->is_available();
+  if (!server.is_reachable && !has_failed) return "unreachable";
+  return record != nullptr ? kServerStateNames.at(to_underlying(record->state)) : "starting";
+}
+
+CopyProgress get_copy_progress(const StatusResponse& status, std::span<const RangeConfig> ranges) {
+  CopyProgress progress;
+  for (const RangeConfig& range : ranges) {
+    if (range.members.empty()) continue;
+    for (const ServerId joiner : range.joiners) {
+      const uint64_t total_bytes = get_state_bytes(status, range.members.back(), range.id);
+      progress.total_bytes += total_bytes;
+      progress.copied_bytes += std::min(total_bytes, get_state_bytes(status, joiner, range.id));
+    }
+  }
+  return progress;
+}
+
+}  // namespace chainps

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <string_view>
+
+#include "wire/admin_messages.h"
+
+// What `chainps status` and the metrics both derive from a StatusResponse.
+namespace chainps {
+
+/// Those of ServerState, then two for which the map has yet to catch up.
+inline constexpr auto kServerStateNames =
+    std::to_array<std::string_view>({"serving", "spare", "draining", "evicted", "crashed", "unreachable", "starting"});
+
+std::string_view get_state_name(const ClusterMap& map, const ServerStatus& server);
+
+struct CopyProgress {
+  uint64_t copied_bytes = 0;
+  uint64_t total_bytes = 0;
+};
+
+/// Sums over the joiners of `ranges`.
+CopyProgress get_copy_progress(const StatusResponse& status, std::span<const RangeConfig> ranges);
+
+}  // namespace chainps
