@@ -1,3 +1,7 @@
+import contextlib
+import socket
+import subprocess
+
 import pytest
 from harness import Cluster
 
@@ -11,4 +15,47 @@ def cluster(tmp_path):
         cluster.stop()
     for log_file in sorted(cluster.data_directory.glob("logs/*.log")):
         if not log_file.name.startswith("etcd"):
-            print(f"--- {log_file.name}\n{log_file.read_text()[-4000:]}")
+            print(f"--- {log_file.name}\n{log_file.read_text(errors='replace')[-4000:]}")
+
+
+@pytest.fixture
+def start_process(tmp_path):
+    """Starts processes that are killed after the test. Each has its output in `log_file`."""
+    processes = []
+
+    def start_logged_process(*command, **options):
+        log_file = tmp_path / f"process-{len(processes)}.log"
+        with log_file.open("w") as output:
+            process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output, **options)
+        process.log_file = log_file
+        processes.append(process)
+        return process
+
+    yield start_logged_process
+    for process in processes:
+        process.kill()
+    for process in processes:
+        process.wait()
+        print(f"--- {process.args}\n{process.log_file.read_text(errors='replace')[-4000:]}")
+
+
+@pytest.fixture
+def reserve_ports():
+    """Reserves consecutive loopback ports with sockets that are bound but do not listen, and returns the first."""
+    with contextlib.ExitStack() as stack:
+
+        def reserve_port(port):
+            reservation = stack.enter_context(socket.socket())
+            reservation.bind(("127.0.0.1", port))
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            return reservation.getsockname()[1]
+
+        def reserve_port_range(count):
+            while True:
+                first_port = reserve_port(0)
+                with contextlib.suppress(OSError):
+                    for offset in range(1, count):
+                        reserve_port(first_port + offset)
+                    return first_port
+
+        yield reserve_port_range

@@ -2,8 +2,11 @@
 
 import contextlib
 import json
+import ssl
 import subprocess
 import time
+import tomllib
+import urllib.request
 from pathlib import Path
 
 TIMEOUT_S = 60
@@ -46,6 +49,42 @@ def list_pids(data_directory):
             if bytes(data_directory) in (process / "cmdline").read_bytes():
                 pids.append(int(process.name))
     return pids
+
+
+def fetch_page(address, path, tls_context=None, body=None):
+    handlers = [urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)]
+    url = f"{'https' if tls_context else 'http'}://{address}{path}"
+    with urllib.request.build_opener(*handlers).open(url, body, timeout=5) as response:
+        return response.read().decode()
+
+
+def read_metrics(address):
+    samples = (line.rsplit(" ", 1) for line in fetch_page(address, "/metrics").splitlines() if line[0] != "#")
+    return {name: float(value) for name, value in samples}
+
+
+def read_cluster_file(path):
+    return tomllib.loads(path.read_text())
+
+
+def create_etcd_context(cluster_file, identity_cluster_file=None):
+    """Trusts the etcd of `cluster_file`, and presents the certificate of `identity_cluster_file`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(cluster_file.parent / "etcd" / "etcd-ca.crt")
+    if identity_cluster_file:
+        directory = identity_cluster_file.parent / "etcd"
+        context.load_cert_chain(directory / "etcd.crt", directory / "etcd.key")
+    return context
+
+
+def call_etcd(cluster_file, member_index, path, request):
+    """Returns None if the member does not answer or reports an error."""
+    address = read_cluster_file(cluster_file)["etcd_endpoints"][member_index].removeprefix("https://")
+    context = create_etcd_context(cluster_file, cluster_file)
+    try:
+        return json.loads(fetch_page(address, path, context, json.dumps(request).encode()))
+    except OSError:
+        return None
 
 
 def write_workload(path, **overrides):

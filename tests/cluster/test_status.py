@@ -1,6 +1,6 @@
 """`chainps status` and `chainps verify`."""
 
-from harness import TABLES, get_error, is_in_ring_order, list_pids, list_servers
+from harness import TABLES, get_error, is_in_ring_order, list_pids, list_servers, wait_until
 
 
 def test_status_describes_a_new_cluster(cluster):
@@ -51,3 +51,11 @@ def test_verify_compares_every_row(cluster):
     cluster.start()
     cluster.run_bench(duration_s=0.5, tables=TABLES[:1])
     assert "20000 rows in 12 ranges, each with at least 3 replicas" in cluster.run_command("verify").stdout
+
+
+def test_watch_prints_each_change(cluster, start_process):
+    cluster.start()
+    output_file = start_process("chainps", "status", "--watch", "--cluster", cluster.file).log_file
+    wait_until(lambda: "Healthy" in output_file.read_text())
+    cluster.control_nodes("kill", "server-1")
+    wait_until(lambda: "under-replicated" in output_file.read_text())
