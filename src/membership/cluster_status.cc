@@ -1,6 +1,7 @@
 #include "membership/cluster_status.h"
 
 #include "base/log.h"
+#include "membership/rebuild_decision.h"
 
 namespace chainps {
 namespace {
@@ -33,6 +34,9 @@ std::string describe_rebuild(const RangeConfig& range, const ServerView& target)
 std::string describe_stall(const ClusterMap& map, const RangeConfig& range, const ServerViews& servers,
                            Duration failure_timeout, TimePoint now) {
   if (range.is_lost) return "lost: every complete replica crashed";
+  if (map.durability == Durability::kDisk && range.rebuild && !is_rebuild_running(map, range)) {
+    return "waiting for a server with readable files of it; see the servers' logs, or restore a checkpoint";
+  }
   if (range.rebuild) return describe_rebuild(range, servers.at(range.rebuild->target));
   const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
   std::vector<ServerId> failed = range.list_participants();

@@ -160,13 +160,14 @@ class RangePlanner {
   }
 
   [[nodiscard]] bool is_lost(const RangeConfig& range) const {
+    if (map_.durability == Durability::kDisk) return false;  // A disk may always return, or become readable.
     // The end of a copy, or the report of it, may still be in flight, and workers treat a loss as final.
     const auto may_be_complete = [&](ServerId server) {
       return !map_.has_crashed(server) && !has_reported(server, ReplicaPhase::kSourceCrashed) &&
              !has_reported(server, ReplicaPhase::kRebuildFailed);
     };
     if (range.is_lost && range.epoch == current_.epoch) return true;
-    return std::ranges::all_of(range.members, std::bind_front(&RangePlanner::has_lost_data, this)) &&
+    return std::ranges::all_of(range.members, [&](ServerId member) { return map_.has_crashed(member); }) &&
            std::ranges::none_of(range.joiners, may_be_complete) &&
            !(range.rebuild && may_be_complete(range.rebuild->target)) && !may_be_rebuilt(map_, range);
   }

@@ -45,14 +45,12 @@ class RebuildPlanner {
 
   /// Returns a server that can supply the replica of `standby` or, without one, the joiner log of `server`.
   [[nodiscard]] std::optional<ServerId> find_holder(ServerId server, std::optional<ServerId> standby) const {
-    bool may_disk_return = assumes_return_ && map_.durability == Durability::kDisk;
     for (const ServerRecord& record : map_.servers) {
       if (!map_.holds_data(record.info.id, server)) continue;
-      may_disk_return = false;
       const bool has_failed = contains_value(range_.failed_inputs, RebuildInput{record.info.id, standby});
       if (!has_failed && (assumes_return_ || record.is_available())) return record.info.id;
     }
-    return may_disk_return ? std::optional(server) : std::nullopt;
+    return std::nullopt;
   }
 
   const ClusterMap& map_;

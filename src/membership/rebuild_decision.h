@@ -17,7 +17,7 @@ bool is_rebuild_running(const ClusterMap& map, const RangeConfig& range);
 /// Returns a rebuild by available servers. It prefers the latest standby, which needs the fewest entries.
 std::optional<Rebuild> plan_rebuild(const ClusterMap& map, const RangeConfig& range);
 
-/// Whether a rebuild would be possible if every unreachable server and disk returned.
+/// Whether a rebuild would be possible if every unreachable server returned.
 bool may_be_rebuilt(const ClusterMap& map, const RangeConfig& range);
 
 }  // namespace chainps

@@ -1,0 +1,98 @@
+"""durability = "disk". The bench's workers outlive the servers, and check every row and every worker's last_step."""
+
+import contextlib
+import json
+import os
+import resource
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import TABLES, get_error, is_in_ring_order, list_pids, list_servers, wait_until
+
+MANAGERS = ["manager-0", "manager-1", "manager-2"]
+SERVERS = ["server-0", "server-1", "server-2"]
+
+
+@contextlib.contextmanager
+def run_training(cluster, duration_s):
+    def is_training(status):  # Only training adds rows to the prefilled ones.
+        return sum(server["rows"] for server in status["servers"]) > 3 * TABLES[0]["rows"]
+
+    with ThreadPoolExecutor() as executor:
+        bench = executor.submit(cluster.run_bench, duration_s=duration_s)
+        cluster.wait_for_status(lambda status: bench.done() or is_training(status))
+        yield
+        assert not bench.done(), bench.result()
+        bench.result()
+
+
+def kill_all_processes(cluster):
+    record = json.loads((cluster.data_directory / "processes.json").read_text())
+    pids = [record["owner"]["pid"], *(node["process"]["pid"] for node in record["nodes"])]
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: set(pids).isdisjoint(list_pids(cluster.data_directory)))
+
+
+def list_snapshots(cluster, server):
+    return sorted(cluster.data_directory.glob(f"servers/{server}/*.snapshot"))
+
+
+def test_all_servers_crash_twice_under_load(cluster):
+    cluster.start("--durability", "disk", "--threads", 2)
+    with run_training(cluster, duration_s=8):
+        for _ in range(2):
+            epoch = cluster.get_status()["ranges"][0]["epoch"]
+            cluster.control_nodes("kill", *SERVERS)
+            cluster.control_nodes("restart", *SERVERS)
+            cluster.wait_for_status(lambda status, epoch=epoch: status["ranges"][0]["epoch"] >= epoch + 2)
+    cluster.wait_for_status(is_in_ring_order)
+    wait_until(lambda: len(list(cluster.data_directory.glob("servers/*/*.*"))), lambda file_count: file_count == 3 * 12)
+
+
+def test_up_continues_after_every_process_was_killed(cluster):
+    cluster.start("--durability", "disk")
+    cluster_id = cluster.get_status()["cluster_id"]
+    with run_training(cluster, duration_s=15):
+        kill_all_processes(cluster)
+        cluster.stop()  # Must not delete what the next start needs.
+        cluster.start()
+    assert cluster.get_status()["cluster_id"] == cluster_id
+
+
+def test_corrupt_files_are_reported_and_a_valid_copy_suffices(cluster):
+    cluster.start("--durability", "disk", ranges=3)
+    with run_training(cluster, duration_s=8):
+        cluster.control_nodes("kill", *MANAGERS, *SERVERS)  # A manager would make the last server the only member.
+        contents = {path: path.read_bytes() for path in list_snapshots(cluster, "*")}
+        for path, content in contents.items():
+            path.write_bytes(content[:5000] + b"corrupt" + content[5007:])
+        cluster.control_nodes("restart", *SERVERS, *MANAGERS)
+        for server in SERVERS:
+            log_file = cluster.data_directory / f"logs/{server}.log"
+            wait_until(log_file.read_text, lambda text: text.count("is valid up to offset") == 3)
+        cluster.wait_for_status(lambda status: "readable files" in status["ranges"][0]["stall_reason"])
+        for path in list_snapshots(cluster, "server-1"):
+            path.write_bytes(contents[path])
+        cluster.control_nodes("restart", "server-1")
+
+
+def test_server_that_cannot_write_is_replaced(cluster):
+    cluster.start("--durability", "disk", spares=1)
+    with run_training(cluster, duration_s=4):
+        pid = next(server["pid"] for server in cluster.get_status()["servers"] if server["name"] == "server-0")
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (4096, 4096))
+        cluster.wait_for_status(lambda status: "server-3" in list_servers(status, "serving"))
+    assert "File too large" in (cluster.data_directory / "logs/server-0.log").read_text()
+
+
+def test_two_servers_cannot_share_a_data_directory(cluster):
+    cluster.start("--durability", "disk")
+    error = get_error("server", "--cluster", cluster.file, "--listen", "127.0.0.1:0", "--name", "server-0")
+    assert f"cannot lock data directory '{cluster.data_directory}/servers/server-0'" in error
+
+
+def test_default_durability_creates_no_file(cluster):
+    cluster.start()
+    cluster.run_bench(duration_s=1)
+    assert not (cluster.data_directory / "servers").exists()

@@ -1,0 +1,176 @@
+#include "base/test_hooks.h"
+#include "cluster/operator_actions.h"
+#include "cluster/power.h"
+#include "scenarios/scenario.h"
+
+namespace chainps::simulation {
+namespace {
+
+const SimulationOptions kSpillOptions{.cluster = {.limits = {.joiner_log_bytes = 300, .copy_window_bytes = 1}}};
+
+SimulationOptions make_durable_options(uint32_t server_count = 5) {
+  return {.cluster = {.server_count = server_count,
+                      .range_count = 2,
+                      .limits = {.copy_window_bytes = 1, .snapshot_step_bytes = 1, .compaction_slack_bytes = 0},
+                      .durability = Durability::kDisk}};
+}
+
+void cycle_power(Scenario& scenario, const Task& while_off = [] {}) {
+  cut_power(scenario.cluster, scenario.scheduler.get_random());
+  while_off();
+  restore_power(scenario.cluster);
+}
+
+/// Any joiner of range 0 will echo entries, but no chunks of rows.
+void stall_copies(Scenario& scenario) {
+  for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
+    if (!scenario.get_range().has_member(server->info.id)) scenario.exhaust_memory(*server);
+  }
+}
+
+/// Inverts one byte in the first half of each file.
+void corrupt_files(VirtualDisk& disk, Random& random) {
+  for (const auto& [path, file] : disk.files)
+    file->content.at(random.draw_integer(0, file->content.size() / 2)) ^= std::byte{0xff};
+}
+
+void wait_for_idle_disks(Scenario& scenario) {
+  scenario.workload.stop_training();
+  scenario.wait_for_pending_calls();
+  scenario.wait_for_repair();
+  scenario.scheduler.run_for(3s);
+}
+
+TEST(JoinerLog, ARebuildReadsTheSpilledEntries) {
+  run_scenario(kSpillOptions, [](Scenario& scenario) {
+    stall_copies(scenario);
+    SimulatedServer& standby = scenario.get_member(kMiddle);
+    standby.pause();
+    scenario.wait_for_eviction(standby);
+    scenario.train_for(200ms);
+    scenario.expect_progress();
+    scenario.crash_members();
+    scenario.end_faults();
+    scenario.wait_until("the rebuild", [&] { return scenario.cluster.is_repaired(); });
+    EXPECT_TRUE(take_probe_counts().contains("joiner_log_file_read"));
+    wait_for_idle_disks(scenario);
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers())
+      EXPECT_TRUE(server->data_disk.files.empty());
+  });
+}
+
+TEST(JoinerLog, AFullDiskEndsInRetry) {
+  run_scenario(kSpillOptions, [](Scenario& scenario) {
+    for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->data_disk.capacity_bytes = 0;
+    stall_copies(scenario);
+    SimulatedServer& standby = scenario.get_member(kMiddle);
+    standby.pause();
+    scenario.wait_for_eviction(standby);
+    scenario.cluster.get_store().is_available = false;  // The joiner cannot be replaced.
+    scenario.train_for(2s);
+    const Buffer request = make_request({.operation = Operation::kBarrier});
+    EXPECT_EQ(scenario.raw_client.call_head(scenario.cluster.get_map(), scenario.get_range(), request),
+              ReplyCode::kRetry);
+  });
+}
+
+TEST(DiskDurability, SurvivesASecondPowerLossInEachEpochOfTheRecovery) {
+  for (Epoch epoch_count = 0; epoch_count <= 3; ++epoch_count) {
+    run_scenario(make_durable_options(), [&](Scenario& scenario) {
+      const Epoch epoch = scenario.get_range().epoch + epoch_count;
+      cycle_power(scenario);
+      scenario.wait_until("the epoch", [&] { return scenario.get_range().epoch >= epoch; });
+      scenario.train_for(scenario.scheduler.get_random().draw_duration(1ms, 200ms));
+      cycle_power(scenario);
+    });
+  }
+}
+
+TEST(DiskDurability, SurvivesAPowerLossAfterASplit) {
+  bool has_loaded_continuation = false;
+  run_scenario(make_durable_options(), [&](Scenario& scenario) {
+    ASSERT_TRUE(try_split_range(scenario, RingPosition{1} << 62));
+    scenario.train_for(kHeartbeatInterval);
+    scenario.expect_progress();
+    cycle_power(scenario);
+    scenario.wait_for_repair();
+    has_loaded_continuation |= take_probe_counts().contains("continuation_loaded");
+  });
+  EXPECT_TRUE(has_loaded_continuation);
+}
+
+TEST(DiskDurability, UsesAnOldFileOnlyTogetherWithTheJoinerLog) {
+  SimulationOptions options = make_durable_options();
+  options.cluster.range_count = 1;
+  run_scenario(options, [](Scenario& scenario) {
+    stall_copies(scenario);
+    SimulatedServer& standby = scenario.get_member(kTail);
+    standby.crash();
+    scenario.wait_for_eviction(standby);
+    scenario.train_for(200ms);
+    scenario.expect_progress();
+    cycle_power(scenario, [&] {
+      for (const ServerId member : scenario.get_range().members)
+        scenario.cluster.get_server(member).data_disk.files.clear();
+    });
+  });
+}
+
+TEST(DiskDurability, SurvivesCorruptFilesOnTwoMembers) {
+  run_scenario(make_durable_options(3), [](Scenario& scenario) {
+    wait_for_idle_disks(scenario);
+    cycle_power(scenario, [&] {
+      for (const ChainPosition position : {kMiddle, kTail}) {
+        corrupt_files(scenario.get_member(position).data_disk, scenario.scheduler.get_random());
+      }
+    });
+  });
+}
+
+TEST(DiskDurability, WaitsAndKeepsTheFilesWhileAllAreCorrupt) {
+  run_scenario(make_durable_options(3), [](Scenario& scenario) {
+    const auto toggle_corruption = [&] {
+      Random random(1);
+      for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) corrupt_files(server->data_disk, random);
+    };
+    wait_for_idle_disks(scenario);
+    cycle_power(scenario, toggle_corruption);
+    scenario.scheduler.run_for(5s);
+    EXPECT_TRUE(scenario.get_range().members.empty());
+    EXPECT_EQ(scenario.get_range().failed_inputs.size(), 3);
+    cycle_power(scenario, toggle_corruption);
+  });
+}
+
+TEST(DiskDurability, ReplacesAServerWhoseDiskFails) {
+  run_scenario(make_durable_options(), [](Scenario& scenario) {
+    SimulatedServer& server = scenario.get_member(kMiddle);
+    server.data_disk.capacity_bytes = 0;
+    scenario.wait_for_eviction(server);
+    scenario.expect_progress();
+  });
+}
+
+TEST(DiskDurability, KeepsOneFilePerReplicaAndThoseOfOtherClusters) {
+  run_scenario(make_durable_options(3), [](Scenario& scenario) {
+    std::string foreign_path;
+    cycle_power(scenario, [&] {
+      const DataFileName name{
+          .cluster = ClusterId{2}, .map_version = UINT64_MAX, .server = scenario.get_member(kTail).info.id};
+      foreign_path = "data/" + name.format_text();
+      for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
+        auto& files = server->data_disk.files;
+        files[foreign_path] = std::make_shared<VirtualDisk::File>(*files.begin()->second);
+      }
+    });
+    scenario.train_for(3s);
+    wait_for_idle_disks(scenario);
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      EXPECT_EQ(server->data_disk.files.size(), scenario.cluster.get_map().ranges.size() + 1);
+      EXPECT_TRUE(server->data_disk.files.contains(foreign_path));
+    }
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation
