@@ -9,8 +9,6 @@ namespace chainps {
 namespace {
 
 constexpr size_t kMaxChunkBytes = 32 * kKiB;
-/// Paces a long retained log, such as a rebuilt one, so that no loop iteration sends or applies all of it.
-constexpr size_t kEntryWindowBytes = 8 * kMiB;
 
 }  // namespace
 
@@ -38,17 +36,12 @@ void CopyStream::advance_stream() {
 
 void CopyStream::send_snapshot() {
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
-  initial_last_index_ = log_.get_last_index();
   compensated_bytes_ = log_.get_state().tables.get_created_bytes();
   for (Buffer& message : build_snapshot_messages(messages_, log_)) link_->send_frame(std::move(message));
 }
 
 void CopyStream::send_entries() {
-  while (sent_index_ < log_.get_last_index() && unechoed_entry_bytes_ < kEntryWindowBytes) {
-    Buffer entry = log_.stamp_entry(++sent_index_, messages_.epoch);
-    unechoed_entry_bytes_ += entry.size();
-    link_->send_frame(std::move(entry));
-  }
+  while (sent_index_ < log_.get_last_index()) link_->send_frame(log_.stamp_entry(++sent_index_, messages_.epoch));
 }
 
 void CopyStream::send_rows() {
@@ -63,9 +56,8 @@ void CopyStream::send_rows() {
     ++sent_chunk_number_;
     if (send_chunk(chunk_bytes_) > 0) continue;
     --sent_chunk_number_;
-    // An entry that was retained at the start may have been acknowledged in an earlier epoch.
-    is_ended_ = sent_index_ >= initial_last_index_;
-    if (is_ended_) link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
+    is_ended_ = true;
+    link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
     return;
   }
 }
@@ -79,9 +71,7 @@ size_t CopyStream::send_chunk(size_t byte_limit) {
 
 void CopyStream::handle_echo(const Buffer& echo) {
   const auto& header = get_header<ChainHeader>(echo);
-  while (echoed_index_ < std::min(header.index, sent_index_)) {
-    unechoed_entry_bytes_ -= log_.get_entry(++echoed_index_).size();
-  }
+  echoed_index_ = std::clamp(header.index, echoed_index_, sent_index_);
   echoed_chunk_number_ = decode_value<uint64_t>(get_chain_body(echo).get_bytes()).value_or(echoed_chunk_number_);
   is_joiner_full_ = header.is_memory_full != 0;
 }

@@ -41,11 +41,9 @@ class CopyStream {
   bool is_broken_ = false;
   bool is_joiner_full_ = false;
 
-  LogIndex initial_last_index_ = 0;
   LogIndex sent_index_ = 0;
   LogIndex echoed_index_ = 0;
   LogIndex announced_applied_index_ = 0;
-  size_t unechoed_entry_bytes_ = 0;
 
   RowScan scan_;
   uint64_t sent_chunk_number_ = 0;

@@ -14,10 +14,8 @@ Joiner::Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog
       echo_timer_(server.transport, [this] { send_echo(); }) {}
 
 ReplicaPhase Joiner::get_phase() const {
-  const bool has_source_crashed = server_.map.has_crashed(config_.members.back());
-  if (log_file_ && log_file_->has_failed() && !has_source_crashed) return ReplicaPhase::kStreamBroken;
   if (is_caught_up_) return ReplicaPhase::kCaughtUp;
-  return has_source_crashed ? ReplicaPhase::kSourceCrashed : ReplicaPhase::kCopying;
+  return server_.map.has_crashed(config_.members.back()) ? ReplicaPhase::kSourceCrashed : ReplicaPhase::kCopying;
 }
 
 void Joiner::handle_link_frame(Link& link, Buffer frame) {

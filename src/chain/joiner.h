@@ -8,6 +8,7 @@ namespace chainps {
 
 /// A replica that is being filled from the tail's CopyStream. It echoes each entry before the tail may apply it, so
 /// it is in the acknowledgement path from the start. It echoes an entry that it writes to disk only after the sync.
+/// If its joiner log cannot be written, it echoes no further entry, and the range answers RETRY until the copy ends.
 class Joiner final : public Role {
  public:
   /// `config` and `joiner_log` outlive the role.

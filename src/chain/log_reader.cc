@@ -44,7 +44,7 @@ void LogReader::search_markers(const Buffer& bytes) {
 }
 
 Status LogReader::check_end() const {
-  if (records_.get_byte_count() >= synced_bytes_ || is_bug_seeded("corruption_read_as_torn_end")) {
+  if (records_.get_byte_count() >= synced_bytes_) {
     if (!records_.get_status().is_ok()) record_probe("torn_file_end");
     return {};
   }

@@ -29,8 +29,10 @@ bool needs_decision(const ReplicaReport& report) {
 }
 
 std::optional<ServerFailure> find_write_failure(const ServerView& server) {
+  // Without disk durability, only a joiner log has failed, and the end of its copy is the quickest repair.
+  if (!server.is_available() || server.info.disk_id == DiskId{}) return std::nullopt;
   for (const ThreadView& thread : server.threads) {
-    if (!server.is_available() || thread.heartbeat.write_error.empty()) continue;
+    if (thread.heartbeat.write_error.empty()) continue;
     return ServerFailure{server.info.id, ServerState::kEvicted, thread.heartbeat.write_error};
   }
   return std::nullopt;

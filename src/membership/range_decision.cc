@@ -109,8 +109,7 @@ class RangePlanner {
     const size_t participant_count = failed.size();
     std::erase_if(failed, [&](ServerId server) { return map_.is_available(server); });
     if (!failed.empty()) return fmt::format("{} failed", map_.format_names(failed));
-    const auto is_stream_broken = [&](ServerId server) { return has_reported(server, ReplicaPhase::kStreamBroken); };
-    if (std::ranges::any_of(current_.list_participants(), is_stream_broken)) return "a copy stream broke";
+    if (has_reported(current_.members.back(), ReplicaPhase::kStreamBroken)) return "a copy stream broke";
     if (participant_count < map_.replica_count && next.members.size() + next.joiners.size() > participant_count) {
       return "a server became available";
     }

@@ -61,7 +61,7 @@ enum class ReplicaPhase : uint32_t {
   kServing,        // A member.
   kCopying,        // A joiner, or the target of a rebuild.
   kCaughtUp,       // A joiner or rebuild target that may become a member of the next epoch.
-  kStreamBroken,   // A tail that lost a joiner's stream, or a joiner that cannot log it. Needs a new epoch.
+  kStreamBroken,   // A tail that lost a joiner's stream. Only a new epoch resumes the range.
   kRebuildFailed,  // A rebuild target or source whose data is incomplete or unreadable.
   kSourceCrashed,  // A joiner or rebuild target that will never catch up in this epoch, whatever is still in flight.
 };

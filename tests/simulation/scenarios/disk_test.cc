@@ -59,18 +59,19 @@ TEST(JoinerLog, ARebuildReadsTheSpilledEntries) {
   });
 }
 
-TEST(JoinerLog, AFullDiskEndsInRetry) {
+TEST(JoinerLog, AFullDiskMeansRetryUntilTheCopyEnds) {
   run_scenario(kSpillOptions, [](Scenario& scenario) {
     for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->data_disk.capacity_bytes = 0;
     stall_copies(scenario);
     SimulatedServer& standby = scenario.get_member(kMiddle);
     standby.pause();
     scenario.wait_for_eviction(standby);
-    scenario.cluster.get_store().is_available = false;  // The joiner cannot be replaced.
     scenario.train_for(2s);
     const Buffer request = make_request({.operation = Operation::kBarrier});
     EXPECT_EQ(scenario.raw_client.call_head(scenario.cluster.get_map(), scenario.get_range(), request),
               ReplyCode::kRetry);
+    for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->memory.set_limit_bytes(SIZE_MAX);
+    scenario.wait_for_repair();
   });
 }
 
