@@ -52,6 +52,12 @@ struct PushOptions {
   Timeout timeout;
 };
 
+/// The two calls of Client::push_pull_async(). The pull completes after the push, and fails if that does.
+struct PushPullFutures {
+  Future push;
+  Future pull;
+};
+
 /// One worker's session with a cluster. It retries through failovers by itself.
 ///
 /// All methods are thread-safe and throw Error. Invalid arguments are refused before anything is sent. Inputs are
@@ -94,6 +100,15 @@ class Client {
   void assign(const std::vector<TablePush>& pushes, const PushOptions& options = {});
   Future assign_async(const std::vector<TablePush>& pushes, const PushOptions& options = {},
                       Completion completion = {});
+
+  /// Like push() followed by pull(), in one round trip and with half the messages. The rows reflect this push, but may
+  /// show it before other workers can see it: see docs/guarantees.md. After an error the outputs are unspecified, and
+  /// get_last_step() tells whether only the pull failed. Repeating the call with its step is safe.
+  void push_pull(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
+                 const PushOptions& options = {});
+  /// `completion` is that of the pull. The outputs must stay valid until the pull completes or is cancelled.
+  PushPullFutures push_pull_async(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
+                                  const PushOptions& options = {}, Completion completion = {});
 
   /// Waits until every push submitted so far has completed, and the acknowledged ones are visible to all workers.
   /// Fails with the error of an asynchronous push that was neither awaited nor given a completion.

@@ -155,6 +155,25 @@ class Client:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         return Future(self._native.push_async(_make_pushes(updates, "gradients", lr), convert_step(step)), None, self)
 
+    def push_pull(
+        self,
+        updates: Updates,
+        ids: Mapping[Table, Ids],
+        step: int | None = None,
+        *,
+        lr: LearningRates = None,
+        timeout: float | None = None,
+    ) -> dict[Table, Rows]:
+        """Like `push(updates)` followed by `pull(ids)`, in one round trip and with half the messages.
+
+        The rows reflect this push, but may show it before other workers can see it. After an error, `last_step` tells
+        whether only the pull failed. Repeating the call with its step is safe.
+        """
+        pushes = _make_pushes(updates, "gradients", lr)
+        pulls, rows = _make_pulls(ids)
+        self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout))
+        return rows
+
     def assign(self, updates: Updates, step: int | None = None, *, timeout: float | None = None) -> None:
         """A push of `(ids, values)` that overwrites rows and resets their optimizer state."""
         self._native.assign(_make_pushes(updates, "values", None), convert_step(step), convert_timeout(timeout))

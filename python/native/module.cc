@@ -74,6 +74,13 @@ std::unique_ptr<OwningFuture> call_push_async(Client& client, const Pushes& push
   return std::make_unique<OwningFuture>(client.push_async(arguments, {.step = step}));
 }
 
+void call_push_pull(Client& client, const Pushes& pushes, Pulls pulls, std::optional<uint64_t> step, Timeout timeout) {
+  const std::vector<TablePush> push_arguments = convert_pushes(pushes);
+  const std::vector<TablePull> pull_arguments = convert_pulls(pulls);
+  const GilRelease release;
+  client.push_pull(push_arguments, pull_arguments, {step, timeout});
+}
+
 Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
                       size_t max_pending_bytes) {
   return Client::connect(cluster_file, {.worker_id = worker_id,
@@ -153,6 +160,7 @@ void bind_client(py::module_& module) {
       .def("push", &call_push<&Client::push>)
       .def("assign", &call_push<&Client::assign>)
       .def("push_async", &call_push_async)
+      .def("push_pull", &call_push_pull)
       .def("flush", &Client::flush, WithoutGil())
       .def("sync", &Client::sync, WithoutGil())
       .def("close", &Client::close, WithoutGil())

@@ -27,9 +27,10 @@ Worker::Worker(uint32_t index, Client client, std::span<const BenchTable> tables
                                                    .gradients = gradients[rows_.size()],
                                                    .checker = ReadChecker(table.plan),
                                                    .ids = std::vector<uint64_t>(row_count),
-                                                   .values = std::vector<float>(table.get_value_count(row_count))});
+                                                   .values = std::vector<float>(table.get_value_count(row_count)),
+                                                   .pushed_ids = std::vector<uint64_t>(row_count)});
     pulls_.push_back({table.table, table.get_call_ids(rows.ids), rows.values});
-    pushes_.push_back({table.table, table.get_call_ids(rows.ids), rows.gradients});
+    pushes_.push_back({table.table, table.get_call_ids(rows.pushed_ids), rows.gradients});
   }
 
   const uint64_t last_step = client_.get_last_step();
@@ -38,7 +39,7 @@ Worker::Worker(uint32_t index, Client client, std::span<const BenchTable> tables
   counters.submitted_step = counters.acknowledged_step = last_step;
   step_ = last_step + 1;
 
-  generate_rows();
+  generate_rows(step_);
   client_.pull(pulls_);
   check_rows();
   state_.phase = WorkerPhase::kReady;
@@ -63,10 +64,10 @@ void Worker::stop() {
   state_.phase = WorkerPhase::kStopped;
 }
 
-void Worker::generate_rows() {
+void Worker::generate_rows(uint64_t step) {
   for (TableRows& rows : rows_) {
     const TablePlan& plan = rows.table.plan;
-    plan.generate_updates(index_, step_, rows.updates);
+    plan.generate_updates(index_, step, rows.updates);
     std::ranges::transform(rows.updates, rows.ids.begin(),
                            [&](const RowUpdate& update) { return plan.get_id(update.row); });
   }
@@ -105,17 +106,24 @@ void Worker::schedule_call(CallKind kind, TimePoint due_time) {
 void Worker::start_call() {
   is_call_pending_ = true;
   const std::span pushed_rows = std::span(rows_).first(call_kind_ == CallKind::kPush ? rows_.size() : 0);
-  for (const TableRows& rows : pushed_rows) rows.table.write_gradients(rows.updates, rows.gradients);
+  for (TableRows& rows : pushed_rows) {
+    std::ranges::copy(rows.ids, rows.pushed_ids.begin());
+    rows.pushed_updates = rows.updates;
+    rows.table.write_gradients(rows.pushed_updates, rows.gradients);
+  }
+  if (workload_.push_pull) generate_rows(step_ + 1);
   const Status status = submit_call();
-  for (const TableRows& rows : pushed_rows) rows.table.clear_gradients(rows.updates, rows.gradients);
+  for (const TableRows& rows : pushed_rows) rows.table.clear_gradients(rows.pushed_updates, rows.gradients);
   if (!status.is_ok()) finish_call(status);
 }
 
 Status Worker::submit_call() {
   const auto completion = [this](const Status& status) { finish_call(status); };
   try {
-    if (call_kind_ == CallKind::kPush) {
-      state_.counters.submitted_step = step_;
+    if (call_kind_ == CallKind::kPush) state_.counters.submitted_step = step_;
+    if (workload_.push_pull) {
+      client_.push_pull_async(pushes_, pulls_, {.step = step_}, completion);
+    } else if (call_kind_ == CallKind::kPush) {
       client_.push_async(pushes_, {.step = step_}, completion);
     } else {
       client_.pull_async(pulls_, completion);
@@ -135,16 +143,19 @@ void Worker::finish_call(const Status& status) {
     return;
   }
   record_sample(call_kind_, call_due_time_);
-  if (call_kind_ == CallKind::kPush) {
-    finish_push();
+  if (workload_.push_pull) record_sample(CallKind::kPull, call_due_time_);
+  if (call_kind_ == CallKind::kPush) count_push();
+  if (call_kind_ == CallKind::kPush && !workload_.push_pull) {
+    const TimePoint pull_due_time = get_current_time() + to_duration(workload_.pull_delay_ms / 1000);
+    generate_rows(step_);
+    schedule_call(CallKind::kPull, pull_due_time);
   } else {
     check_rows();
     schedule_push();
   }
 }
 
-void Worker::finish_push() {
-  const TimePoint pull_due_time = get_current_time() + to_duration(workload_.pull_delay_ms / 1000);
+void Worker::count_push() {
   const ClientCounters totals = client_.get_counters();
   auto& counters = state_.counters;
   counters.acknowledged_step = step_++;
@@ -153,8 +164,6 @@ void Worker::finish_push() {
   counters.retry_count += totals.retry_count - recorded_totals_.retry_count;
   recorded_totals_ = totals;
   ++slot_;
-  generate_rows();
-  schedule_call(CallKind::kPull, pull_due_time);
 }
 
 void Worker::record_sample(CallKind kind, TimePoint due_time) {

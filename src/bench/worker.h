@@ -39,16 +39,19 @@ class Worker {
     std::vector<uint64_t> ids;
     std::vector<float> values;
     std::vector<RowUpdate> updates;
+    // The step that is being pushed. A fused call needs the rows of two steps at once.
+    std::vector<uint64_t> pushed_ids;
+    std::vector<RowUpdate> pushed_updates;
   };
 
-  void generate_rows();
+  void generate_rows(uint64_t step);
   void check_rows();
   void schedule_push();
   void schedule_call(CallKind kind, TimePoint due_time);
   void start_call();
   Status submit_call();
   void finish_call(const Status& status);
-  void finish_push();
+  void count_push();
   void record_sample(CallKind kind, TimePoint due_time);
   [[nodiscard]] TimePoint get_due_time(uint64_t slot) const;
 

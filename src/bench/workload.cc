@@ -102,6 +102,11 @@ void read_worker_keys(TomlReader& reader, Workload& workload) {
   workload.straggler_fraction = reader.read_float("straggler_fraction", 0, 1, 0);
   workload.straggler_factor = reader.read_float("straggler_factor", 1, 1e6, 1);
   workload.pull_delay_ms = reader.read_float("pull_delay_ms", 0, 1000 * kMaxSeconds, 0);
+  workload.push_pull = reader.read_boolean("push_pull", workload.push_pull);
+  if (workload.push_pull && workload.pull_delay_ms > 0) {
+    throw_error(StatusCode::kInvalidArgument, "pull_delay_ms must be 0 with push_pull = true, got {}",
+                workload.pull_delay_ms);
+  }
 }
 
 }  // namespace

@@ -76,6 +76,7 @@ struct Workload {
   double straggler_fraction = 0;
   double straggler_factor = 1;
   double pull_delay_ms = 0;
+  bool push_pull = false;
 
   std::vector<TableWorkload> tables;
   std::vector<Fault> faults;  // In order of time.

@@ -67,8 +67,7 @@ bool ClientRegistry::try_send_reply(const Buffer& reply) {
     remove_connection(connection);
     return true;
   }
-  const bool is_pull = get_header<ReplyHeader>(reply).operation == Operation::kPull;
-  Buffer frame = is_pull && is_backlog_excessive(queued_bytes) ? make_retry_reply(reply) : reply;
+  Buffer frame = is_read_reply(reply) && is_backlog_excessive(queued_bytes) ? make_retry_reply(reply) : reply;
   total_queued_bytes_ += frame.size();
   // A small frame in a backlog would pin a whole block.
   transport_.send_frame(connection, queued_bytes > Buffer::kBlockBytes ? frame.compact() : std::move(frame));

@@ -218,7 +218,7 @@ void Member::send_reply(const Buffer& reply, bool is_relayed) {
   if (is_sent || is_head()) return;
   // Small replies need no limit: acknowledgements queue behind them, so the head stops admitting requests.
   const auto& header = get_header<ReplyHeader>(reply);
-  const bool is_refused = header.operation == Operation::kPull && is_reply_path_congested(header.client, true);
+  const bool is_refused = is_read_reply(reply) && is_reply_path_congested(header.client, true);
   const Buffer frame = is_refused ? make_retry_reply(reply) : reply;
   record_probe("relayed_reply");
   predecessor_->send_frame(messages_.build_message(FrameType::kRelayedReply, 0, frame.get_bytes()));

@@ -44,12 +44,14 @@ std::vector<Table> request_tables(ClientCore& core, std::string_view call_name, 
   return tables;
 }
 
+size_t estimate_bytes(const PullPlan& plan) {
+  return plan.partition.get_allocated_bytes() + plan.partition.get_fragments().size() * kRequestOverheadBytes;
+}
+
 Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind, const Deadline& deadline,
                 Completion completion = {}) {
   PullPlan plan = plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, kind));
-  const size_t byte_count =
-      plan.partition.get_allocated_bytes() + plan.partition.get_fragments().size() * kRequestOverheadBytes;
-  Call call = make_call({.byte_count = byte_count}, std::move(completion));
+  Call call = make_call({.byte_count = estimate_bytes(plan)}, std::move(completion));
   auto starter = [plan = std::move(plan)](Session& session, Completion completion) mutable {
     return session.pull(std::move(plan), std::move(completion));
   };
@@ -57,18 +59,62 @@ Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKi
   return call;
 }
 
-Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind, std::optional<uint64_t> step,
-                const Deadline& deadline, Completion completion = {}) {
+struct PreparedPush {
+  Call call;
+  std::vector<Buffer> fragments;
+};
+
+PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind,
+                          Completion completion) {
   const std::vector<PushPart> parts = make_push_parts(core.get_cluster_id(), pushes, kind);
   // Hashing first reads the values sequentially, so that the scattered reads of build_push() hit the cache.
   const Call call = make_call({.fingerprint = compute_fingerprint(parts)}, std::move(completion));
   std::vector<Buffer> fragments = build_push(*core.get_range_index(), parts);
   for (const Buffer& fragment : fragments) call->byte_count += fragment.size() + kRequestOverheadBytes;
-  auto starter = [call, fragments = std::move(fragments)](Session& session, Completion completion) mutable {
+  return {call, std::move(fragments)};
+}
+
+Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind, std::optional<uint64_t> step,
+                const Deadline& deadline, Completion completion = {}) {
+  PreparedPush push = prepare_push(core, pushes, kind, std::move(completion));
+  auto starter = [call = push.call, fragments = std::move(push.fragments)](Session& session,
+                                                                           Completion completion) mutable {
     session.push(std::move(fragments), call->step, std::move(completion));
     return CallId{};
   };
-  return core.submit_push(call, step, add_tables_first(pushes, std::move(starter)), deadline);
+  return core.submit_push(push.call, step, add_tables_first(pushes, std::move(starter)), deadline);
+}
+
+/// Returns the push and the pull.
+std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TablePush>& pushes,
+                                      const std::vector<TablePull>& pulls, std::optional<uint64_t> step,
+                                      const Deadline& deadline, Completion completion = {}) {
+  const auto plan = std::make_shared<PullPlan>(
+      plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, SectionKind::kRead)));
+  // `completion` receives the push's failure, so flush() must not report it again.
+  const auto ignore_status = [](const Status&) {};
+  PreparedPush push = prepare_push(core, pushes, SectionKind::kGradients, completion ? ignore_status : Completion{});
+  push.call->byte_count += estimate_bytes(*plan);
+  const Call pull = make_call({}, std::move(completion));
+
+  auto start_both = [&core, call = push.call, fragments = std::move(push.fragments), pull, plan](
+                        Session& session, Completion complete_push) mutable {
+    core.start_call(pull, [&](Session&, Completion complete_pull) {
+      return session.push_pull(std::move(fragments), call->step, std::move(complete_push), std::move(*plan),
+                               std::move(complete_pull));
+    });
+    return CallId{};
+  };
+  const Call original = core.submit_push(
+      push.call, step, add_tables_first(pushes, add_tables_first(pulls, std::move(start_both))), deadline);
+  if (original == push.call) return {original, pull};
+
+  const auto pull_after_original = [=](Session& session, const Completion& complete_pull) {
+    return session.push_pull({}, 0, ignore_status, std::move(*plan),
+                             [=](const Status& status) { complete_pull(status.is_ok() ? original->status : status); });
+  };
+  core.submit_call(pull, add_tables_first(pulls, pull_after_original), deadline);
+  return {original, pull};
 }
 
 Call start_flush(ClientCore& core, ClientCore::CallStarter starter, const Deadline& deadline,
@@ -155,6 +201,20 @@ void Client::assign(const std::vector<TablePush>& pushes, const PushOptions& opt
 Future Client::assign_async(const std::vector<TablePush>& pushes, const PushOptions& options, Completion completion) {
   const Deadline deadline = core_->make_deadline(options.timeout);
   return {core_, start_push(*core_, pushes, SectionKind::kAssign, options.step, deadline, std::move(completion))};
+}
+
+void Client::push_pull(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
+                       const PushOptions& options) {
+  const Deadline deadline = core_->begin_blocking_call(options.timeout);
+  const auto [push, pull] = start_push_pull(*core_, pushes, pulls, options.step, deadline);
+  core_->await_push_pull(push, pull, deadline);
+}
+
+PushPullFutures Client::push_pull_async(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
+                                        const PushOptions& options, Completion completion) {
+  const auto [push, pull] = start_push_pull(*core_, pushes, pulls, options.step, core_->make_deadline(options.timeout),
+                                            std::move(completion));
+  return {{core_, push}, {core_, pull}};
 }
 
 void Client::flush(Timeout timeout) {

@@ -104,10 +104,16 @@ ClientCore::Call ClientCore::submit_push(const Call& push, std::optional<uint64_
   return original;
 }
 
-void ClientCore::await_call(const Call& call, const Deadline& deadline) {
+void ClientCore::await_push_pull(const Call& push, const Call& pull, const Deadline& deadline) {
+  clean_up_on_exception([&] { await_calls(push, pull, deadline); },
+                        [&] { cancel_call(pull, {StatusCode::kCancelled, "interrupted"}); });
+  throw_if_error(pull->status);
+}
+
+void ClientCore::await_calls(const Call& call, const Call& last_call, const Deadline& deadline) {
   Lock lock = lock_state();
   const auto await_outcome = [&] {
-    if (wait_until(lock, deadline, [&] { return call->is_ready; })) return;
+    if (wait_until(lock, deadline, [&] { return call->is_ready && last_call->is_ready; })) return;
     const double seconds = to_seconds(deadline.timeout);
     if (call->step == 0) throw_error(StatusCode::kTimeout, "the call is still pending after {} s", seconds);
     throw PushTimeoutError(fmt::format("the push with step {0} timed out after {1} s and may still be applied: wait "
@@ -192,9 +198,11 @@ void ClientCore::await_capacity(Lock& lock, const Deadline& deadline) {
 
 void ClientCore::enqueue_call(Lock& lock, const Call& call, CallStarter starter) {
   pending_bytes_ += call->byte_count;
-  enqueue_task(lock, [this, call, starter = std::move(starter)] {
-    call->id = starter(*session_, [this, call](const Status& status) { complete_call(call, status); });
-  });
+  enqueue_task(lock, [this, call, starter = std::move(starter)] { start_call(call, starter); });
+}
+
+void ClientCore::start_call(const Call& call, const CallStarter& starter) {
+  call->id = starter(*session_, [this, call](const Status& status) { complete_call(call, status); });
 }
 
 // The I/O thread's own calls pass through the queue too, which keeps pushes in step order.

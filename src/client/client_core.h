@@ -41,11 +41,16 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
 
   /// Waits until `call` fits max_pending_bytes. Calls start in the order of submission.
   void submit_call(const Call& call, CallStarter starter, const Deadline& deadline);
+  /// Starts `call` at once. Only for a CallStarter that starts a second call, whose byte_count must be 0.
+  void start_call(const Call& call, const CallStarter& starter);
   /// Returns `push`, or the earlier push that it repeats.
   Call submit_push(const Call& push, std::optional<uint64_t> step, CallStarter starter, const Deadline& deadline);
 
   /// Throws the call's error, or kTimeout. The call continues after a timeout.
-  void await_call(const Call& call, const Deadline& deadline);
+  void await_call(const Call& call, const Deadline& deadline) { await_calls(call, call, deadline); }
+  /// Cancels `pull` unless it completes in time. That counts as a timeout of `push` even if it is acknowledged, so that
+  /// a retry loop cannot apply it twice.
+  void await_push_pull(const Call& push, const Call& pull, const Deadline& deadline);
   /// Like await_call(), but cancels the call, which is not a push, after a timeout or an interrupt.
   void await_or_cancel_call(const Call& call, std::string_view name, const Deadline& deadline);
   void cancel_call(const Call& call, const Status& reason);
@@ -63,6 +68,8 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   void check_may_block() const;
   /// Returns false after the deadline. If it throws, `lock` may be released.
   bool wait_until(Lock& lock, const Deadline& deadline, const std::function<bool()>& condition);
+  /// Like await_call(), but waits for `last_call` too.
+  void await_calls(const Call& call, const Call& last_call, const Deadline& deadline);
   void await_capacity(Lock& lock, const Deadline& deadline);
 
   // These release `lock`.

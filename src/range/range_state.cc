@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "range/digest.h"
+#include "range/fused_read.h"
 
 namespace chainps {
 namespace {
@@ -57,6 +58,8 @@ Outcome RangeState::apply_entry(const Buffer& entry) {
 Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, ServerId server) const {
   if (!outcome.is_ok()) return encode_reply(entry, outcome);
   switch (get_header<RequestHeader>(entry).operation) {
+    case Operation::kStage:
+      return answer_fragment(tables, entry);
     case Operation::kPull:
       return tables.answer_pull(entry);
     case Operation::kBarrier:

@@ -84,9 +84,9 @@ void TableSet::import_records(TableId table, std::span<const std::byte> records)
   count_new_rows(*rows, previous_row_count);
 }
 
-Outcome TableSet::check_sections(const Buffer& request) const {
+Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
   Outcome outcome;
-  for_each_section(request, [&](const Section& section) {
+  for_each_section(request, is_read, [&](const Section& section) {
     const SectionHeader& header = section.header;
     if (!outcome.is_ok() || (header.table == kPlaceholderTable && !header.is_read())) return;
     const RowTable* table = find_table(header.table);
@@ -133,14 +133,12 @@ void TableSet::apply_fragment(const Buffer& fragment) {
 }
 
 Buffer TableSet::answer_pull(const Buffer& request) const {
-  if (const Outcome outcome = check_sections(request); !outcome.is_ok()) return encode_reply(request, outcome);
-  size_t value_count = 0;
-  for_each_section(request, [&](const Section& section) { value_count += section.ids.size() * section.header.dim; });
+  if (const Outcome outcome = check_sections(request, true); !outcome.is_ok()) return encode_reply(request, outcome);
 
   const ReplyHeader header = make_reply_header(get_header<RequestHeader>(request), ReplyCode::kOk);
-  Buffer reply = allocate_frame(header, value_count * sizeof(float));
+  Buffer reply = allocate_frame(header, count_read_bytes(request));
   auto* values = reinterpret_cast<float*>(get_body<ReplyHeader>(reply).data());
-  for_each_section(request, [&](const Section& section) {
+  for_each_read_section(request, [&](const Section& section) {
     const RowTable& table = *find_table(section.header.table);
     if (section.header.kind == SectionKind::kReadState) {
       table.read_states(section.ids, values);

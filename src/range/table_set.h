@@ -35,12 +35,12 @@ class TableSet {
   void set_missing_rows(MissingRows missing_rows) { missing_rows_ = missing_rows; }
   void import_records(TableId table, std::span<const std::byte> records);
 
-  /// Refuses a kStage or kPull request unless each section matches a table.
-  [[nodiscard]] Outcome check_sections(const Buffer& request) const;
+  /// Refuses a request unless each section that it writes, or with `is_read` reads, matches a table.
+  [[nodiscard]] Outcome check_sections(const Buffer& request, bool is_read = false) const;
   [[nodiscard]] bool would_create_rows(const Buffer& fragment) const;
   /// Cannot fail. Skips the tables that were dropped after the fragment was staged.
   void apply_fragment(const Buffer& fragment);
-  /// Returns the reply to a kPull request.
+  /// Returns the reply to the read sections of `request`.
   [[nodiscard]] Buffer answer_pull(const Buffer& request) const;
 
   [[nodiscard]] const Tables& get_tables() const { return tables_; }

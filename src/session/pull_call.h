@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include <span>
 #include <vector>
 
@@ -30,11 +32,27 @@ class PullCall final : public RangeCall {
   PullCall(Router& router, Completion completion, PullPlan plan)
       : RangeCall(router, std::move(completion)), plan_(std::move(plan)) {}
 
+  /// Before start(): appends the ids to the `fragments` of a push, on each range where both fit one request.
+  void fuse_reads(std::span<Buffer> fragments);
+  /// Before start(): takes the rows, if any, from the acknowledgement of a fragment. start() requests the remainder.
+  void handle_fused_reply(const Reply& reply);
+
  private:
   void send_requests() override;
   void handle_success(const Reply& reply) override;
+  /// Returns null if the plan has no fragment with exactly this arc.
+  [[nodiscard]] const RowPartition::Fragment* find_fragment(const Arc& arc) const;
+  /// Copies the `values` of the rows in `arc`, from `first_row` on, to the outputs. Returns the number of rows.
+  size_t copy_rows(size_t first_row, const Arc& arc, std::span<const std::byte> values);
+
+  struct FusedRead {
+    size_t first_row = 0;
+    size_t value_bytes = 0;
+    bool is_answered = false;
+  };
 
   PullPlan plan_;
+  boost::container::flat_map<Arc, FusedRead> fused_reads_;
   size_t next_fragment_ = 0;
   size_t next_row_ = 0;
   size_t requested_bytes_ = 0;  // The ids and values of the unanswered requests.

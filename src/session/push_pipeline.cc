@@ -31,9 +31,10 @@ PushPipeline::PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, A
   if (is_anonymous(worker)) commit_sender_.keep_heads_connected();
 }
 
-void PushPipeline::submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion) {
+void PushPipeline::submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion,
+                               ReplyObserver observer) {
   if (!stop_reason_.is_ok()) return completion(stop_reason_);
-  pushes_.emplace_back(*this, std::move(fragments), step, std::move(completion));
+  pushes_.emplace_back(*this, std::move(fragments), step, std::move(completion)).observer = std::move(observer);
   advance_window();
 }
 
@@ -62,6 +63,7 @@ void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {
     // Some range must record the sequence before it is committed, or a successor of this process would reuse it.
     send_fragment(push, build_push(*router_.get_routes().get_range_index(), {}).front());
   }
+  if (reply.status.is_ok() && push.observer) push.observer(reply);
   if (!push.has_pending_requests()) advance_window();
 }
 

@@ -11,11 +11,14 @@ namespace chainps {
 /// Stages a worker's pushes, up to kMaxPendingPushes at a time, and completes them in the order of submission.
 class PushPipeline {
  public:
+  using ReplyObserver = std::function<void(const Reply&)>;
+
   /// Starts the recovery that opens the session. `handle_state` is called with kOk once that has succeeded, and with
   /// an error if the pipeline can never push again; the owner must then call stop().
   PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, Atomicity atomicity, Completion handle_state);
 
-  void submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion);
+  /// `observer` receives the acknowledgement of each fragment.
+  void submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion, ReplyObserver observer = {});
   /// Calls `completion` once every push submitted so far has completed.
   void await_pushes(Completion completion);
   [[nodiscard]] std::vector<Buffer> build_flush_requests() const { return commit_sender_.build_flush_requests(); }
@@ -31,6 +34,7 @@ class PushPipeline {
     std::vector<Buffer> fragments;  // Empty if the entry only waits for its turn to report `outcome`.
     uint64_t step;
     Completion completion;
+    ReplyObserver observer;
     uint64_t sequence = 0;  // 0 until the push is sent under the current ballot.
     Status outcome;         // While there are fragments, a refusal that recovery may still overrule.
   };

@@ -29,12 +29,6 @@ bool has_sections(Operation operation) { return operation == Operation::kStage |
 
 bool carries_commit(Operation operation) { return has_sections(operation) || operation == Operation::kCommit; }
 
-size_t count_pulled_bytes(const Buffer& request) {
-  size_t value_count = 0;
-  for_each_section(request, [&](const Section& section) { value_count += section.ids.size() * section.header.dim; });
-  return value_count * sizeof(float);
-}
-
 void count_transmission(const PendingRequest& request, ClientCounters& counters) {
   if (request.was_sent) {
     ++counters.retry_count;
@@ -96,7 +90,7 @@ void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Dur
 void Router::insert_request(PendingRequest request, Duration delay) {
   RangeProgress& progress = routes_.get_route(request.range_index).progress;
   if (request.operation == Operation::kPull) {
-    request.value_bytes = count_pulled_bytes(request.frame);
+    request.value_bytes = count_read_bytes(request.frame);
     request.minimum_index = progress.highest_index;
   }
   if (carries_commit(request.operation)) request.commit_sequence = progress.sent_commit = commit_.sequence;

@@ -39,6 +39,27 @@ CallId Session::pull(PullPlan plan, Completion completion) {
   return start_call(std::move(completion), [&](CallId call) { call_ranges<PullCall>(call, {}, std::move(plan)); });
 }
 
+CallId Session::push_pull(std::vector<Buffer> fragments, uint64_t step, Completion push_completion, PullPlan plan,
+                          Completion pull_completion) {
+  if (!stop_reason_.is_ok()) push_completion(stop_reason_);
+  return start_call(std::move(pull_completion), [&](CallId call) {
+    auto owned_pull = std::make_unique<PullCall>(*router_, continue_call(call, {}), std::move(plan));
+    PullCall* pull = owned_pull.get();  // Valid while calls_ contains `call`.
+    calls_.at(call).range_call = std::move(owned_pull);
+    pull->fuse_reads(fragments);
+
+    auto complete_push = [push_completion = std::move(push_completion),
+                          start_pull = continue_call(call, [pull](CallId) { pull->start(); })](const Status& status) {
+      push_completion(status);
+      start_pull(status);
+    };
+    pipeline_->submit_push(std::move(fragments), step, std::move(complete_push),
+                           [this, call, pull](const Reply& reply) {
+                             if (calls_.contains(call)) pull->handle_fused_reply(reply);
+                           });
+  });
+}
+
 CallId Session::flush(Completion completion) {
   return start_call(std::move(completion), [this](CallId call) { flush_pushes(call, {}); });
 }

@@ -55,6 +55,10 @@ class Session {
   /// Atomicity::kPush). After any other status the outcome is unknown.
   void push(std::vector<Buffer> fragments, uint64_t step, Completion completion);
   CallId pull(PullPlan plan, Completion completion);
+  /// Pushes, and pulls rows that reflect the push, with shared requests where possible. Returns the pull, which
+  /// completes after the push and fails if that does. Without `fragments`, the pull follows the earlier pushes.
+  CallId push_pull(std::vector<Buffer> fragments, uint64_t step, Completion push_completion, PullPlan plan,
+                   Completion pull_completion);
   CallId flush(Completion completion);
   CallId sync(Completion completion);
   /// Flushes, deletes an anonymous worker's records, then stops.

@@ -26,7 +26,7 @@ inline constexpr size_t kMaxRequestBytes = 4 * kMiB;
 
 /// Every operation first applies the request's `commit`, if the worker has a session record.
 enum class Operation : uint16_t {
-  kStage,         // Body: sections with values (wire/sections.h).
+  kStage,         // Body: sections with values (wire/sections.h). Reply: empty, or the rows of its fused reads.
   kPull,          // Body: sections without values. Reply: the float32 values of all rows, in request order.
   kCommit,        // No body.
   kFence,         // Body: FenceRequest. Reply: FenceReply.
@@ -97,6 +97,13 @@ static_assert(std::has_unique_object_representations_v<ReplyHeader>);
 inline ReplyHeader make_reply_header(const RequestHeader& request, ReplyCode code) {
   return {
       {}, request.range, request.operation, code, request.client, request.request_id, request.index, request.ballot};
+}
+
+/// Whether `reply` answers a pull, or has the rows of fused reads.
+inline bool is_read_reply(const Buffer& reply) {
+  const auto& header = get_header<ReplyHeader>(reply);
+  return header.operation == Operation::kPull ||
+         (header.operation == Operation::kStage && header.code == ReplyCode::kOk && reply.size() > sizeof(header));
 }
 
 /// Returns the kRetry that replaces `reply` on a congested connection.

@@ -33,6 +33,13 @@ Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
 
 }  // namespace
 
+size_t count_read_bytes(const Buffer& request) {
+  size_t value_count = 0;
+  for_each_read_section(request,
+                        [&](const Section& section) { value_count += section.ids.size() * section.header.dim; });
+  return value_count * sizeof(float);
+}
+
 uint64_t count_rows(const Buffer& request) {
   uint64_t row_count = 0;
   for_each_section(request, [&](const Section& section) { row_count += section.ids.size(); });

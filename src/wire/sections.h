@@ -7,13 +7,14 @@
 
 // The body of a kStage or kPull request is a sequence of sections, one per table:
 // a SectionHeader, row_count 64-bit ids, then (in kStage) row_count * dim float32 values, zero-padded to 8 bytes.
+// The kStage request of a fused push and pull also has kRead sections, which have no values.
 namespace chainps {
 
 /// No table has this id. An empty push sends one row of it, with id 0 and dim 0, which is counted but never stored.
 inline constexpr TableId kPlaceholderTable{0};
 
 enum class SectionKind : uint32_t {
-  kRead,       // In kPull.
+  kRead,       // In kPull and kStage.
   kReadState,  // In kPull: reads the optimizer state. `dim` is the number of 4-byte words of state per row.
   kGradients,  // In kStage: one optimizer step per row.
   kAssign,     // In kStage: overwrites the rows and resets their optimizer state.
@@ -57,20 +58,34 @@ inline Section append_section(std::byte*& position, const SectionHeader& header)
   return view_section(start);
 }
 
-/// Calls `visitor` with each Section of a valid kStage or kPull request.
+/// Calls `visitor` with each Section of a valid request for which SectionHeader::is_read() equals `is_read`.
 template <class Visitor>
-void for_each_section(const Buffer& request, const Visitor& visitor) {
+void for_each_section(const Buffer& request, bool is_read, const Visitor& visitor) {
   for (size_t offset = sizeof(RequestHeader); offset < request.size();) {
     const Section section = view_section(request.data() + offset);
     offset += section.header.get_section_bytes();
-    visitor(section);
+    if (section.header.is_read() == is_read) visitor(section);
   }
 }
 
+/// Visits the sections of the request's own operation, and so skips the reads that are fused with a kStage.
+template <class Visitor>
+void for_each_section(const Buffer& request, const Visitor& visitor) {
+  for_each_section(request, get_header<RequestHeader>(request).operation == Operation::kPull, visitor);
+}
+
+template <class Visitor>
+void for_each_read_section(const Buffer& request, const Visitor& visitor) {
+  for_each_section(request, true, visitor);
+}
+
+/// Returns the size of the values that `request` reads.
+size_t count_read_bytes(const Buffer& request);
 uint64_t count_rows(const Buffer& request);
 
 /// Returns a copy of a valid request of any operation, addressed to `range`, with only the rows in `arc`.
 /// Sections that become empty remain, so that both halves of a split refuse what the whole range would have refused.
+/// Fused reads are dropped.
 Buffer restrict_request(const Buffer& request, RangeId range, const Arc& arc);
 
 }  // namespace chainps

@@ -189,3 +189,10 @@ def test_ftrl_matches_its_formula(client, name):
         weights = (np.clip(linear, -l1, l1) - linear) / ((beta + np.sqrt(accumulators)) / lr + 2 * l2)
     assert 0 < np.count_nonzero(weights) < weights.size
     assert_allclose(table.pull(range(4)), weights, atol=1e-6)
+
+
+def test_push_pull_returns_rows_that_reflect_the_push(client, table):
+    for _ in range(2):
+        rows = client.push_pull({table: ([5, 7, 9], GRADIENTS)}, {table: [9, 4]}, step=1, lr=2.0)
+        assert_array_equal(rows[table], [[-10, -12], [0, 0]])
+    assert client.last_step == 1

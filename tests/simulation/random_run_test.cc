@@ -26,6 +26,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "manager_writes_map_back",
                             "owner_number_replaced",
                             "planned_move",
+                            "previewed_row",
                             "push_refused",
                             "push_resent_after_recovery",
                             "rebuild",
@@ -66,7 +67,7 @@ INSTANTIATE_TEST_SUITE_P(Protocol, SeededBug,
                                          "no_duplicate_check", "no_ballot_check", "no_joiner_log",
                                          "rebuild_keeps_stale_entry", "recovery_drops_staged_push", "partial_resolve",
                                          "two_participants", "refusal_confirms_crash", "no_sync", "only_tail_syncs",
-                                         "lose_update", "double_update"),
+                                         "no_preview", "fused_read_skips_push", "lose_update", "double_update"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

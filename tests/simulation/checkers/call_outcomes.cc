@@ -14,9 +14,10 @@ bool may_be_superseded(const History& history, const Call& call) {
 }
 
 bool is_status_justified(const History& history, const Call& call) {
+  if (call.fused_push != nullptr && call.fused_push->has_status(call.status->code)) return true;
   switch (call.status->code) {
     case StatusCode::kOk:
-      return true;
+      return call.fused_push == nullptr;
     case StatusCode::kSuperseded:
       return may_be_superseded(history, call) || history.had_expired_session;
     case StatusCode::kResourceExhausted:

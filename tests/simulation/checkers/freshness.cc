@@ -10,6 +10,11 @@ bool is_own_push(const Call& push, const Call& pull) {
   return push.worker->shares_name_with(*pull.worker) && push.succeeded_before(pull.worker->get_open_call());
 }
 
+bool precedes_fused_pull(const Call& push, const Call& pull) {
+  return pull.fused_push != nullptr && push.worker == pull.worker && push.start_event < pull.start_event &&
+         push.is_successful();
+}
+
 bool was_flushed(const Call& push, const Call& pull) {
   return std::ranges::any_of(push.worker->calls, [&](const Call* call) {
     const bool flushes =
@@ -24,11 +29,15 @@ bool was_synced(const Call& push, const Call& pull) {
   });
 }
 
+bool is_push_required(const Call& push, const Call& pull) {
+  if (!push.succeeded_before(pull)) return precedes_fused_pull(push, pull);
+  return is_own_push(push, pull) || was_flushed(push, pull) || was_synced(push, pull);
+}
+
 void check_required_pushes(const TrackedRow& row, const RowRead& read) {
   const Call& pull = *read.pull;
   for (const Call* push : row.pushes) {
-    if (!push->succeeded_before(pull) || contains_value(read.pushes, push)) continue;
-    if (is_own_push(*push, pull) || was_flushed(*push, pull) || was_synced(*push, pull)) {
+    if (push != read.previewed_push && !contains_value(read.pushes, push) && is_push_required(*push, pull)) {
       throw Violation("freshness: {} read {} without {}", describe_call(pull), describe_row(row), describe_call(*push));
     }
   }

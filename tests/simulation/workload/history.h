@@ -20,7 +20,8 @@ using PushOrder = std::vector<const Call*>;
 
 struct RowRead {
   const Call* pull = nullptr;
-  PushOrder pushes;  // In the order in which the server applied them.
+  PushOrder pushes;                      // In the order in which the server applied them.
+  const Call* previewed_push = nullptr;  // The fused push, if it came last: the server may have applied it to a copy.
 };
 
 /// A row whose value encodes its complete history (workload/row_encoding.h).
@@ -59,6 +60,7 @@ struct Call {
   uint64_t step = 0;             // kPush: its step. kOpen: the last committed step that it reported.
   TrackedRows rows;
   bool uses_scratch_table = false;
+  const Call* fused_push = nullptr;  // Of the pull of a push_pull.
 
   [[nodiscard]] bool has_status(StatusCode code) const { return status && status->code == code; }
   [[nodiscard]] bool is_successful() const { return has_status(StatusCode::kOk); }

@@ -15,6 +15,11 @@ void flush_pushes(Workload& /*workload*/, Worker& worker) { worker.flush(); }
 void sync_pushes(Workload& /*workload*/, Worker& worker) { worker.sync(); }
 void verify_replicas(Workload& /*workload*/, Worker& worker) { worker.verify_replicas(); }
 
+void push_and_pull_rows(Workload& workload, Worker& worker) {
+  const TrackedRows pushed_rows = workload.draw_rows_to_push();
+  worker.push_pull(pushed_rows, workload.draw_rows_to_pull());
+}
+
 void overfill_push_window(Workload& workload, Worker& worker) {
   for (uint64_t count = 0; count < kMaxPendingPushes + 2; ++count) push_rows(workload, worker);
 }
@@ -53,7 +58,7 @@ const std::vector<WorkerOperation>& list_operations() {
   static const std::vector<WorkerOperation> operations{
       {100, push_rows},          {100, pull_rows},        {3, push_no_rows},         {8, flush_pushes},
       {3, sync_pushes},          {1, verify_replicas},    {2, overfill_push_window}, {4, create_tracked_table},
-      {6, create_scratch_table}, {1, drop_scratch_table}, {30, push_scratch_rows},
+      {6, create_scratch_table}, {1, drop_scratch_table}, {30, push_scratch_rows},   {60, push_and_pull_rows},
   };
   return operations;
 }

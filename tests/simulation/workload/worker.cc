@@ -24,6 +24,13 @@ std::vector<uint64_t> list_ids(const TrackedRows& rows) {
   return ids;
 }
 
+void record_read(TrackedRow& row, const Call& pull, std::span<const float> values) {
+  RowRead& read = row.reads.emplace_back(RowRead{&pull, decode_row(row, values)});
+  if (read.pushes.empty() || read.pushes.back() != pull.fused_push) return;
+  read.previewed_push = pull.fused_push;
+  read.pushes.pop_back();
+}
+
 }  // namespace
 
 Worker::Worker(VirtualNetwork& network, History& history, const SessionOptions& options)
@@ -46,6 +53,27 @@ const Call& Worker::request_tables(TableAction action, const TableSpec& spec, co
 
 const Call& Worker::push(const TrackedRows& rows, const ScratchRows& scratch_rows) {
   Call& call = start_call(CallKind::kPush, rows);
+  session_.push(prepare_push(call, scratch_rows), call.step, make_completion(call));
+  return call;
+}
+
+const Call& Worker::pull(const TrackedRows& rows) {
+  Call& call = start_call(CallKind::kPull, rows);
+  auto [plan, completion] = prepare_pull(call);
+  session_.pull(std::move(plan), std::move(completion));
+  return call;
+}
+
+const Call& Worker::push_pull(const TrackedRows& pushed_rows, const TrackedRows& pulled_rows) {
+  Call& push = start_call(CallKind::kPush, pushed_rows);
+  Call& pull = start_call(CallKind::kPull, pulled_rows);
+  pull.fused_push = &push;
+  auto [plan, completion] = prepare_pull(pull);
+  session_.push_pull(prepare_push(push, {}), push.step, make_completion(push), std::move(plan), std::move(completion));
+  return pull;
+}
+
+std::vector<Buffer> Worker::prepare_push(Call& call, const ScratchRows& scratch_rows) {
   const std::vector<uint64_t> ids = list_ids(call.rows);
   std::vector<float> gradients;
   for (TrackedRow* row : call.rows) encode_push(*row, call, gradients);
@@ -62,26 +90,23 @@ const Call& Worker::push(const TrackedRows& rows, const ScratchRows& scratch_row
   }
   // One row per fragment exercises the path of large pushes.
   const bool is_divided = record_.atomicity == Atomicity::kPush && call.step % 2 == 0;
-  session_.push(build_push(*session_.get_range_index(), parts, is_divided ? 1 : kTargetRequestBytes), call.step,
-                make_completion(call));
-  return call;
+  return build_push(*session_.get_range_index(), parts, is_divided ? 1 : kTargetRequestBytes);
 }
 
-const Call& Worker::pull(const TrackedRows& rows) {
-  Call& call = start_call(CallKind::kPull, rows);
+std::pair<PullPlan, Completion> Worker::prepare_pull(Call& call) {
   const std::vector<uint64_t> ids = list_ids(call.rows);
-  const auto values = std::make_shared<std::vector<float>>(rows.size() * kTrackedDim, NAN);
+  const auto values = std::make_shared<std::vector<float>>(call.rows.size() * kTrackedDim, NAN);
   std::vector<PullPart> parts;
   for_each_table(call.rows, ids, *values, [&](auto... fields) { parts.push_back({fields...}); });
 
-  session_.pull(plan_pull(*session_.get_range_index(), parts), [this, &call, values](const Status& status) {
+  const auto record_reads = [this, &call, values](const Status& status) {
     complete_call(call, status);
     for (size_t index = 0; status.is_ok() && index < call.rows.size(); ++index) {
       TrackedRow& row = *call.rows[index];
-      row.reads.push_back({&call, decode_row(row, std::span(*values).subspan(index * kTrackedDim, kTrackedDim))});
+      record_read(row, call, std::span(*values).subspan(index * kTrackedDim, kTrackedDim));
     }
-  });
-  return call;
+  };
+  return {plan_pull(*session_.get_range_index(), parts), record_reads};
 }
 
 const Call& Worker::flush() {

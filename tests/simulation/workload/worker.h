@@ -35,6 +35,8 @@ class Worker : public VirtualProcess {
   /// `rows` must be distinct, and each must have a free column.
   const Call& push(const TrackedRows& rows, const ScratchRows& scratch_rows = {});
   const Call& pull(const TrackedRows& rows);
+  /// Returns the pull.
+  const Call& push_pull(const TrackedRows& pushed_rows, const TrackedRows& pulled_rows);
   const Call& flush();
   const Call& sync();
   const Call& close();
@@ -42,6 +44,9 @@ class Worker : public VirtualProcess {
   const Call& verify_replicas();
 
  private:
+  std::vector<Buffer> prepare_push(Call& call, const ScratchRows& scratch_rows);
+  /// The completion records the rows that the pull has read.
+  std::pair<PullPlan, Completion> prepare_pull(Call& call);
   Call& start_call(CallKind kind, const TrackedRows& rows = {});
   Completion make_completion(Call& call);
   void complete_call(Call& call, const Status& status);

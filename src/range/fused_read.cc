@@ -1,0 +1,79 @@
+#include "range/fused_read.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/test_hooks.h"
+#include "store/optimizer_step.h"
+#include "wire/sections.h"
+
+namespace chainps {
+namespace {
+
+struct RowWrite {
+  const SectionHeader* section;
+  const float* values;
+};
+using RowWrites = boost::unordered_flat_map<std::pair<TableId, uint64_t>, RowWrite>;
+
+RowWrites index_writes(const Buffer& fragment) {
+  RowWrites writes;
+  writes.reserve(count_rows(fragment));
+  for_each_section(fragment, [&](const Section& section) {
+    const SectionHeader& header = section.header;
+    for (size_t index = 0; index < section.ids.size(); ++index) {
+      writes[{header.table, section.ids[index]}] = {&header, section.values.data() + index * header.dim};
+    }
+  });
+  return writes;
+}
+
+/// Applies `write` to `values`, which are a copy of those of row `id`.
+void preview_write(const RowTable& table, uint64_t id, const RowWrite& write, float* values,
+                   std::vector<float>& scratch_row) {
+  const TableSpec& spec = table.get_spec();
+  if (write.section->kind == SectionKind::kAssign) {
+    std::copy_n(write.values, spec.dim, values);
+    return;
+  }
+  scratch_row.resize(spec.dim + get_state_dim(spec));
+  float* const row = scratch_row.data();
+  std::copy_n(values, spec.dim, row);
+  table.read_states({&id, 1}, row + spec.dim);
+  apply_optimizer_steps(spec.optimizer, write.section->learning_rate, spec.dim, {&row, 1}, write.values);
+  std::copy_n(row, spec.dim, values);
+}
+
+void preview_fragment(const TableSet& tables, const Buffer& fragment, float* values) {
+  const RowWrites writes = index_writes(fragment);
+  std::vector<float> scratch_row;
+  for_each_read_section(fragment, [&](const Section& section) {
+    const RowTable& table = *tables.get_tables().at(section.header.table);
+    for (const uint64_t id : section.ids) {
+      if (const auto write = writes.find({section.header.table, id}); write != writes.end()) {
+        record_probe("previewed_row");
+        preview_write(table, id, write->second, values, scratch_row);
+      }
+      values += section.header.dim;
+    }
+  });
+}
+
+}  // namespace
+
+Buffer answer_fragment(const TableSet& tables, const Buffer& fragment) {
+  const auto& request = get_header<RequestHeader>(fragment);
+  const bool is_next_push = request.sequence == request.commit.sequence + 1 || is_bug_seeded("fused_read_skips_push");
+  if (!is_next_push || count_read_bytes(fragment) == 0) return encode_reply(fragment, {});
+
+  Buffer reply = tables.answer_pull(fragment);
+  if (get_header<ReplyHeader>(reply).code != ReplyCode::kOk) return encode_reply(fragment, {});
+  if ((request.flags & kApplyOnArrival) == 0 && !is_bug_seeded("no_preview")) {
+    preview_fragment(tables, fragment, reinterpret_cast<float*>(get_body<ReplyHeader>(reply).data()));
+  }
+  return reply;
+}
+
+}  // namespace chainps
