@@ -42,7 +42,7 @@ struct ClientOptions {
 struct ClientCounters {
   uint64_t update_message_count = 0;  // Push fragments, without retries.
   uint64_t pull_message_count = 0;    // Without retries.
-  uint64_t commit_message_count = 0;  // Commits that no other request carried.
+  uint64_t commit_message_count = 0;  // Commits that needed a request and a reply of their own.
   uint64_t retry_count = 0;           // Repeated transmissions of any request.
 };
 

@@ -50,6 +50,12 @@ void Member::handle_tick() {
   propagate_entries();  // Resumes the streams that waited for the rows of a split to be separated.
 }
 
+void Member::relay_commit(const CommitNotice& notice) {
+  if (predecessor_->get_queued_bytes() > server_.limits.client_queue_bytes) return;
+  record_probe("relayed_commit");
+  predecessor_->send_frame(encode_message(notice));
+}
+
 void Member::handle_link_open(Link& link) {
   if (&link == predecessor_.get() && is_collected_) offer_log();
   propagate_entries();
@@ -197,6 +203,7 @@ void Member::apply_entries(LogIndex index) {
     }
     if (is_bug_seeded("drop_reply") && request.operation == Operation::kPull && request.commit.sequence == 7) return;
     if (!is_tail() && request.operation != Operation::kDigest) return;
+    if ((request.flags & kNoReply) != 0) return;
     const bool is_relayed = (request.flags & kReplyThroughHead) != 0;
     const bool is_refused =
         request.operation == Operation::kPull && is_reply_path_congested(request.client, is_relayed);

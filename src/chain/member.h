@@ -29,6 +29,7 @@ class Member final : public Role {
   void refuse_held_requests() { admission_.refuse_held_requests(); }
 
   void handle_tick() override;
+  void relay_commit(const CommitNotice& notice) override;
   void handle_link_open(Link& link) override;
   void handle_link_close(Link& link) override;
   void handle_link_frame(Link& link, Buffer frame) override;

@@ -58,6 +58,22 @@ void ReplicaSet::route_request(Buffer request) {
   }
 }
 
+void ReplicaSet::route_commit(CommitNotice notice) {
+  if (notice.ranges.size() > kMaxRangesPerNotice) return;
+  for (; !notice.ranges.empty(); notice.ranges.erase(notice.ranges.begin())) {
+    const Replica* replica = find_replica(notice.ranges.front());
+    if (replica == nullptr || replica->get_role() == nullptr) continue;
+    if (replica->get_head() == nullptr) return replica->get_role()->relay_commit(notice);
+    const RequestHeader header{.range = replica->get_config().id,
+                               .operation = Operation::kCommit,
+                               .flags = kNoReply,
+                               .arc = replica->get_config().arc,
+                               .worker = notice.worker,
+                               .commit = notice.commit};
+    replica->get_head()->handle_request(allocate_frame(header, 0));
+  }
+}
+
 void ReplicaSet::route_link_frame(Link& link, Buffer frame) {
   static_assert(offsetof(RequestHeader, range) == offsetof(ChainHeader, range) &&
                 offsetof(RequestHeader, epoch) == offsetof(ChainHeader, epoch));

@@ -21,6 +21,8 @@ class ReplicaSet {
 
   /// `request` holds at least a RequestHeader.
   void route_request(Buffer request);
+  /// Commits on the leading ranges of `notice` that this thread heads, and relays the remainder.
+  void route_commit(CommitNotice notice);
   /// Drops a frame that is not of its range's current epoch.
   void route_link_frame(Link& link, Buffer frame);
   void notify_roles(void (LinkObserver::*handler)(Link&), Link& link);

@@ -66,6 +66,8 @@ class Role : public LinkObserver {
   void handle_link_close(Link& /*link*/) override {}
 
   virtual void handle_tick() {}
+  /// Passes `notice` one step toward the head, or drops it.
+  virtual void relay_commit(const CommitNotice& /*notice*/) {}
 
   [[nodiscard]] virtual ReplicaPhase get_phase() const = 0;
   /// The replica that the role serves or builds, if it has one yet.

@@ -75,6 +75,8 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
   } else if (const auto request = decode_message<MapRequest>(frame)) {
     if (request->known_version >= map_.version) map_subscribers_.insert(connection);
     answer_map_request(connection, *request);
+  } else if (auto notice = decode_message<CommitNotice>(frame)) {
+    replicas_.route_commit(*std::move(notice));
   } else if (!decode_message<ClientHeartbeat>(frame)) {
     return make_malformed_status(frame);
   }
@@ -110,6 +112,8 @@ void ServerNode::handle_link_close(Link& link) { replicas_.notify_roles(&LinkObs
 void ServerNode::handle_link_frame(Link& link, Buffer frame) {
   if (get_frame_type(frame) == FrameType::kMapUpdate) {
     adopt_map(frame);
+  } else if (auto notice = decode_message<CommitNotice>(frame)) {
+    replicas_.route_commit(*std::move(notice));
   } else {
     replicas_.route_link_frame(link, std::move(frame));
   }

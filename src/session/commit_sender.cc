@@ -1,20 +1,27 @@
 #include "session/commit_sender.h"
 
+#include <algorithm>
+
 namespace chainps {
 namespace {
 
 constexpr Duration kCommitDelay = 1ms;
 /// The request that carries a commit may still be cancelled or refused.
 constexpr Duration kConfirmationInterval = 50ms;
+/// Exceeds a typical training step, and bounds the time for which a lost notice delays sync() and checkpoints.
+constexpr Duration kNoticeTimeout = 500ms;
+/// Bounds the search for a notice's next range, so that its cost is linear in the number of ranges.
+constexpr ptrdiff_t kMaxCandidateCount = 32;
 
 Buffer make_commit_request(const Arc& arc) { return make_request({.operation = Operation::kCommit, .arc = arc}); }
 
-/// Calls `visitor` with the configuration and progress of each range that has not confirmed the commit that it needs.
+/// Calls `visitor` with the index and configuration of each range that has not confirmed the commit that it needs.
 template <class Visitor>
 void for_each_unconfirmed_range(RouteTable& routes, const Visitor& visitor) {
   routes.for_each_range({}, [&](uint32_t range_index) {
     const RangeProgress& progress = routes.get_route(range_index).progress;
-    if (progress.confirmed_commit < progress.required_commit) visitor(routes.get_map().ranges[range_index], progress);
+    if (progress.confirmed_commit < progress.required_commit)
+      visitor(range_index, routes.get_map().ranges[range_index]);
   });
 }
 
@@ -25,10 +32,15 @@ CommitSender::CommitSender(Router& router)
       timer_(router.get_transport(), [this] { send_commits(); }),
       reconnect_timer_(router.get_transport(), [this] { reconnect_heads(); }) {}
 
-void CommitSender::require_commit(const Arc& arc) {
+void CommitSender::require_commit(const RequestHeader& fragment) {
   RouteTable& routes = get_router().get_routes();
-  routes.for_each_range(arc, [&](uint32_t range_index) {
-    routes.get_route(range_index).progress.required_commit = get_router().get_commit().sequence;
+  routes.for_each_range(fragment.arc, [&](uint32_t range_index) {
+    RangeProgress& progress = routes.get_route(range_index).progress;
+    progress.required_commit = get_router().get_commit().sequence;
+    if (fragment.fragment_index == 0) return;
+    // Applying several fragments may take several log entries, and a notice makes only one.
+    progress.notified_commit = progress.required_commit;
+    progress.confirmation_deadline = {};
   });
 }
 
@@ -36,7 +48,7 @@ void CommitSender::schedule_commits() { timer_.fire_within(kCommitDelay); }
 
 std::vector<Buffer> CommitSender::build_flush_requests() const {
   std::vector<Buffer> requests;
-  for_each_unconfirmed_range(get_router().get_routes(), [&](const RangeConfig& range, const RangeProgress&) {
+  for_each_unconfirmed_range(get_router().get_routes(), [&](uint32_t /*range_index*/, const RangeConfig& range) {
     requests.push_back(make_commit_request(range.arc));
   });
   return requests;
@@ -44,11 +56,45 @@ std::vector<Buffer> CommitSender::build_flush_requests() const {
 
 void CommitSender::send_commits() {
   if (get_router().is_stopped()) return;
-  for_each_unconfirmed_range(get_router().get_routes(), [&](const RangeConfig& range, const RangeProgress& progress) {
+  RouteTable& routes = get_router().get_routes();
+  const TimePoint now = get_router().get_transport().get_time();
+  std::vector<uint32_t> notified_ranges;
+  for_each_unconfirmed_range(routes, [&](uint32_t range_index, const RangeConfig& range) {
     if (range.is_lost) return;
-    if (progress.sent_commit < progress.required_commit) send_request(make_commit_request(range.arc));
     timer_.fire_within(kConfirmationInterval);
+    RangeProgress& progress = routes.get_route(range_index).progress;
+    if (progress.sent_commit >= progress.required_commit) return;
+    if (progress.notified_commit < progress.required_commit && !range.members.empty()) {
+      progress.notified_commit = progress.required_commit;
+      progress.confirmation_deadline = now + kNoticeTimeout;
+      notified_ranges.push_back(range_index);
+    } else if (now >= progress.confirmation_deadline) {
+      send_request(make_commit_request(range.arc));
+    }
   });
+  while (!notified_ranges.empty()) send_notice(notified_ranges);
+}
+
+void CommitSender::send_notice(std::vector<uint32_t>& range_indexes) {
+  RouteTable& routes = get_router().get_routes();
+  CommitNotice notice{get_router().get_worker(), get_router().get_commit()};
+  auto next = range_indexes.end() - 1;
+  const ConnectionId connection = routes.connect_route(routes.get_route(*next));
+  while (notice.ranges.size() < kMaxRangesPerNotice) {
+    notice.ranges.push_back(routes.get_map().ranges[*next].id);
+    RouteTable::Peer* const head = routes.get_route(*next).members.front();
+    range_indexes.erase(next);
+
+    const auto count_hops = [&](uint32_t range_index) {
+      const auto& members = routes.get_route(range_index).members;
+      const auto position = std::ranges::find(members, head);
+      return position == members.end() ? PTRDIFF_MAX : position - members.begin();
+    };
+    const auto first_candidate = range_indexes.end() - std::min(std::ssize(range_indexes), kMaxCandidateCount);
+    next = std::ranges::min_element(first_candidate, range_indexes.end(), {}, count_hops);
+    if (next == range_indexes.end() || count_hops(*next) == PTRDIFF_MAX) break;
+  }
+  get_router().get_transport().send_frame(connection, encode_message(notice));
 }
 
 void CommitSender::reconnect_heads() {

@@ -6,14 +6,15 @@
 
 namespace chainps {
 
-/// Makes sure that each commit reaches the ranges that hold the push's fragments. Any request carries the commit, so
-/// it is sent alone only to the ranges for which no request follows shortly.
+/// Makes sure that each commit reaches the ranges that hold the push's fragments. Any request carries the commit.
+/// Where none follows shortly, an unreliable CommitNotice does, and only where none follows for long, a kCommit
+/// request.
 class CommitSender final : public RequestGroup {
  public:
   explicit CommitSender(Router& router);
 
-  /// Records that the ranges in `arc` need the router's current commit.
-  void require_commit(const Arc& arc);
+  /// Records that the ranges of `fragment` need the router's current commit.
+  void require_commit(const RequestHeader& fragment);
   void schedule_commits();
   /// Periodically sends a commit to each head without a connection, which opens one or reveals a newer map.
   void keep_heads_connected() { reconnect_timer_.fire_within(kAnonymousReconnectInterval); }
@@ -23,6 +24,8 @@ class CommitSender final : public RequestGroup {
  private:
   void handle_reply(const Reply& /*reply*/) override {}
   void send_commits();
+  /// Sends one notice, and removes the ranges that it covers from `range_indexes`.
+  void send_notice(std::vector<uint32_t>& range_indexes);
   void reconnect_heads();
 
   Timer timer_;

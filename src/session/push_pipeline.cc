@@ -105,7 +105,7 @@ void PushPipeline::send_fragment(Push& push, const Buffer& fragment) {
 void PushPipeline::commit_push(const Push& push) {
   router_.set_commit({push.sequence, push.step});
   if (atomicity_ == Atomicity::kRange) return;
-  for (const Buffer& fragment : push.fragments) commit_sender_.require_commit(get_header<RequestHeader>(fragment).arc);
+  for (const Buffer& fragment : push.fragments) commit_sender_.require_commit(get_header<RequestHeader>(fragment));
   commit_sender_.schedule_commits();
 }
 

@@ -15,9 +15,11 @@ namespace chainps {
 /// What a client knows about its own traffic with one range. Both halves of a split inherit it.
 struct RangeProgress {
   LogIndex highest_index = 0;
-  uint64_t required_commit = 0;   // The sequence of the last committed push with a fragment here.
-  uint64_t sent_commit = 0;       // Carried by a request that is pending or has succeeded.
-  uint64_t confirmed_commit = 0;  // Carried by a request that has succeeded.
+  uint64_t required_commit = 0;     // The sequence of the last committed push with a fragment here.
+  uint64_t sent_commit = 0;         // Carried by a request that is pending or has succeeded.
+  uint64_t confirmed_commit = 0;    // Carried by a request that has succeeded.
+  uint64_t notified_commit = 0;     // Needs no further CommitNotice.
+  TimePoint confirmation_deadline;  // From then on, notified_commit needs a request of its own.
 };
 
 /// A client's cluster map, and its connections to the members of each range. It connects on first use.

@@ -32,6 +32,7 @@ class Router final : private ConnectionHandler {
   [[nodiscard]] Transport& get_transport() const { return transport_; }
   [[nodiscard]] RouteTable& get_routes() { return routes_; }
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
+  [[nodiscard]] WorkerId get_worker() const { return worker_; }
   [[nodiscard]] const Commit& get_commit() const { return commit_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 

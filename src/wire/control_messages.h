@@ -30,6 +30,18 @@ struct ClientHeartbeat {
   static constexpr FrameType kType = FrameType::kClientHeartbeat;
 };
 
+/// Bounds the number of hops, and so the delay, of a CommitNotice.
+inline constexpr size_t kMaxRangesPerNotice = 8;
+
+/// Delivers a commit to the heads of `ranges`, in that order, without a reply. The client sends it to the first head.
+/// Each head is a member of the next range, and passes the notice up that chain. Any fault may lose it.
+struct CommitNotice {
+  static constexpr FrameType kType = FrameType::kCommitNotice;
+  WorkerId worker{};
+  Commit commit;
+  std::vector<RangeId> ranges;
+};
+
 /// The last frame before the sender closes the connection.
 struct ConnectionError {
   static constexpr FrameType kType = FrameType::kConnectionError;

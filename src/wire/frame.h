@@ -29,6 +29,7 @@ enum class FrameType : uint32_t {
   kMapUpdate,
   kServerHeartbeat,
   kPrefaultHint,
+  kCommitNotice,
 
   // wire/chain_messages.h
   kLinkHello = 48,

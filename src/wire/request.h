@@ -42,6 +42,8 @@ enum class Operation : uint16_t {
 inline constexpr uint16_t kReplyThroughHead = 1;
 /// RequestHeader::flags, for atomicity = "range": the fragment is applied on arrival, and only its header is staged.
 inline constexpr uint16_t kApplyOnArrival = 2;
+/// RequestHeader::flags: the request comes from a CommitNotice, and nobody awaits it.
+inline constexpr uint16_t kNoReply = 4;
 
 struct RequestHeader {
   static constexpr FrameType kType = FrameType::kRequest;

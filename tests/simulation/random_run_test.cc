@@ -33,6 +33,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "recovery_completed_push",
                             "recovery_dropped_push",
                             "recovery_preempted",
+                            "relayed_commit",
                             "relayed_reply",
                             "replica_loaded",
                             "request_divided_after_split",

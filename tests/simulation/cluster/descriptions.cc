@@ -11,10 +11,11 @@
 
 namespace chainps {
 
-BOOST_DESCRIBE_ENUM(FrameType, kClientHello, kConnectionError, kMapNotice, kMapRequest, kPrefaultHint, kLinkHello,
-                    kRelayedReply, kLogOffer, kSync, kAcknowledge, kStreamBegin, kStreamFragment, kStreamChunk,
-                    kStreamApply, kStreamEnd, kStreamEcho, kJoinerLogRequest, kJoinerLogBatch, kOpenSessionRequest,
-                    kOpenSessionResponse, kTableRequest, kTableResponse, kRegistryRequest, kRegistryUpdate)
+BOOST_DESCRIBE_ENUM(FrameType, kClientHello, kConnectionError, kMapNotice, kMapRequest, kPrefaultHint, kCommitNotice,
+                    kLinkHello, kRelayedReply, kLogOffer, kSync, kAcknowledge, kStreamBegin, kStreamFragment,
+                    kStreamChunk, kStreamApply, kStreamEnd, kStreamEcho, kJoinerLogRequest, kJoinerLogBatch,
+                    kOpenSessionRequest, kOpenSessionResponse, kTableRequest, kTableResponse, kRegistryRequest,
+                    kRegistryUpdate)
 BOOST_DESCRIBE_ENUM(Operation, kStage, kPull, kCommit, kFence, kResolve, kCloseSession, kBarrier, kCreateTable,
                     kDropTable, kDigest)
 BOOST_DESCRIBE_ENUM(ReplyCode, kOk, kRetry, kWrongRoute, kStaleBallot, kSuperseded, kNoSession, kUnknownTable,

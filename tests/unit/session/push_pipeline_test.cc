@@ -35,8 +35,10 @@ TEST_F(PushPipelineTest, SendsTheCommitAloneOnlyWhereNoRequestCarriesIt) {
   const Request pull = take_request(kPull);
   EXPECT_EQ(pull.header.commit, (Commit{1, 1}));
   transport_.advance_time(2ms);
-  EXPECT_EQ(answer_requests(kCommit, 1)[0].header.arc, map_.ranges[1].arc);
+  EXPECT_THAT(take_commit_notice().ranges, ElementsAre(map_.ranges[1].id));
   send_reply(pull, ReplyCode::kOk, 0.0F);
+  transport_.advance_time(600ms);
+  EXPECT_EQ(answer_requests(kCommit, 1)[0].header.arc, map_.ranges[1].arc);
   transport_.advance_time(1min);
   expect_no_request();
 }
@@ -49,7 +51,19 @@ TEST_F(PushPipelineTest, SendsTheCommitIfTheRequestThatCarriesItIsCancelled) {
   take_request(kPull);
   session_->finish_call(pull, {StatusCode::kCancelled});
   transport_.advance_time(100ms);
-  EXPECT_EQ(take_request(kCommit).header.commit, (Commit{1, 1}));
+  EXPECT_EQ(take_commit_notice().commit, (Commit{1, 1}));
+}
+
+TEST_F(PushPipelineTest, APauseBetweenStepsCostsOneNoticeAndNoRequest) {
+  for (uint64_t step = 1; step <= 5; ++step) {
+    push_rows({lower_id_, upper_id_}, step);
+    answer_requests(kStage, 2);
+    transport_.advance_time(200ms);
+    const CommitNotice notice = take_commit_notice();
+    EXPECT_EQ(notice.commit, (Commit{step, step}));
+    EXPECT_EQ(notice.ranges.size(), 2U);
+  }
+  expect_no_request();
 }
 
 TEST_F(PushPipelineTest, FailsARefusedPushAfterRecoveryAndResendsLaterOnes) {

@@ -94,7 +94,7 @@ TEST_F(RouterTest, CommitsOnTheHalfOfASplitThatThePendingPullMisses) {
   send_message("s0", MapUpdate{map_});
   answer_requests(kPull, 1, 0.0F);
   transport_.advance_time(100ms);
-  EXPECT_EQ(take_request(kCommit).header.arc, map_.ranges[1].arc);
+  EXPECT_THAT(take_commit_notice().ranges, ElementsAre(map_.ranges[1].id));
 }
 
 TEST_F(RouterTest, CreatesAnUnknownTableAndRepeatsTheRequest) {

@@ -52,6 +52,12 @@ class ScriptedTest : public testing::Test {
   Request take_request(Operation operation) { return take_requests(operation, 1)[0]; }
   void expect_no_request() { EXPECT_EQ(transport_.take_frames(FrameType::kRequest).size(), 0U); }
 
+  CommitNotice take_commit_notice() {
+    const auto frames = transport_.take_frames(FrameType::kCommitNotice);
+    EXPECT_EQ(frames.size(), 1U);
+    return decode_message<CommitNotice>(frames.at(0).frame).value();
+  }
+
   struct EmptyBody {};
 
   template <class Body = EmptyBody>
