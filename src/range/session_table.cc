@@ -15,6 +15,12 @@ bool is_applied_on_arrival(const Buffer& fragment) {
   return (get_header<RequestHeader>(fragment).flags & kApplyOnArrival) != 0;
 }
 
+/// An extra fragment is kept even if a split has left it no rows. Each part then applies the same fragments per entry
+/// as the whole range would, so members that split at different indexes stay identical.
+bool needs_staging(const Buffer& fragment) {
+  return get_header<RequestHeader>(fragment).fragment_index > 0 || count_rows(fragment) > 0;
+}
+
 }  // namespace
 
 SessionTable::SessionTable(TableSet& tables, const SessionTable& whole, RangeId range, const Arc& arc)
@@ -22,7 +28,7 @@ SessionTable::SessionTable(TableSet& tables, const SessionTable& whole, RangeId 
   restore_records(whole.list_records(), whole.owner_floor_);
   for (const Buffer& fragment : whole.list_fragments()) {
     Buffer part = restrict_request(fragment, range, arc);
-    if (count_rows(part) > 0 || is_applied_on_arrival(part)) restore_fragment(std::move(part));
+    if (needs_staging(part) || is_applied_on_arrival(part)) restore_fragment(std::move(part));
   }
 }
 
@@ -78,7 +84,7 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment) {
   if (is_applied_on_arrival(fragment)) {
     tables_.apply_fragment(fragment);
     insert_fragment(*session, fragment.slice(0, sizeof(RequestHeader)).compact());
-  } else if (count_rows(fragment) > 0) {
+  } else if (needs_staging(fragment)) {
     insert_fragment(*session, fragment);
   }
   return {};
