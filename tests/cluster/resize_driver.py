@@ -55,7 +55,7 @@ def main():
         workload_file = Path(directory, "workload.toml")
         workload_file.write_text(standard_workload.partition("[[faults]]")[0])
         cluster = Cluster(Path(directory, "cluster"))
-        cluster.start(servers=8, spares=1, ranges=64)
+        cluster.start("--threads", 2, servers=8, spares=1, ranges=64)
         try:
             report, phases = resize_under_load(cluster, workload_file, duration_s=90, start_delay_s=20)
         finally:
