@@ -82,6 +82,7 @@ void add_up_commands(CLI::App& app) {
   add_ring_options(up, options.server_count, options.range_count, options.replica_count);
   add_count_option(up, "--spares", options.spare_count, 0, kMaxSpareCount, "Idle servers that replace failed ones");
   add_server_resource_options(up, options.thread_count, options.memory_limit_bytes);
+  up.add_flag("--shuffle-tokens", options.shuffles_tokens, "Spread repairs over all servers, at a cost in balance");
   add_encryption_option(up, options.encryption);
   add_durability_option(up, options.durability);
   up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");

@@ -29,7 +29,8 @@ std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& opti
                       .durability = options.durability,
                       .server_count = options.server_count,
                       .range_count = options.range_count,
-                      .replica_count = options.replica_count};
+                      .replica_count = options.replica_count,
+                      .shuffles_tokens = options.shuffles_tokens};
   configure_etcd(members, data_directory_ / kEtcdDirectoryName, cluster);
 
   std::vector<LocalNode> nodes;

@@ -20,7 +20,8 @@ inline ManagerSettings get_manager_settings(const ClusterFile& cluster) {
   return {.server_count = cluster.server_count,
           .range_count = cluster.range_count,
           .replica_count = cluster.replica_count,
-          .durability = cluster.durability};
+          .durability = cluster.durability,
+          .shuffles_tokens = cluster.shuffles_tokens};
 }
 
 /// Runs a manager on background threads until it is destroyed. etcd need not be up yet.

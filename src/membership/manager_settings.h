@@ -15,6 +15,10 @@ struct ManagerSettings {
   uint32_t replica_count = 3;
   Duration failure_timeout = 500ms;  // The silence after which a witness suspects a server.
   Durability durability = Durability::kMemory;
+  /// Gives each token its own order of successors, which spreads a dead server's replicas over all others. It is off
+  /// because shares become uneven and chain writes batch less. Turn it on only for a cluster without spares that has
+  /// dozens of ranges per server. See journal/placement.md.
+  bool shuffles_tokens = false;
 };
 
 /// Returns kInvalidArgument, naming the setting and its value, unless a cluster can start with `settings`.

@@ -19,7 +19,8 @@ std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& serv
   // Of two incarnations at one address, one is dead and will soon stop being a candidate.
   if (addresses.size() < servers.size()) return std::nullopt;
   if (std::ranges::count(servers, false, &ServerInfo::starts_as_spare) < settings.server_count) return std::nullopt;
-  MapDecision decision{create_initial_map(servers, settings.range_count, settings.replica_count)};
+  MapDecision decision{
+      create_initial_map(servers, settings.range_count, settings.replica_count, settings.shuffles_tokens)};
   decision.map.durability = settings.durability;
   decision.reasons.push_back(fmt::format("created {} ranges with {} replicas on {} servers", settings.range_count,
                                          settings.replica_count, decision.map.ring.size()));

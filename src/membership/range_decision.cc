@@ -18,7 +18,7 @@ class RangePlanner {
         current_(record_rebuild_failures(map, range, reports)),
         reports_(reports),
         budget_(budget),
-        target_(get_target_chain(map, range.owner)) {}
+        target_(get_target_chain(map, range)) {}
 
   [[nodiscard]] RangeDecision make_decision() const {
     RangeConfig survivors = select_survivors();

@@ -84,7 +84,7 @@ void rebalance_ring(MapDecision& decision, const ShareLimits& limits) {
 
 bool is_settled(const ClusterMap& map) {
   const auto has_converged = [&](const RangeConfig& range) {
-    return map.is_stable(range) && range.members == get_target_chain(map, range.owner);
+    return map.is_stable(range) && range.members == get_target_chain(map, range);
   };
   return !map.ranges.empty() && list_new_servers(map).empty() && std::ranges::all_of(map.ranges, has_converged);
 }

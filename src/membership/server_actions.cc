@@ -32,7 +32,7 @@ Status check_serving_count(const ClusterMap& map) {
 Status check_target_memory(const ClusterMap& map, const ShareLimits& limits) {
   std::map<ServerId, double> target_shares;
   for (const RangeConfig& range : map.ranges) {
-    for (const ServerId server : get_target_chain(map, range.owner)) target_shares[server] += range.arc.get_share();
+    for (const ServerId server : get_target_chain(map, range)) target_shares[server] += range.arc.get_share();
   }
   const MoveBudget budget(map, limits);
   for (const auto& [server, share] : target_shares) {

@@ -66,6 +66,7 @@ ClusterFile ClusterFile::read(const Path& path) {
   cluster.etcd_prefix = reader.read_string("etcd_prefix", cluster.etcd_prefix);
   for (const auto& [key, member] : kCountKeys)
     cluster.*member = reader.read_integer(key, 1, UINT32_MAX, cluster.*member);
+  cluster.shuffles_tokens = reader.read_boolean("shuffle_tokens", false);
   cluster.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, cluster.encryption);
   cluster.durability = reader.read_enum<Durability>("durability", kDurabilityNames, cluster.durability);
   for (const auto& [key, member] : kPathKeys) {
@@ -94,6 +95,7 @@ void ClusterFile::write(const Path& path) const {
     if (!(this->*member).empty()) table.insert(key, make_relative_if_inside(this->*member, directory).native());
   }
   for (const auto& [key, member] : kCountKeys) table.insert(key, this->*member);
+  if (shuffles_tokens) table.insert("shuffle_tokens", true);
   create_secret_file(directory / secret_file);
   std::ostringstream text;
   text << table << '\n';

@@ -28,6 +28,7 @@ struct ClusterFile {
   uint32_t server_count = 3;
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
+  bool shuffles_tokens = false;  // See ManagerSettings.
 
   /// The result has absolute paths. Throws an Error that names the file, the key and the value.
   static ClusterFile read(const std::filesystem::path& path);

@@ -37,7 +37,8 @@ class RingShares {
     for (ServerRecord& record : nominal.servers) record.state = ServerState::kServing;
     for (const ServerId owner : map.ring) {
       std::vector<size_t>& chain = chains_.emplace_back();
-      for (const ServerId server : get_target_chain(nominal, owner)) chain.push_back(get_ring_index(map, server));
+      for (const ServerId server : get_target_chain(nominal, {.owner = owner}))
+        chain.push_back(get_ring_index(map, server));
     }
     for (const RangeConfig& range : map.ranges) add_share(get_ring_index(map, range.owner), range.arc.get_share());
   }

@@ -133,6 +133,7 @@ struct ClusterMap {
   std::vector<RangeConfig> ranges;    // In ring order, covering the ring. Empty until enough servers have started.
   /// The servers in clockwise order. A dead one keeps its position and its tokens until another takes them over.
   std::vector<ServerId> ring;
+  bool shuffles_tokens = false;     // See ManagerSettings.
   bool is_balance_pending = false;  // The shares are uneven until a range can be split.
   Durability durability = Durability::kMemory;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <string_view>
 #include <tuple>
 
@@ -44,24 +45,34 @@ Arc get_even_arc(uint32_t index, uint32_t count) {
   return {get_boundary(index), get_boundary(index + 1) - 1};
 }
 
+/// Returns the indexes into `map.ring` of the owner of `range`, and of the servers that follow its token.
+std::vector<size_t> list_clockwise_indexes(const ClusterMap& map, const RangeConfig& range) {
+  std::vector<size_t> indexes(map.ring.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::rotate(indexes, indexes.begin() + (std::ranges::find(map.ring, range.owner) - map.ring.begin()));
+  if (map.shuffles_tokens) {
+    std::ranges::sort(indexes.begin() + 1, indexes.end(), {},
+                      [&](size_t index) { return mix_bits((uint64_t{range.thread_key} << 32) + index); });
+  }
+  return indexes;
+}
+
 }  // namespace
 
-ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_count, uint32_t replica_count) {
+ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_count, uint32_t replica_count,
+                              bool shuffles_tokens) {
   // Shorter names first, so that server-10 follows server-9.
   std::ranges::sort(servers, {},
                     [](const ServerInfo& info) { return std::tuple(info.name.size(), info.name, info.id); });
-  ClusterMap map{.replica_count = replica_count, .ring = interleave_domains(servers)};
+  ClusterMap map{
+      .replica_count = replica_count, .ring = interleave_domains(servers), .shuffles_tokens = shuffles_tokens};
   for (const ServerInfo& server : servers) {
     map.servers.push_back({server, server.starts_as_spare ? ServerState::kSpare : ServerState::kServing});
   }
   for (uint32_t index = 0; index < range_count; ++index) {
     const size_t owner_index = get_owner_index(index, range_count, map.ring.size());
     const ServerId owner = map.ring[owner_index];
-    map.ranges.push_back({.id = RangeId{index},
-                          .arc = get_even_arc(index, range_count),
-                          .epoch = 1,
-                          .owner = owner,
-                          .members = get_target_chain(map, owner)});
+    map.ranges.push_back({.id = RangeId{index}, .arc = get_even_arc(index, range_count), .epoch = 1, .owner = owner});
   }
   // A server holds the ranges of consecutive owners, so its thread keys are consecutive and fill its threads evenly.
   uint32_t thread_key = 0;
@@ -70,16 +81,17 @@ ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_co
       if (range.owner == owner) range.thread_key = thread_key++;
     }
   }
+  for (RangeConfig& range : map.ranges) range.members = get_target_chain(map, range);
   return map;
 }
 
-std::vector<ServerId> get_target_chain(const ClusterMap& map, ServerId owner) {
-  const size_t owner_index = std::ranges::find(map.ring, owner) - map.ring.begin();
+std::vector<ServerId> get_target_chain(const ClusterMap& map, const RangeConfig& range) {
+  const std::vector<size_t> ring_indexes = list_clockwise_indexes(map, range);
   std::vector<ServerId> chain;
   std::vector<std::string_view> domains;
   for (const bool allows_shared_domain : {false, true}) {
     for (size_t offset = 0; offset < map.ring.size() && chain.size() < map.replica_count; ++offset) {
-      const ServerRecord* server = map.find_server(map.ring[(owner_index + offset) % map.ring.size()]);
+      const ServerRecord* server = map.find_server(map.ring[ring_indexes[offset]]);
       if (server == nullptr || server->state != ServerState::kServing || contains_value(chain, server->info.id))
         continue;
       const std::string_view domain = server->info.failure_domain;

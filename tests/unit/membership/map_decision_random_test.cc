@@ -51,7 +51,7 @@ class RandomHistory {
       apply_observations(observations);
     }
     const RangeConfig& range = map_.ranges[0];
-    EXPECT_EQ(range.members, get_target_chain(map_, range.owner));
+    EXPECT_EQ(range.members, get_target_chain(map_, range));
     EXPECT_EQ(range.list_referenced_servers().size(), 3);
   }
 

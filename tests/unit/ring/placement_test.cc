@@ -95,11 +95,20 @@ TEST(Placement, ChainsSpanAsManyFailureDomainsAsExist) {
   }
 }
 
+TEST(Placement, ShuffledTokensGiveAServerManySuccessors) {
+  const ClusterMap map = create_initial_map(make_servers(8), 512, 3, /*shuffles_tokens=*/true);
+  std::set<ServerId> successors;
+  for (const RangeConfig& range : map.ranges) {
+    if (range.members[0] == ServerId{1}) successors.insert(range.members[1]);
+  }
+  EXPECT_EQ(successors.size(), 7);
+}
+
 TEST(Placement, TargetChainSkipsUnavailableServers) {
   ClusterMap map = create_initial_map(make_servers(5), 5, 3);
   map.servers[3].state = ServerState::kCrashed;
   map.servers[0].state = ServerState::kEvicted;
-  EXPECT_EQ(get_target_chain(map, ServerId{4}), make_ids({5, 2, 3}));
+  EXPECT_EQ(get_target_chain(map, {.owner = ServerId{4}}), make_ids({5, 2, 3}));
 }
 
 }  // namespace
