@@ -24,7 +24,8 @@ class LocalCluster:
     """Runs `chainps up`, and returns when the cluster serves. It ends with `stop`, or with this process.
 
     Args:
-        data_dir: Receives the cluster file and the logs. By default it is temporary, and `stop` deletes it.
+        data_dir: Receives the cluster file, the logs and the checkpoints; a later cluster there continues with the
+            model. By default it is temporary, and `stop` deletes it.
         options: Other options of `chainps up`, such as `memory_limit="1GiB"`.
 
     Nodes are named `server-N`, `manager-N` and `etcd-N`, from 0.
@@ -42,9 +43,11 @@ class LocalCluster:
         self.data_dir = Path(tempfile.mkdtemp(prefix="chainps-") if data_dir is None else data_dir).absolute()
         self.cluster_file = self.data_dir / "cluster.toml"
         options |= {"data_dir": self.data_dir, "servers": servers, "spares": spares, "ranges": ranges}
+        options.setdefault("temporary", data_dir is None)
         process = _start_process(_make_command("up", stop_with_parent=True, **options))
-        temporary_directory = self.data_dir if data_dir is None else None
-        self._finalizer = weakref.finalize(process, _stop_process, process, os.getpid(), temporary_directory)
+        self._finalizer = weakref.finalize(
+            process, _stop_process, process, os.getpid(), self.data_dir, data_dir is None
+        )
         try:
             _wait_until_serving(process)
         except BaseException:
@@ -94,7 +97,7 @@ class LocalCluster:
         return _run_command("local add-server", data_dir=self.data_dir, spare=spare).strip()
 
     def stop(self) -> None:
-        """Stops every node. Idempotent."""
+        """Saves the model and stops every node. If saving fails, the cluster keeps running. Idempotent."""
         if result := self._finalizer():
             _check_exit_code(*result)
 
@@ -155,13 +158,19 @@ def _wait_until_serving(process: subprocess.Popen[str]) -> None:
 
 
 def _stop_process(
-    process: subprocess.Popen[str], owner_pid: int, temporary_directory: Path | None
+    process: subprocess.Popen[str], owner_pid: int, data_dir: Path, is_temporary: bool
 ) -> tuple[int, str] | None:
     """Returns the exit code and the remaining output. Does nothing in a forked child."""
     if os.getpid() != owner_pid:
         return None
     process.terminate()
-    output, _ = process.communicate()
-    if temporary_directory is not None:
-        shutil.rmtree(temporary_directory)
-    return process.returncode, output
+    assert process.stdout is not None
+    output = ""
+    with process.stdout:
+        for line in process.stdout:
+            if "the cluster keeps running" in line:
+                return 1, line
+            output += line
+    if is_temporary:
+        shutil.rmtree(data_dir)
+    return process.wait(), output

@@ -18,14 +18,15 @@ std::optional<Outcome> Admission::check_request(const Buffer& request, bool is_m
     return Outcome{ReplyCode::kInvalidRequest, std::move(status.message)};
   }
   const auto& header = get_header<RequestHeader>(request);
-  if (header.operation != Operation::kStage) return std::nullopt;
+  const bool is_import = header.operation == Operation::kImportRows;
+  if (header.operation != Operation::kStage && !is_import) return std::nullopt;
 
   const RangeState& state = log_.get_state();
   // Each worker's oldest pending push is always admitted, so that some push can commit and release its fragments.
   if (state.sessions.get_staged_bytes() > server_.limits.staged_bytes && header.sequence > header.commit.sequence + 1) {
     return Outcome{ReplyCode::kRetry};
   }
-  if (is_memory_full && state.tables.would_create_rows(request)) {
+  if (is_memory_full && (is_import || state.tables.would_create_rows(request))) {
     return Outcome{
         ReplyCode::kMemoryLimit,
         fmt::format("a server of range {} is at its memory limit and cannot create rows (the head uses {} of "

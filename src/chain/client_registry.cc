@@ -24,6 +24,11 @@ void ClientRegistry::remove_connection(ConnectionId connection) {
   connections_.erase(found);
 }
 
+std::optional<ClientId> ClientRegistry::find_client(ConnectionId connection) const {
+  const auto found = connections_.find(connection);
+  return found == connections_.end() ? std::nullopt : std::optional(found->second);
+}
+
 bool ClientRegistry::record_activity(ConnectionId connection) {
   const auto found = connections_.find(connection);
   if (found == connections_.end()) return false;

@@ -23,6 +23,7 @@ class ClientRegistry {
 
   void add_connection(ConnectionId connection, const ClientHello& hello);
   void remove_connection(ConnectionId connection);
+  [[nodiscard]] std::optional<ClientId> find_client(ConnectionId connection) const;
   /// Notes that the connection's client is alive. Returns false if `connection` is not a client's.
   bool record_activity(ConnectionId connection);
   /// Whether `client` is connected and has sent a frame within kOwnerSilenceTimeout.

@@ -28,6 +28,7 @@ int run_command_line(int argc, char** argv) {
   add_status_command(app);
   add_resize_commands(app);
   add_verify_command(app);
+  add_checkpoint_commands(app);
   add_bench_command(app);
   try {
     app.parse(argc, argv);
@@ -50,6 +51,7 @@ int run_command_line(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then fails the write, like a full disk.
   chainps::raise_descriptor_limit();
   return chainps::run_command_line(argc, argv);
 }

@@ -71,9 +71,9 @@ void add_durability_option(CLI::App& command, Durability& durability) {
 }
 
 CLI::App& add_cluster_command(CLI::App& app, const std::string& name, const std::string& description,
-                              const std::function<void(const ClusterArguments&)>& run) {
+                              const std::function<void(const ClusterArguments&)>& run, Duration default_timeout) {
   const auto arguments = std::make_shared<ClusterArguments>();
-  const auto timeout_s = std::make_shared<uint32_t>(arguments->timeout / 1s);
+  const auto timeout_s = std::make_shared<uint32_t>(default_timeout / 1s);
   CLI::App& command = *app.add_subcommand(name, description);
   add_cluster_option(command, arguments->cluster_file);
   add_count_option(command, "--timeout", *timeout_s, 1, UINT32_MAX, "Seconds without progress after which to fail");

@@ -30,6 +30,7 @@ struct ClusterArguments {
 
 /// Adds a subcommand that acts on a running cluster, with --cluster and --timeout.
 CLI::App& add_cluster_command(CLI::App& app, const std::string& name, const std::string& description,
-                              const std::function<void(const ClusterArguments&)>& run);
+                              const std::function<void(const ClusterArguments&)>& run,
+                              Duration default_timeout = ClusterArguments{}.timeout);
 
 }  // namespace chainps

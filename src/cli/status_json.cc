@@ -75,6 +75,9 @@ std::string format_status_json(const StatusReport& report) {
                    {"servers", make_array(response.servers, std::bind_front(describe_server, std::cref(response)))},
                    {"ring", make_array(response.map.ring, format_id<ServerId>)},
                    {"ranges", make_array(response.map.ranges, std::bind_front(describe_range, std::cref(response)))}};
+  if (const auto& checkpoint = response.checkpoint) {
+    document["checkpoint"] = {{"directory", checkpoint->directory}, {"age_s", checkpoint->age / 1s}};
+  }
   if (!report.local_nodes.empty()) {
     document["managers"] = describe_local_nodes(report.local_nodes, NodeRole::kManager);
     document["etcd_members"] = describe_local_nodes(report.local_nodes, NodeRole::kEtcd);

@@ -13,6 +13,7 @@ namespace chainps {
 /// What `chainps status` shows.
 struct StatusReport {
   StatusResponse response;
+  std::filesystem::path cluster_file;
   std::vector<LocalNode> local_nodes;  // Empty unless the cluster file is in a local cluster's data directory.
 };
 

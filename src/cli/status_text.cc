@@ -2,6 +2,7 @@
 
 #include "base/containers.h"
 #include "cli/status_report.h"
+#include "launcher/local_model.h"
 
 namespace chainps {
 namespace {
@@ -45,6 +46,35 @@ std::string format_summary(const StatusResponse& response) {
   return fmt::format("{}: {} ranges, {} replicas each, map version {}\n",
                      response.is_healthy ? "Healthy" : "NOT HEALTHY", map.ranges.size(), map.replica_count,
                      map.version);
+}
+
+std::string list_restore_steps(const StatusReport& report) {
+  const std::string& directory = report.response.checkpoint->directory;
+  if (!report.local_nodes.empty()) {
+    const std::filesystem::path data_directory = report.cluster_file.parent_path();
+    return fmt::format("  chainps down --data-dir {} --discard\n  {}\n", quote_shell_word(data_directory),
+                       format_local_restore_command(data_directory, directory));
+  }
+  const std::string cluster = quote_shell_word(report.cluster_file);
+  std::string source = quote_shell_word(directory);
+  std::string steps;
+  if (ClusterFile::read(report.cluster_file).checkpoint_storage == CheckpointStorage::kLocal) {
+    steps =
+        fmt::format("  chainps gather {} --cluster {} --output gathered\n", std::exchange(source, "gathered"), cluster);
+  }
+  return steps + fmt::format("  # Stop all servers, but not the managers.\n  chainps restore {} --cluster {}\n", source,
+                             cluster);
+}
+
+std::string format_checkpoint(const StatusReport& report) {
+  const auto& checkpoint = report.response.checkpoint;
+  std::string text =
+      checkpoint ? fmt::format("Latest checkpoint: {}, {} s ago\n", checkpoint->directory, checkpoint->age / 1s) : "";
+  const auto lost_count = std::ranges::count_if(report.response.map.ranges, &RangeConfig::is_lost);
+  if (lost_count == 0) return text;
+  text += fmt::format("All replicas of {} ranges are lost. ", lost_count);
+  if (!checkpoint) return text + "No periodic checkpoint has been saved.\n";
+  return text + "A restore drops the pushes since that checkpoint on all ranges:\n" + list_restore_steps(report);
 }
 
 std::string format_warnings(const StatusReport& report) {
@@ -104,8 +134,8 @@ std::string format_unhealthy_ranges(const StatusResponse& response) {
 }  // namespace
 
 std::string format_status_text(const StatusReport& report) {
-  return format_summary(report.response) + format_copies(report.response) + format_warnings(report) +
-         format_servers(report.response) + format_unhealthy_ranges(report.response);
+  return format_summary(report.response) + format_copies(report.response) + format_checkpoint(report) +
+         format_warnings(report) + format_servers(report.response) + format_unhealthy_ranges(report.response);
 }
 
 }  // namespace chainps

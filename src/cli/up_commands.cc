@@ -18,20 +18,40 @@ constexpr uint32_t kMaxSpareCount = 1024;
 
 struct UpArguments {
   std::string data_directory;
-  LocalClusterOptions options{.is_owner_dedicated = true};
+  LocalClusterOptions options{.is_temporary = false, .is_owner_dedicated = true};
+};
+
+struct DownArguments {
+  std::string data_directory;
+  std::string output_directory;
+  bool discards_model = false;
 };
 
 LocalCluster start_cluster(const UpArguments& arguments) {
   LocalCluster cluster = LocalCluster::start(arguments.data_directory, arguments.options);
+  const TerminationSignals signals;  // From here on, a signal must lead to the final checkpoint.
   fmt::print("The cluster is serving. Cluster file: {}\nStop it with {}.\n", cluster.get_cluster_file_path().string(),
              arguments.options.is_detached ? "'chainps down'" : "Ctrl-C");
   std::fflush(stdout);
   return cluster;
 }
 
-void stop_on_signal(LocalCluster& cluster) {
-  TerminationSignals().wait_for_signal();
+void save_and_stop(LocalCluster& cluster, const std::string& output_directory = "") {
+  if (const auto directory = cluster.save_model(output_directory)) fmt::print("Saved {}\n", directory->native());
   cluster.stop();
+}
+
+/// The nodes may end with this process, so it does not exit before the model is saved or discarded.
+void stop_on_signal(LocalCluster& cluster) {
+  for (;;) {
+    TerminationSignals().wait_for_signal();
+    try {
+      return save_and_stop(cluster);
+    } catch (const Error& error) {
+      if (!std::filesystem::exists(cluster.get_cluster_file_path())) throw;
+      write_log("{}", error.what());
+    }
+  }
 }
 
 /// Releases the caller's terminal, pipes and working directory.
@@ -69,7 +89,22 @@ void run_up(const UpArguments& arguments) {
   }
 }
 
-void run_down(const std::string& data_directory) { LocalCluster::attach(data_directory).stop(); }
+void run_down(const DownArguments& arguments) {
+  LocalCluster cluster = LocalCluster::attach(arguments.data_directory);
+  if (arguments.discards_model) cluster.discard_model();
+  save_and_stop(cluster, arguments.output_directory);
+}
+
+void add_down_command(CLI::App& app) {
+  const auto arguments = std::make_shared<DownArguments>();
+  CLI::App& down = *app.add_subcommand("down", "Save the model of a cluster that 'up' started, and stop it");
+  add_data_directory_option(down, arguments->data_directory);
+  down.add_option("--output", arguments->output_directory, "For the final checkpoint (default: in the data directory)")
+      ->type_name("DIR");
+  down.add_flag("--discard", arguments->discards_model, "Take no final checkpoint; the next 'up' starts empty")
+      ->excludes("--output");
+  down.callback([arguments] { run_down(*arguments); });
+}
 
 }  // namespace
 
@@ -85,16 +120,17 @@ void add_up_commands(CLI::App& app) {
   up.add_flag("--shuffle-tokens", options.shuffles_tokens, "Spread repairs over all servers, at a cost in balance");
   add_encryption_option(up, options.encryption);
   add_durability_option(up, options.durability);
+  up.add_option("--restore", options.restore_directory, "Start from this checkpoint")->type_name("DIR");
+  add_count_option(up, "--checkpoint-interval", options.checkpoint_interval_s, 0, UINT32_MAX,
+                   "Seconds between periodic checkpoints; 0 disables them");
+  up.add_flag("--temporary", options.is_temporary, "Take no periodic or final checkpoint, and continue from none");
   up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");
   up.add_flag_callback(
         "--stop-with-parent", [] { prctl(PR_SET_PDEATHSIG, SIGTERM); },
         "Stop the cluster when the thread that started this command exits")
       ->excludes("--detach");
   up.callback([arguments] { run_up(*arguments); });
-
-  CLI::App& down = *app.add_subcommand("down", "Stop a cluster that 'up' started");
-  add_data_directory_option(down, arguments->data_directory);
-  down.callback([arguments] { run_down(arguments->data_directory); });
+  add_down_command(app);
 }
 
 }  // namespace chainps

@@ -26,6 +26,10 @@ struct LocalClusterOptions {
   std::vector<int> server_cpus;
   std::vector<std::string> server_arguments;  // Appended to each `chainps server` command.
   std::filesystem::path executable;           // The chainps binary. Empty: the running program.
+  /// A temporary cluster takes no periodic or final checkpoint, and does not continue from an earlier cluster's.
+  bool is_temporary = true;
+  uint32_t checkpoint_interval_s = ClusterFile{}.checkpoint_interval_s;
+  std::filesystem::path restore_directory;  // Of the checkpoint to start from.
   bool is_detached = false;
   /// The starting process exists only to own the cluster, so stop() in another process sends it SIGTERM too.
   bool is_owner_dedicated = false;

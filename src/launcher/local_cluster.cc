@@ -6,6 +6,7 @@
 #include "base/containers.h"
 #include "launcher/etcd.h"
 #include "launcher/readiness.h"
+#include "manager/restore.h"
 #include "membership/manager_settings.h"
 
 namespace chainps {
@@ -73,29 +74,41 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
                                             .replica_count = options.replica_count}));
   std::ignore = find_etcd_executable();  // Fails before any file is written.
   LocalCluster cluster(data_directory);
-  cluster.start_nodes(options);
+  const std::optional<CheckpointDirectory> checkpoint = cluster.start_nodes(options);
   cluster.is_owner_ = true;
-  wait_until_serving(ClusterFile::read(cluster.get_cluster_file_path()), cluster.list_nodes());
+  const ClusterFile cluster_file = ClusterFile::read(cluster.get_cluster_file_path());
+  wait_until_serving(cluster_file, cluster.list_nodes());
+  if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
+  if (!options.is_temporary) LocalModel(cluster.data_directory_).mark_serving(checkpoint);
+  if (checkpoint) finish_restore(cluster_file, kCheckpointTimeout);
   cluster.is_owner_ = !options.is_detached;
   return cluster;
 }
 
-void LocalCluster::start_nodes(const LocalClusterOptions& options) {
+std::optional<CheckpointDirectory> LocalCluster::start_nodes(const LocalClusterOptions& options) {
   fs::create_directories(data_directory_);
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
   check_unused(data_directory_);
+  auto checkpoint = LocalModel(data_directory_).select_checkpoint(options);
   ClusterRecord record{.options = options, .owner = get_current_process()};
   record.options.executable = fs::canonical(options.executable.empty() ? "/proc/self/exe" : options.executable);
   record.write(data_directory_);
   fs::remove_all(data_directory_ / kEtcdDirectoryName);
   record.nodes = planner_->plan_cluster(record.options);
   try {
-    for (LocalNode& node : record.nodes) spawn_node(node, options.is_detached);
-    record.write(data_directory_);
+    for (const bool is_etcd : {true, false}) {
+      for (LocalNode& node : record.nodes) {
+        if ((node.role == NodeRole::kEtcd) == is_etcd) spawn_node(node, options.is_detached);
+      }
+      record.write(data_directory_);
+      if (is_etcd && checkpoint)
+        prepare_restore(ClusterFile::read(get_cluster_file_path()), *checkpoint, kCheckpointTimeout);
+    }
   } catch (...) {
     kill_and_wait(record.nodes);
     throw;
   }
+  return checkpoint;
 }
 
 LocalCluster LocalCluster::attach(const fs::path& data_directory) {
@@ -152,12 +165,37 @@ LocalNode LocalCluster::add_server(bool is_spare) {
   return node;
 }
 
+std::optional<fs::path> LocalCluster::save_model(const fs::path& output_directory) {
+  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  const std::vector<LocalNode> nodes = list_nodes();
+  const auto is_running_server = [](const LocalNode& node) {
+    return node.role == NodeRole::kServer && is_running(node.process);
+  };
+  LocalModel model(data_directory_);
+  if (!model.is_serving() || std::ranges::none_of(nodes, is_running_server)) return std::nullopt;
+  for (const LocalNode& node : nodes) send_signal(node.process, SIGCONT);
+  try {
+    return model.save_model(output_directory);
+  } catch (const Error& error) {
+    throw_error(error.get_code(),
+                "the final checkpoint failed, so the cluster keeps running: {}. Try again, or pass "
+                "--output or --discard to 'chainps down'",
+                error.what());
+  }
+}
+
+void LocalCluster::discard_model() {
+  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  LocalModel(data_directory_).discard_model();
+}
+
 void LocalCluster::stop() {
   FileDescriptor lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_record(data_directory_);
   kill_and_wait(std::exchange(record.nodes, {}));
   fs::remove_all(data_directory_ / kEtcdDirectoryName);  // Its map names only dead servers now.
   record.write(data_directory_);
+  LocalModel(data_directory_).remove_old_checkpoints();
   is_owner_ = false;
   lock = {};  // The owner takes it to stop.
   if (record.options.is_owner_dedicated && record.owner != get_current_process()) {

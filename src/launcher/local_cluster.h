@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "launcher/cluster_record.h"
+#include "launcher/local_model.h"
 #include "launcher/node_planner.h"
 
 namespace chainps {
@@ -43,13 +44,19 @@ class LocalCluster {
   /// Starts one more server. Does not wait until it serves.
   LocalNode add_server(bool is_spare);
 
+  /// Takes the final checkpoint, from which the next start continues, and returns its directory. Workers are no longer
+  /// served afterwards. Does nothing if the cluster is temporary, is already saved or has no running server.
+  std::optional<std::filesystem::path> save_model(const std::filesystem::path& output_directory = {});
+  /// Makes the next start begin with an empty model, unless the final checkpoint has been taken.
+  void discard_model();
   /// Ends every process, paused ones included, and returns when all have exited.
   void stop();
 
  private:
   explicit LocalCluster(const std::filesystem::path& data_directory);
 
-  void start_nodes(const LocalClusterOptions& options);
+  /// Returns the checkpoint that the nodes wait for.
+  std::optional<CheckpointDirectory> start_nodes(const LocalClusterOptions& options);
 
   std::filesystem::path data_directory_;
   std::unique_ptr<NodePlanner> planner_;  // Null once moved from.

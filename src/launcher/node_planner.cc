@@ -46,6 +46,8 @@ std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& opti
   for (size_t index = 0; index < options.server_count + options.spare_count; ++index) {
     nodes.push_back(plan_server(options, index, index >= options.server_count));
   }
+  cluster.checkpoint_storage = CheckpointStorage::kShared;
+  cluster.checkpoint_interval_s = options.is_temporary ? 0 : options.checkpoint_interval_s;
   cluster.write(data_directory_ / kClusterFileName);
   return nodes;
 }

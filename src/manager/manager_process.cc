@@ -1,8 +1,10 @@
 #include "manager/manager_process.h"
 
 #include "base/log.h"
+#include "manager/checkpoint_scheduler.h"
 #include "manager/etcd_store.h"
 #include "manager/manager_metrics.h"
+#include "manager/polling_thread.h"
 #include "membership/manager_node.h"
 #include "metrics/http_server.h"
 #include "metrics/loop_query.h"
@@ -32,7 +34,10 @@ struct ManagerProcess::State {
         metrics_server(
             Socket::listen_on(choose_metrics_address(options, listener)),
             {{"/metrics", MetricWriter::kContentType, [this] { return format_manager_metrics(query_status()); }},
-             {"/targets", "application/json", [this] { return format_scrape_targets(query_status()); }}}) {
+             {"/targets", "application/json", [this] { return format_scrape_targets(query_status()); }}}),
+        checkpoints(options.cluster, [this](const CheckpointStatus& status) {
+          loop.post([this, status] { node.set_checkpoint_status(status); });
+        }) {
     listener.start({{&loop, &node}});
     write_log("manager {} listens on {}", options.manager_index, listener.get_address());
   }
@@ -47,6 +52,7 @@ struct ManagerProcess::State {
   Listener listener;
   LoopThread thread;
   HttpServer metrics_server;
+  CheckpointScheduler checkpoints;
 };
 
 ManagerProcess::ManagerProcess(const ManagerOptions& options) {
@@ -56,6 +62,15 @@ ManagerProcess::ManagerProcess(const ManagerOptions& options) {
                 options.manager_index, options.cluster.managers.size());
   }
   state_ = std::make_unique<State>(options, options.cluster.read_credentials());
+  const auto follow_restore = [this, options, etcd = std::make_shared<EtcdClient>(options.cluster)](const auto&) {
+    // A manager that remembered the previous cluster would write it back, as after a rollback of etcd.
+    if (!read_record<RestoreRecord>(*etcd, RestoreRecord::kKey).suspends_managers) {
+      if (!state_) state_ = std::make_unique<State>(options, options.cluster.read_credentials());
+    } else if (std::exchange(state_, nullptr)) {
+      write_log("suspended until 'chainps restore' has replaced the cluster");
+    }
+  };
+  restore_watcher_ = start_polling_thread("watch for a restore", follow_restore);
 }
 
 ManagerProcess::~ManagerProcess() = default;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "membership/manager_settings.h"
 #include "net/cluster_file.h"
@@ -35,7 +36,8 @@ class ManagerProcess {
 
  private:
   struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<State> state_;  // Null while a restore replaces the cluster in etcd.
+  std::jthread restore_watcher_;
 };
 
 }  // namespace chainps

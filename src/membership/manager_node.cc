@@ -112,6 +112,8 @@ void ManagerNode::handle_message(ConnectionId connection, TableRequest& request)
 StatusResponse ManagerNode::get_status() const {
   StatusResponse response = describe_cluster(get_map(), detector_.get_servers(), settings_, transport_.get_time());
   response.store_status = publisher_.get_store_status();
+  if (!checkpoint_directory_.empty())
+    response.checkpoint = {checkpoint_directory_, transport_.get_time() - checkpoint_time_};
   return response;
 }
 
@@ -141,6 +143,11 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
   if (!status.is_ok() || decision.map == get_map()) return status;
   publisher_.propose_map(std::move(decision));
   return {StatusCode::kUnavailable, "etcd has not confirmed the new map yet"};
+}
+
+void ManagerNode::set_checkpoint_status(CheckpointStatus status) {
+  checkpoint_directory_ = std::move(status.directory);
+  checkpoint_time_ = transport_.get_time() - status.age;
 }
 
 void ManagerNode::handle_tick() {

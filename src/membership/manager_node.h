@@ -35,6 +35,7 @@ class ManagerNode : public ConnectionHandler {
 
   [[nodiscard]] const ClusterMap& get_map() const { return publisher_.get_map(); }
   [[nodiscard]] StatusResponse get_status() const;
+  void set_checkpoint_status(CheckpointStatus status);
 
  private:
   struct OpenedSession {
@@ -79,6 +80,8 @@ class ManagerNode : public ConnectionHandler {
   std::map<ServerId, LivenessProbe> probes_;
   std::optional<Observations> settled_observations_;  // These need no change to the current map.
   std::deque<OpenedSession> opened_sessions_;
+  std::string checkpoint_directory_;
+  TimePoint checkpoint_time_;
   Timer tick_timer_;
   Timer decision_timer_;
   Timer answer_timer_;

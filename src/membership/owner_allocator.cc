@@ -21,7 +21,9 @@ void OwnerAllocator::reserve_numbers() {
 
 void OwnerAllocator::handle_result(size_t count, const Status& status, const std::string& record) {
   OwnerNumber stored_owner = 0;
-  const Status outcome = decode_record(kOwnersKey, status, record, stored_owner);
+  Status outcome = decode_record(kOwnersKey, status, record, stored_owner);
+  if (stored_owner == kOwnerDuringRestore)
+    outcome = {StatusCode::kUnavailable, "the restore of a checkpoint has not finished"};
   if (outcome.is_ok()) {
     stored_record_ = record;
     registry_.highest_owner = std::max(registry_.highest_owner, stored_owner);

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/ids.h"
 #include "base/log.h"
 #include "wire/codec.h"
 
@@ -17,6 +18,9 @@ namespace chainps {
 inline constexpr uint32_t kRecordFormatVersion = 1;
 inline constexpr const char* kMapKey = "map";
 inline constexpr const char* kOwnersKey = "owners";
+/// While the record "owners" has this value, no session opens.
+inline constexpr OwnerNumber kOwnerDuringRestore = UINT64_MAX;
+inline constexpr size_t kChangesPerPage = 64;
 
 inline std::string get_catalog_page_key(size_t page_index) { return fmt::format("tables/{}", page_index); }
 

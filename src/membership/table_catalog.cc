@@ -8,8 +8,6 @@
 namespace chainps {
 namespace {
 
-constexpr size_t kChangesPerPage = 64;
-
 /// Returns kConflict, naming the first field that differs, unless the definitions are equal.
 Status compare_specs(const TableSpec& existing, const TableSpec& requested) {
   Status status;

@@ -21,7 +21,9 @@ constexpr std::array kCountKeys = {
     std::pair{"ranges", &ClusterFile::range_count},
     std::pair{"replicas", &ClusterFile::replica_count},
 };
+constexpr std::array<std::string_view, 2> kCheckpointStorageNames = {"local", "shared"};
 constexpr std::array kPathKeys = {
+    std::pair{"checkpoint_directory", &ClusterFile::checkpoint_directory},
     std::pair{"etcd_ca_file", &ClusterFile::etcd_ca_file},
     std::pair{"etcd_certificate_file", &ClusterFile::etcd_certificate_file},
     std::pair{"etcd_key_file", &ClusterFile::etcd_key_file},
@@ -69,6 +71,10 @@ ClusterFile ClusterFile::read(const Path& path) {
   cluster.shuffles_tokens = reader.read_boolean("shuffle_tokens", false);
   cluster.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, cluster.encryption);
   cluster.durability = reader.read_enum<Durability>("durability", kDurabilityNames, cluster.durability);
+  cluster.checkpoint_storage =
+      reader.read_enum<CheckpointStorage>("checkpoint_storage", kCheckpointStorageNames, cluster.checkpoint_storage);
+  cluster.checkpoint_interval_s =
+      reader.read_integer("checkpoint_interval_s", 0, UINT32_MAX, cluster.checkpoint_interval_s);
   for (const auto& [key, member] : kPathKeys) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
     cluster.*member = value.empty() ? Path() : get_directory(path) / value;
@@ -78,6 +84,7 @@ ClusterFile ClusterFile::read(const Path& path) {
   if (!cluster.etcd_peers.empty() && cluster.etcd_peers.size() != cluster.etcd_endpoints.size()) {
     reader.reject_value("etcd_peers", "expected one address for each of etcd_endpoints");
   }
+  if (cluster.checkpoint_directory.empty()) reader.reject_value("checkpoint_directory", "expected a path");
   if (cluster.secret_file.empty()) reader.reject_value("secret_file", "expected a path");
   return cluster;
 }
@@ -90,6 +97,8 @@ void ClusterFile::write(const Path& path) const {
                     {"etcd_peers", make_array(etcd_peers)},
                     {"etcd_prefix", etcd_prefix},
                     {"durability", kDurabilityNames.at(to_underlying(durability))},
+                    {"checkpoint_storage", kCheckpointStorageNames.at(static_cast<size_t>(checkpoint_storage))},
+                    {"checkpoint_interval_s", checkpoint_interval_s},
                     {"encryption", kEncryptionNames.at(static_cast<size_t>(encryption))}};
   for (const auto& [key, member] : kPathKeys) {
     if (!(this->*member).empty()) table.insert(key, make_relative_if_inside(this->*member, directory).native());

@@ -11,6 +11,11 @@ namespace chainps {
 
 inline constexpr const char* kClusterFileName = "cluster.toml";
 
+enum class CheckpointStorage : uint8_t {
+  kLocal,   // Each server writes to its own disk, and every member of a range writes a copy.
+  kShared,  // All servers see the same directories, and one writes each range.
+};
+
 /// The content of cluster.toml. A relative path in the file is relative to the file's directory.
 struct ClusterFile {
   std::vector<std::string> managers;        // host:port
@@ -29,6 +34,9 @@ struct ClusterFile {
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
   bool shuffles_tokens = false;  // See ManagerSettings.
+  std::filesystem::path checkpoint_directory = "checkpoints";  // Of periodic checkpoints.
+  CheckpointStorage checkpoint_storage = CheckpointStorage::kLocal;
+  uint32_t checkpoint_interval_s = 600;  // 0: no periodic checkpoints.
 
   /// The result has absolute paths. Throws an Error that names the file, the key and the value.
   static ClusterFile read(const std::filesystem::path& path);

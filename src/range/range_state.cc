@@ -37,6 +37,8 @@ Outcome RangeState::apply_entry(const Buffer& entry) {
       return sessions.fence_session(request, decode_body<FenceRequest>(entry).owner);
     case Operation::kResolve:
       return sessions.resolve_session(request);
+    case Operation::kImportRows:
+      return tables.import_rows(entry);
     case Operation::kCloseSession:
       sessions.close_session(request);
       break;

@@ -168,6 +168,11 @@ std::vector<SessionRecord> SessionTable::sweep_fragments() {
   return waiting;
 }
 
+Commit SessionTable::get_commit(WorkerId worker) const {
+  const auto found = sessions_.find(worker);
+  return found == sessions_.end() ? Commit{} : found->second.record.commit;
+}
+
 std::vector<SessionRecord> SessionTable::list_records() const {
   std::vector<SessionRecord> records;
   records.reserve(sessions_.size());

@@ -43,6 +43,8 @@ class SessionTable {
   /// have waited for several calls out of their shared receive blocks. Changes no replicated state.
   std::vector<SessionRecord> sweep_fragments();
 
+  /// Returns the default value if `worker` has no record.
+  [[nodiscard]] Commit get_commit(WorkerId worker) const;
   /// In worker order.
   [[nodiscard]] std::vector<SessionRecord> list_records() const;
   /// In worker and sequence order.

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "range/row_separation.h"
+#include "wire/row_records.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -84,6 +85,24 @@ void TableSet::import_records(TableId table, std::span<const std::byte> records)
   count_new_rows(*rows, previous_row_count);
 }
 
+Outcome TableSet::import_rows(const Buffer& request) {
+  const auto [header, records] = view_imported_rows(request);
+  const RowTable* table = find_table(header.table);
+  if (table == nullptr) {
+    return {dropped_tables_.contains(header.table) ? ReplyCode::kDroppedTable : ReplyCode::kUnknownTable, header.table};
+  }
+  if (header.record_bytes != table->get_record_bytes()) {
+    return {ReplyCode::kInvalidRequest,
+            fmt::format("record_bytes is {}, but table '{}' expects {}", header.record_bytes, table->get_spec().name,
+                        table->get_record_bytes())};
+  }
+  bool has_new_row = false;
+  for_each_record(header.record_bytes, records,
+                  [&](uint64_t id, auto /*record*/) { has_new_row = has_new_row || !table->contains_rows({&id, 1}); });
+  if (has_new_row) import_records(header.table, records);
+  return {};
+}
+
 Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
   Outcome outcome;
   for_each_section(request, is_read, [&](const Section& section) {
@@ -116,6 +135,7 @@ bool TableSet::would_create_rows(const Buffer& fragment) const {
 }
 
 void TableSet::apply_fragment(const Buffer& fragment) {
+  if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
   if (separation_) separation_->get_copy().apply_fragment(fragment);
   for_each_section(fragment, [&](const Section& section) {
     RowTable* table = find_table(section.header.table);

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
+#include <functional>
 #include <memory>
 
 #include "range/outcome.h"
@@ -34,6 +35,10 @@ class TableSet {
   /// While a copy fills the set, writes skip the rows that have not arrived.
   void set_missing_rows(MissingRows missing_rows) { missing_rows_ = missing_rows; }
   void import_records(TableId table, std::span<const std::byte> records);
+  /// Applies a kImportRows request, unless all its rows exist: a delayed repeat must not overwrite later pushes.
+  Outcome import_rows(const Buffer& request);
+  /// Makes apply_fragment() skip the fragments for which `filter` is false. The replay of a checkpoint needs it.
+  void set_fragment_filter(std::function<bool(const RequestHeader&)> filter) { fragment_filter_ = std::move(filter); }
 
   /// Refuses a request unless each section that it writes, or with `is_read` reads, matches a table.
   [[nodiscard]] Outcome check_sections(const Buffer& request, bool is_read = false) const;
@@ -64,6 +69,7 @@ class TableSet {
   boost::container::flat_set<TableId> dropped_tables_;
   std::unique_ptr<RowSeparation> separation_;
   MissingRows missing_rows_ = MissingRows::kCreate;
+  std::function<bool(const RequestHeader&)> fragment_filter_;
   uint64_t row_count_ = 0;
   uint64_t record_bytes_ = 0;
   uint64_t created_bytes_ = 0;

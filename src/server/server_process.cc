@@ -7,7 +7,7 @@
 #include <random>
 
 #include "base/log.h"
-#include "chain/server_node.h"
+#include "checkpoint/service.h"
 #include "metrics/http_server.h"
 #include "metrics/loop_query.h"
 #include "metrics/metric_writer.h"
@@ -64,12 +64,16 @@ std::filesystem::path choose_data_directory(const ServerOptions& options, std::s
 }
 
 struct ServerThread {
-  ServerThread(const Credentials& credentials, MemorySource& memory, ServerNodeOptions options)
-      : loop(credentials), node(loop, memory, data_files, std::move(options)) {}
+  ServerThread(const Credentials& credentials, MemorySource& memory, const ServerNodeOptions& options)
+      : loop(credentials),
+        node(loop, memory, data_files, options),
+        checkpoints({options.info, loop, checkpoint_files, node}) {}
 
   EventLoop loop;
   ThreadedFileSystem data_files{loop};
   ServerNode node;
+  ThreadedFileSystem checkpoint_files{loop};
+  CheckpointService checkpoints;
   LoopThread thread{loop};
 };
 
@@ -89,7 +93,7 @@ class ServerProcess::State {
       ServerThread& thread = threads_.emplace_back(
           credentials, memory_,
           ServerNodeOptions{info, index, options.cluster.managers, {}, directory_->get_options()});
-      targets.push_back({&thread.loop, &thread.node});
+      targets.push_back({&thread.loop, &thread.checkpoints});
     }
     listener_.start(std::move(targets));
     metrics_server_.emplace(std::move(metrics_socket), std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType,

@@ -38,6 +38,7 @@ class RequestGroup {
   /// Stops the retries, and discards the replies that still arrive.
   void cancel_requests();
   [[nodiscard]] bool has_pending_requests() const { return pending_count_ > 0; }
+  [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
 
  protected:
   [[nodiscard]] Router& get_router() const { return router_; }

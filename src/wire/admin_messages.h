@@ -31,6 +31,12 @@ struct StalledRange {
   std::string reason;
 };
 
+/// The checkpoint that was last saved periodically, or restored.
+struct CheckpointStatus {
+  std::string directory;
+  Duration age{};
+};
+
 struct StatusResponse {
   static constexpr FrameType kType = FrameType::kStatusResponse;
   uint64_t call_id = 0;
@@ -41,6 +47,7 @@ struct StatusResponse {
   ClusterMap map;
   std::vector<ServerStatus> servers;  // Those of `map.servers` in the same order, then those not yet in the map.
   std::vector<StalledRange> stalled_ranges;
+  std::optional<CheckpointStatus> checkpoint;
 };
 
 enum class ServerAction : uint32_t {

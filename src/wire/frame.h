@@ -67,6 +67,17 @@ enum class FrameType : uint32_t {
   kStatusResponse,
   kServerActionRequest,
   kServerActionResponse,
+
+  // checkpoint/messages.h
+  kCheckpointRequest = 144,
+  kCheckpointResponse,
+  kReadFileRequest,
+  kRemoveCheckpointRequest,
+  kFileResponse,
+
+  // Only in the files of a checkpoint.
+  kCheckpointStop = 156,
+  kCheckpointManifest,
 };
 
 /// Starts every frame.

@@ -21,6 +21,14 @@ Buffer copy_object_bytes(const T& object) {
 
 }  // namespace
 
+Buffer encode_record_file(const Buffer& frame) {
+  Buffer file = Buffer::allocate(sizeof(FileHeader) + frame.size() + sizeof(uint64_t));
+  get_header<FileHeader>(file) = {};
+  std::byte* end = std::ranges::copy(frame.get_bytes(), file.data() + sizeof(FileHeader)).out;
+  *reinterpret_cast<uint64_t*>(end) = hash_bytes(frame.get_bytes());
+  return file;
+}
+
 RecordWriter::RecordWriter(std::unique_ptr<OutputFile> file) : file_(std::move(file)) {
   append_bytes(copy_object_bytes(FileHeader{}));
 }

@@ -16,6 +16,9 @@ namespace chainps {
 
 inline constexpr uint64_t kFileFormatVersion = 1;
 
+/// Returns a whole file with one record.
+Buffer encode_record_file(const Buffer& frame);
+
 class RecordWriter {
  public:
   explicit RecordWriter(std::unique_ptr<OutputFile> file);

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/value_check.h"
 #include "wire/codec.h"
+#include "wire/row_records.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -93,6 +94,8 @@ Status validate_request(const Buffer& frame) {
       return validate_body<TableId>(frame);
     case Operation::kDigest:
       return validate_body<DigestCursor>(frame);
+    case Operation::kImportRows:
+      return validate_import_request(frame);
     case Operation::kCommit:
     case Operation::kResolve:
     case Operation::kCloseSession:

@@ -36,6 +36,7 @@ enum class Operation : uint16_t {
   kCreateTable,   // Body: TableRecord.
   kDropTable,     // Body: TableId.
   kDigest,        // Body: DigestCursor. Every member replies, with a DigestReply.
+  kImportRows,    // Body: records with optimizer state (wire/row_records.h). Only a restore sends it.
 };
 
 /// RequestHeader::flags: the client cannot hear the tail, so the reply returns along the chain.

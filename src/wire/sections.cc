@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "wire/row_records.h"
+
 namespace chainps {
 namespace {
 
@@ -31,6 +33,13 @@ Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
   return result;
 }
 
+Buffer copy_request_in_arc(const Buffer& request, const Arc& arc) {
+  const Operation operation = get_header<RequestHeader>(request).operation;
+  if (operation == Operation::kStage || operation == Operation::kPull) return copy_rows_in_arc(request, arc);
+  if (operation == Operation::kImportRows) return restrict_import_request(request, arc);
+  return Buffer::copy_from(request.get_bytes());
+}
+
 }  // namespace
 
 size_t count_read_bytes(const Buffer& request) {
@@ -47,9 +56,7 @@ uint64_t count_rows(const Buffer& request) {
 }
 
 Buffer restrict_request(const Buffer& request, RangeId range, const Arc& arc) {
-  const Operation operation = get_header<RequestHeader>(request).operation;
-  const bool has_rows = operation == Operation::kStage || operation == Operation::kPull;
-  Buffer result = has_rows ? copy_rows_in_arc(request, arc) : Buffer::copy_from(request.get_bytes());
+  Buffer result = copy_request_in_arc(request, arc);
   auto& header = get_header<RequestHeader>(result);
   header.range = range;
   header.arc = arc;

@@ -72,7 +72,7 @@ def main():
             for restart_count in range(RESTARTS_PER_ROUND, 20_001, RESTARTS_PER_ROUND):
                 print({"worker_restarts": restart_count, **run_churn_round(cluster)}, flush=True)
         finally:
-            cluster.stop()
+            cluster.stop("--discard")
 
 
 if __name__ == "__main__":

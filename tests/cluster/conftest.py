@@ -12,7 +12,7 @@ def cluster(tmp_path):
     cluster = Cluster(tmp_path / "data directory")
     yield cluster
     if (cluster.data_directory / "processes.json").exists():
-        cluster.stop()
+        cluster.stop("--discard")
     for log_file in sorted(cluster.data_directory.glob("logs/*.log")):
         if not log_file.name.startswith("etcd"):
             print(f"--- {log_file.name}\n{log_file.read_text(errors='replace')[-4000:]}")

@@ -135,8 +135,8 @@ class Cluster:
         counts = ["--servers", servers, "--spares", spares, "--ranges", ranges]
         run_chainps("up", "--detach", "--data-dir", self.data_directory, *counts, *arguments)
 
-    def stop(self):
-        run_chainps("down", "--data-dir", self.data_directory)
+    def stop(self, *arguments):
+        run_chainps("down", "--data-dir", self.data_directory, *arguments)
 
     def run_command(self, *arguments, **options):
         return run_chainps(*arguments, "--cluster", self.file, **options)

@@ -58,7 +58,7 @@ def main():
         try:
             report, phases = resize_under_load(cluster, workload_file, duration_s=120, start_delay_s=15)
         finally:
-            cluster.stop()
+            cluster.stop("--discard")
     print(json.dumps({"phases": phases, **report}))
 
 

@@ -43,7 +43,7 @@ def test_ranges_are_lost_when_every_member_crashes(cluster):
 
 def test_status_without_managers_times_out(cluster):
     cluster.start()
-    cluster.stop()
+    cluster.stop("--discard")
     assert "manager" in get_error("status", "--cluster", cluster.file, "--timeout", 1)
 
 

@@ -1,0 +1,164 @@
+#include "checkpoint/coordinator.h"
+
+#include "base/containers.h"
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+using Peer = ParticipantPoller::Peer;
+
+constexpr Duration kCoordinatorTickInterval = 5ms;
+constexpr uint64_t kTicksPerMapRequest = 20;
+
+/// Every thread of every available server takes part, because a final checkpoint must also stop future heads.
+std::vector<Peer> assign_ranges(const ClusterMap& map, CheckpointId id, const CheckpointOptions& options) {
+  std::vector<Peer> peers;
+  for (const auto& server : map.servers) {
+    if (!server.is_available()) continue;
+    const ServerInfo& info = server.info;
+    const size_t first_index = peers.size();
+    for (uint32_t thread_index = 0; thread_index < info.thread_count; ++thread_index) {
+      peers.push_back({info, thread_index, {id, info.id, CheckpointPhase::kScan, options.directory, options.is_final}});
+    }
+    for (const RangeConfig& range : map.ranges) {
+      if (!range.has_member(info.id) || (options.is_shared && range.members.front() != info.id)) continue;
+      peers[first_index + range.get_thread_index(info)].request.ranges.push_back({range.id, range.arc});
+    }
+  }
+  return peers;
+}
+
+}  // namespace
+
+CheckpointCoordinator::CheckpointCoordinator(Transport& transport, const std::vector<std::string>& manager_addresses,
+                                             CheckpointOptions options)
+    : transport_(transport),
+      options_(std::move(options)),
+      managers_(transport, manager_addresses,
+                [this](const ClusterMap& map) {
+                  if (router_) router_->update_map(map);
+                }),
+      manifest_{CheckpointId{transport.generate_random()}, options_.unix_time_s},
+      tick_timer_(transport, [this] { handle_tick(); }) {
+  managers_.start_call<OpenSessionResponse>(OpenSessionRequest{},
+                                            std::bind_front(&CheckpointCoordinator::start_scan, this));
+}
+
+void CheckpointCoordinator::start_scan(const OpenSessionResponse& response) {
+  const Status status = response.status.is_ok() ? validate_successor_map({}, response.map) : response.status;
+  if (!status.is_ok()) return finish_attempt(status);
+  initial_map_ = response.map;
+  router_ = std::make_unique<Router>(
+      transport_, initial_map_, RouterOptions{.managers = &managers_, .handle_failure = [this](const Status& failure) {
+                                                finish_attempt(failure);
+                                              }});
+  participants_ = std::make_unique<ParticipantPoller>(transport_, assign_ranges(initial_map_, manifest_.id, options_));
+  handle_tick();
+}
+
+void CheckpointCoordinator::handle_tick() {
+  for (const Status& status : {check_map(), participants_->get_status()}) {
+    if (!status.is_ok()) return finish_attempt(status);
+  }
+  tick_timer_.fire_within(kCoordinatorTickInterval);
+  if (++tick_count_ % kTicksPerMapRequest == 0) managers_.request_map(router_->get_routes().get_map().version);
+  participants_->send_requests();
+  if (participants_->is_phase_done() && !std::exchange(is_between_phases_, true)) finish_phase();
+}
+
+Status CheckpointCoordinator::check_map() {
+  const ClusterMap& map = router_->get_routes().get_map();
+  const auto is_participant = [this](ServerId server) { return initial_map_.is_available(server); };
+  for (const RangeConfig& range : map.ranges) {
+    if (range.is_lost) return make_status(StatusCode::kDataLoss, "range {} is lost", to_underlying(range.id));
+    if (range.members.empty() || !std::ranges::all_of(range.members, is_participant)) {
+      return make_status(StatusCode::kUnavailable, "range {} is being repaired or moved", to_underlying(range.id));
+    }
+  }
+  if (map.ranges.size() != initial_map_.ranges.size()) return {StatusCode::kUnavailable, "a range has split"};
+  for (const Peer& peer : participants_->get_peers()) {
+    if (!map.is_available(peer.server.id))
+      return make_status(StatusCode::kUnavailable, "server {:?} has left", peer.server.name);
+  }
+  return {};
+}
+
+void CheckpointCoordinator::finish_phase() {
+  if (phase_ == CheckpointPhase::kScan) {
+    barrier_ = std::make_unique<BarrierCall>(*router_, continue_with_phase(CheckpointPhase::kStop));
+    barrier_->start();
+  } else if (phase_ == CheckpointPhase::kStop) {
+    Cut cut;
+    for (const Peer& peer : participants_->get_peers()) cut.add_commits(peer.response.commits);
+    manifest_.cut = cut.list_commits();
+    barrier_ = std::make_unique<BatchCall>(*router_, continue_with_phase(CheckpointPhase::kSync),
+                                           std::vector{make_request({.operation = Operation::kBarrier})});
+    barrier_->start();
+  } else if (phase_ == CheckpointPhase::kSync) {
+    managers_.start_call<TableResponse>(TableRequest{.action = TableAction::kList},
+                                        std::bind_front(&CheckpointCoordinator::publish_manifest, this));
+  } else {
+    finish_attempt({});
+  }
+}
+
+Completion CheckpointCoordinator::continue_with_phase(CheckpointPhase phase) {
+  return [this, phase](const Status& barrier_status) {
+    const Status status = barrier_status.is_ok() ? check_map() : barrier_status;
+    if (!status.is_ok()) return finish_attempt(status);
+    start_phase(phase, [this](Peer& peer) {
+      for (RangeAssignment& range : peer.request.ranges) {
+        const auto range_index = static_cast<uint32_t>(initial_map_.find_range_index(range.arc.first));
+        range.barrier_index = router_->get_routes().get_route(range_index).progress.highest_index;
+      }
+    });
+  };
+}
+
+void CheckpointCoordinator::publish_manifest(const TableResponse& catalog) {
+  if (!catalog.status.is_ok()) return finish_attempt(catalog.status);
+  manifest_.tables = catalog.tables;
+  manifest_.ranges.resize(initial_map_.ranges.size());
+  for (const Peer& peer : participants_->get_peers()) {
+    // A drop releases the name last, so the catalog may still list a table that has lost some of its rows.
+    std::erase_if(manifest_.tables,
+                  [&](const auto& table) { return contains_value(peer.response.dropped_tables, table.id); });
+    for (size_t index = 0; index < peer.request.ranges.size(); ++index) {
+      const size_t range_index = initial_map_.find_range_index(peer.request.ranges[index].arc.first);
+      manifest_.ranges[range_index].push_back(peer.response.files.at(index));
+    }
+  }
+  start_phase(CheckpointPhase::kPublish, [this](Peer& peer) {
+    const bool is_first = &peer == &participants_->get_peers().front();
+    if (options_.is_shared ? is_first : peer.thread_index == 0) peer.request.manifest = manifest_;
+  });
+}
+
+void CheckpointCoordinator::start_phase(CheckpointPhase phase, const std::function<void(Peer&)>& edit_request) {
+  phase_ = phase;
+  is_between_phases_ = false;
+  participants_->start_phase(phase, edit_request);
+}
+
+void CheckpointCoordinator::finish_attempt(const Status& status) {
+  if (outcome_) return;
+  outcome_ = status;
+  tick_timer_.cancel();
+  managers_.close_connections();
+  if (!participants_) return;
+  router_->stop();
+  if (!status.is_ok()) participants_->send_aborts();
+  participants_.reset();
+}
+
+// Entries keep arriving while a barrier is stuck, so bytes count as progress only during a phase.
+uint64_t CheckpointCoordinator::get_progress() const {
+  uint64_t progress = to_underlying(phase_);
+  if (!participants_ || is_between_phases_) return progress;
+  for (const Peer& peer : participants_->get_peers())
+    progress += peer.response.is_done ? 1 : peer.response.written_bytes;
+  return progress;
+}
+
+}  // namespace chainps

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "checkpoint/participant_poller.h"
+#include "session/range_call.h"
+#include "session/router.h"
+#include "wire/manager_messages.h"
+
+namespace chainps {
+
+struct CheckpointOptions {
+  std::string directory;   // As the servers see it.
+  bool is_shared = false;  // All servers see one directory, so only the head writes a range. Otherwise all members do.
+  bool is_final = false;   // The servers stop serving workers, and resume only if the checkpoint fails.
+  int64_t unix_time_s = 0;
+};
+
+/// One attempt to write a checkpoint that holds whole pushes, while training continues:
+///
+///  1. Each range is scanned into a file, which also receives the range's log entries from then on.
+///  2. After a sync, each file gets a stop mark. The cut is each worker's highest commit at any mark.
+///  3. A push in the cut is staged on all its ranges by now, so after a barrier the files hold it. They are synced.
+///  4. The manifest records the cut. A reader applies the pushes up to it, and no others.
+class CheckpointCoordinator {
+ public:
+  CheckpointCoordinator(Transport& transport, const std::vector<std::string>& manager_addresses,
+                        CheckpointOptions options);
+  /// Aborts an unfinished attempt.
+  ~CheckpointCoordinator() { finish_attempt({StatusCode::kCancelled}); }
+
+  /// Set once the attempt has ended. kUnavailable means that a server has failed or a range has moved or split.
+  [[nodiscard]] const std::optional<Status>& get_outcome() const { return outcome_; }
+  [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  /// Changes while the attempt makes progress.
+  [[nodiscard]] uint64_t get_progress() const;
+  [[nodiscard]] const ManagerCaller& get_managers() const { return managers_; }
+
+ private:
+  void start_scan(const OpenSessionResponse& response);
+  void handle_tick();
+  [[nodiscard]] Status check_map();
+  void finish_phase();
+  /// Returns the completion of a barrier, which starts `phase` at the barrier's indexes.
+  Completion continue_with_phase(CheckpointPhase phase);
+  void publish_manifest(const TableResponse& catalog);
+  void start_phase(CheckpointPhase phase, const std::function<void(ParticipantPoller::Peer&)>& edit_request);
+  void finish_attempt(const Status& status);
+
+  Transport& transport_;
+  CheckpointOptions options_;
+  ManagerCaller managers_;
+  ClusterMap initial_map_;
+  std::unique_ptr<Router> router_;
+  std::unique_ptr<RangeCall> barrier_;
+  std::unique_ptr<ParticipantPoller> participants_;
+  CheckpointPhase phase_ = CheckpointPhase::kScan;
+  bool is_between_phases_ = false;
+  uint64_t tick_count_ = 0;
+  Manifest manifest_;
+  std::optional<Status> outcome_;
+  Timer tick_timer_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,79 @@
+#include "checkpoint/manifest.h"
+
+#include <charconv>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "wire/codec.h"
+#include "wire/record_file.h"
+
+namespace chainps {
+namespace {
+
+constexpr std::string_view kRangeFilePrefix = "range-";
+constexpr std::string_view kRangeFileSuffix = ".chainps";
+
+Status validate_manifest(const Manifest& manifest) {
+  if (manifest.ranges.empty() || std::ranges::any_of(manifest.ranges, std::ranges::empty)) {
+    return {StatusCode::kDataLoss, "a range has no file"};
+  }
+  for (const TableRecord& table : manifest.tables) {
+    if (Status status = validate_table_spec(table.spec); !status.is_ok()) return status;
+  }
+  return {};
+}
+
+}  // namespace
+
+void Cut::add_commits(const std::vector<WorkerCommit>& commits) {
+  for (const auto& [worker, commit] : commits) {
+    Commit& highest = commits_.try_emplace(worker, commit).first->second;
+    if (commit.sequence > highest.sequence && !is_bug_seeded("cut_from_first_range")) highest = commit;
+  }
+}
+
+bool Cut::contains_push(WorkerId worker, uint64_t sequence) const {
+  const auto found = commits_.find(worker);
+  return found != commits_.end() && sequence <= found->second.sequence;
+}
+
+std::vector<WorkerCommit> Cut::list_commits() const {
+  std::vector<WorkerCommit> commits;
+  commits.reserve(commits_.size());
+  for (const auto& [worker, commit] : commits_) commits.push_back({worker, commit});
+  return commits;
+}
+
+uint64_t Manifest::count_bytes() const {
+  uint64_t byte_count = 0;
+  for (const std::vector<RangeFile>& copies : ranges) byte_count += copies.front().byte_count;
+  return byte_count;
+}
+
+std::string get_range_file_name(CheckpointId checkpoint, const RangeFile& file) {
+  return fmt::format("{}{:016x}-{}-{:016x}{}", kRangeFilePrefix, to_underlying(checkpoint), to_underlying(file.range),
+                     to_underlying(file.server), kRangeFileSuffix);
+}
+
+std::optional<CheckpointId> parse_range_file_name(const std::string& name) {
+  uint64_t id = 0;
+  const bool is_valid = name.starts_with(kRangeFilePrefix) && name.ends_with(kRangeFileSuffix) &&
+                        name.find_first_of(std::string_view("/\0", 2)) == std::string::npos &&
+                        std::from_chars(&name[kRangeFilePrefix.size()], &name.back(), id, 16).ec == std::errc{};
+  return is_valid ? std::optional(CheckpointId{id}) : std::nullopt;
+}
+
+Buffer encode_manifest_file(const Manifest& manifest) { return encode_record_file(encode_message(manifest)); }
+
+Manifest decode_manifest_file(Buffer content, std::string_view path) {
+  RecordReader reader;
+  reader.supply_bytes(std::move(content));
+  const std::optional<Buffer> frame = reader.read_frame();
+  std::optional<Manifest> manifest = frame ? decode_message<Manifest>(*frame) : std::nullopt;
+  const Status status = manifest ? validate_manifest(*manifest) : reader.get_status();
+  if (!status.is_ok()) throw_error(status.code, "{}: {}", path, status.message);
+  if (!manifest) throw_error(StatusCode::kDataLoss, "{}: the manifest is truncated or malformed", path);
+  return *std::move(manifest);
+}
+
+}  // namespace chainps

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "wire/request.h"
+
+namespace chainps {
+
+/// Random. Each attempt to write a checkpoint has its own.
+enum class CheckpointId : uint64_t {};
+
+struct WorkerCommit {
+  WorkerId worker{};
+  Commit commit;
+};
+
+/// The last push of each worker that a checkpoint holds.
+class Cut {
+ public:
+  /// Keeps each worker's highest commit.
+  void add_commits(const std::vector<WorkerCommit>& commits);
+  [[nodiscard]] bool contains_push(WorkerId worker, uint64_t sequence) const;
+  [[nodiscard]] std::vector<WorkerCommit> list_commits() const;
+
+ private:
+  std::map<WorkerId, Commit> commits_;
+};
+
+/// One server's copy of one range. The copies of a range differ in their bytes, but yield the same rows.
+struct RangeFile {
+  RangeId range{};
+  ServerId server{};
+  std::string server_name;
+  uint64_t byte_count = 0;
+  uint64_t checksum = 0;  // Of the last record, which covers all others.
+};
+
+/// Written last, so a directory without it holds no checkpoint.
+struct Manifest {
+  static constexpr FrameType kType = FrameType::kCheckpointManifest;
+  CheckpointId id{};
+  int64_t unix_time_s = 0;  // The checkpoint holds every push that was acknowledged before it.
+  std::vector<TableRecord> tables;
+  std::vector<WorkerCommit> cut;
+  std::vector<std::vector<RangeFile>> ranges;  // The copies of each range, in ring order.
+
+  /// Counts one copy of each range.
+  [[nodiscard]] uint64_t count_bytes() const;
+};
+
+inline constexpr std::string_view kManifestName = "manifest.chainps";
+
+std::string get_range_file_name(CheckpointId checkpoint, const RangeFile& file);
+/// Returns nullopt unless `name` is a result of get_range_file_name().
+std::optional<CheckpointId> parse_range_file_name(const std::string& name);
+
+Buffer encode_manifest_file(const Manifest& manifest);
+/// Throws an Error that names `path` unless `content` is a valid manifest.
+Manifest decode_manifest_file(Buffer content, std::string_view path);
+
+}  // namespace chainps

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "base/time.h"
+#include "checkpoint/manifest.h"
+
+// Calls to a server thread's CheckpointService. No hello precedes them, and a connection has one call at a time.
+namespace chainps {
+
+enum class CheckpointPhase : uint32_t {
+  kScan,     // Write every row, and every log entry from now on.
+  kStop,     // Mark each file, and report the commits at the mark.
+  kSync,     // End and sync the files.
+  kPublish,  // Write the manifest.
+  kAbort,    // Remove the files.
+};
+
+struct RangeAssignment {
+  RangeId range{};
+  Arc arc;
+  LogIndex barrier_index = 0;  // kStop and kSync wait until the replica has applied it.
+};
+
+/// A server abandons a checkpoint after this long without a request, and a coordinator without a response.
+inline constexpr Duration kCheckpointSilenceTimeout = 10s;
+
+/// The coordinator repeats it until the phase is done, and while it waits for other servers.
+struct CheckpointRequest {
+  static constexpr FrameType kType = FrameType::kCheckpointRequest;
+  CheckpointId id{};
+  ServerId server{};
+  CheckpointPhase phase{};
+  std::string directory;
+  bool is_final = false;
+  std::vector<RangeAssignment> ranges;  // The same ranges in every phase.
+  std::optional<Manifest> manifest;     // In the first kPublish request to a thread that is to write it.
+};
+
+struct CheckpointResponse {
+  static constexpr FrameType kType = FrameType::kCheckpointResponse;
+  Status status;  // kResourceExhausted while another checkpoint is being written; kUnavailable if a retry may succeed.
+  bool is_done = false;
+  uint64_t written_bytes = 0;
+  std::vector<WorkerCommit> commits;    // kStop
+  std::vector<RangeFile> files;         // kSync
+  std::vector<TableId> dropped_tables;  // kSync
+};
+
+/// Reads the next bytes of a checkpoint's file. A request for another file than the last starts at the beginning.
+struct ReadFileRequest {
+  static constexpr FrameType kType = FrameType::kReadFileRequest;
+  std::string directory;
+  std::string name;
+};
+
+/// Removes a checkpoint's files, then its directory if that is empty.
+struct RemoveCheckpointRequest {
+  static constexpr FrameType kType = FrameType::kRemoveCheckpointRequest;
+  std::string directory;
+};
+
+struct FileResponse {
+  static constexpr FrameType kType = FrameType::kFileResponse;
+  Status status;
+  bool is_done = false;  // Until then, repeat the request.
+  std::vector<std::byte> bytes;
+};
+
+}  // namespace chainps

@@ -1,0 +1,65 @@
+#include "checkpoint/range_writer.h"
+
+namespace chainps {
+
+RangeWriter::RangeWriter(RangeId range, RangeLog& log, std::unique_ptr<OutputFile> file, Cut& cut)
+    : messages_{range}, log_(&log), records_(std::move(file)), cut_(cut) {
+  for (Buffer& message : build_snapshot_messages(messages_, log)) records_.append_frame(std::move(message));
+  log.set_follower(this);
+}
+
+void RangeWriter::detach_log() {
+  if (log_ != nullptr) std::exchange(log_, nullptr)->set_follower(nullptr);
+}
+
+void RangeWriter::handle_applied_entry(const Buffer& entry) {
+  RequestHeader header = get_header<RequestHeader>(entry);
+  if (header.operation == Operation::kImportRows) return;  // A delayed repeat, since the restore has finished.
+  if (is_anonymous(header.worker) && !is_stopped_) {
+    // The record may be deleted before the stop mark, while a range that stopped earlier reports an older commit.
+    const bool is_closing = header.operation == Operation::kCloseSession;
+    cut_.add_commits(
+        {{header.worker, is_closing ? header.commit : log_->get_state().sessions.get_commit(header.worker)}});
+  }
+  if (header.operation != Operation::kPull) return records_.append_frame(entry);
+  header.operation = Operation::kCommit;
+  records_.append_frame(allocate_frame(header, 0));
+}
+
+bool RangeWriter::try_scan(size_t chunk_bytes) {
+  if (is_scanned_) return true;
+  const std::optional<RowChunk> chunk = scan_.take_chunk(log_->get_state().tables, chunk_bytes);
+  is_scanned_ = !chunk;
+  records_.append_frame(chunk ? build_chunk_message(messages_, *chunk)
+                              : messages_.build_message(FrameType::kStreamEnd, 0));
+  return is_scanned_;
+}
+
+bool RangeWriter::try_stop(LogIndex barrier_index) {
+  if (is_stopped_ || !is_scanned_ || log_->get_applied_index() < barrier_index) return is_stopped_;
+  is_stopped_ = true;
+  records_.append_frame(messages_.build_message(FrameType::kCheckpointStop, log_->get_applied_index()));
+  const SessionTable& sessions = log_->get_state().sessions;
+  std::vector<WorkerCommit> commits;
+  for (const SessionRecord& session : sessions.list_records()) commits.push_back({session.worker, session.commit});
+  for (const Buffer& fragment : sessions.list_fragments()) {
+    // As in recovery, a push that was applied on arrival counts as complete: a repeat would apply that part twice.
+    const auto& header = get_header<RequestHeader>(fragment);
+    if ((header.flags & kApplyOnArrival) != 0) commits.push_back({header.worker, {header.sequence, header.step}});
+  }
+  cut_.add_commits(commits);
+  return true;
+}
+
+bool RangeWriter::try_sync(LogIndex barrier_index) {
+  if (is_stopped_ && !is_closed_ && log_->get_applied_index() >= barrier_index) {
+    is_closed_ = true;
+    const auto& dropped_tables = log_->get_state().tables.get_dropped_tables();
+    dropped_tables_.assign(dropped_tables.begin(), dropped_tables.end());
+    detach_log();
+    records_.get_file().sync_bytes([this](const Status& status) { sync_status_ = status; });
+  }
+  return sync_status_.has_value();
+}
+
+}  // namespace chainps

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "chain/stream_messages.h"
+#include "checkpoint/manifest.h"
+#include "wire/record_file.h"
+
+namespace chainps {
+
+/// Writes one replica to a range file, outside the acknowledgement path: a snapshot of the sessions, then chunks of
+/// rows interleaved with each entry as it is applied, then a stop mark and the entries that follow it.
+class RangeWriter final : private LogFollower {
+ public:
+  /// Extends `cut` to every push of which the rows at the stop mark hold a part.
+  RangeWriter(RangeId range, RangeLog& log, std::unique_ptr<OutputFile> file, Cut& cut);
+  ~RangeWriter() override { detach_log(); }
+
+  // The steps, in order. Repeat each until it returns true. The last two wait until `barrier_index` is applied.
+  bool try_scan(size_t chunk_bytes);
+  bool try_stop(LogIndex barrier_index);
+  bool try_sync(LogIndex barrier_index);
+
+  /// Whether `log` is the replica being written, or the file needs no further entries. Check it before each step.
+  [[nodiscard]] bool can_continue(const RangeLog* log) const { return is_closed_ || (log != nullptr && log == log_); }
+  /// As of the end of the file.
+  [[nodiscard]] const std::vector<TableId>& get_dropped_tables() const { return dropped_tables_; }
+  [[nodiscard]] const RecordWriter& get_records() const { return records_; }
+  [[nodiscard]] Status get_status() const { return sync_status_.value_or(Status{}); }
+
+ private:
+  void handle_applied_entry(const Buffer& entry) override;
+  void handle_log_end() override { log_ = nullptr; }
+  void detach_log();
+
+  RangeEpoch messages_;
+  RangeLog* log_;
+  RecordWriter records_;
+  RowScan scan_;
+  Cut& cut_;
+  std::vector<TableId> dropped_tables_;
+  bool is_scanned_ = false;
+  bool is_stopped_ = false;
+  bool is_closed_ = false;
+  std::optional<Status> sync_status_;
+};
+
+}  // namespace chainps

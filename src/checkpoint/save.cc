@@ -1,0 +1,58 @@
+#include "checkpoint/save.h"
+
+#include <fmt/chrono.h>
+
+#include "base/log.h"
+#include "checkpoint/coordinator.h"
+#include "client/blocking_calls.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kMaxAttemptDelay = 200ms;
+
+Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Duration timeout,
+                   const std::stop_token& stop_token) {
+  const std::stop_callback wake_loop(stop_token, [&] { loop.post([] {}); });
+  while (!coordinator.get_outcome()) {
+    if (stop_token.stop_requested()) return {StatusCode::kCancelled, "the process is stopping"};
+    run_loop_until(loop, coordinator.get_managers(), timeout, [&, progress = coordinator.get_progress()] {
+      return coordinator.get_outcome() || coordinator.get_progress() != progress || stop_token.stop_requested();
+    });
+  }
+  return *coordinator.get_outcome();
+}
+
+}  // namespace
+
+Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
+                         Duration timeout, const std::stop_token& stop_token) {
+  EventLoop loop(cluster.read_credentials());
+  for (TimePoint deadline = TimePoint::max();;) {
+    CheckpointCoordinator coordinator(loop, cluster.managers,
+                                      {.directory = std::filesystem::absolute(directory),
+                                       .is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared,
+                                       .is_final = kind == CheckpointKind::kFinal,
+                                       .unix_time_s = get_unix_time_s()});
+    const Status status = run_attempt(loop, coordinator, timeout, stop_token);
+    if (status.is_ok()) return coordinator.get_manifest();
+    if (status.code != StatusCode::kResourceExhausted) {
+      deadline = std::min(deadline, loop.get_time() + timeout);
+      if (status.code != StatusCode::kUnavailable || loop.get_time() >= deadline) throw Error(status);
+    }
+    // The delay is random, because two coordinators that start together refuse each other.
+    std::this_thread::sleep_for(Duration(loop.generate_random() % kMaxAttemptDelay.count()));
+  }
+}
+
+std::filesystem::path make_automatic_checkpoint_path(const ClusterFile& cluster) {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return cluster.checkpoint_directory /
+         fmt::format("{}{:%Y%m%dT%H%M%S}.{:06}Z", kAutomaticCheckpointPrefix, fmt::gmtime(time / 1s), time % 1s / 1us);
+}
+
+int64_t get_unix_time_s() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
+
+std::string format_unix_time(int64_t unix_time_s) { return fmt::format("{:%F %T} UTC", fmt::gmtime(unix_time_s)); }
+
+}  // namespace chainps

@@ -1,0 +1,144 @@
+#include <memory>
+
+#include "base/log.h"
+#include "checkpoint/remote_files.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "manager/restore.h"
+#include "safetensors/export.h"
+#include "safetensors/import.h"
+
+namespace chainps {
+namespace {
+
+struct CheckpointPaths {
+  std::string input;
+  std::string output;
+};
+
+void add_checkpoint_argument(CLI::App& command, std::string& directory) {
+  command.add_option("checkpoint", directory, "The checkpoint's directory")->type_name("DIR")->required();
+}
+
+void add_output_option(CLI::App& command, std::string& directory, const std::string& location) {
+  command.add_option("--output", directory, "A new or empty directory " + location)->type_name("DIR")->required();
+}
+
+void print_checkpoint(std::string_view verb, const Manifest& manifest, const std::string& directory) {
+  const auto worker_count = std::ranges::count_if(manifest.cut, std::not_fn(is_anonymous), &WorkerCommit::worker);
+  fmt::print("{} {}: {} tables and {} named workers as of {}, {} bytes.\n", verb, directory, manifest.tables.size(),
+             worker_count, format_unix_time(manifest.unix_time_s), manifest.count_bytes());
+}
+
+void add_save_command(CLI::App& app) {
+  const auto directory = std::make_shared<std::string>();
+  const auto run_save = [directory](const ClusterArguments& arguments) {
+    const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
+    print_checkpoint("Saved", save_checkpoint(cluster, *directory, CheckpointKind::kLive, arguments.timeout),
+                     *directory);
+  };
+  CLI::App& command =
+      add_cluster_command(app, "checkpoint", "Save the model while training continues", run_save, kCheckpointTimeout);
+  add_output_option(command, *directory, "that the servers write to");
+}
+
+void add_gather_command(CLI::App& app) {
+  const auto paths = std::make_shared<CheckpointPaths>();
+  const auto run_gather = [paths](const ClusterArguments& arguments) {
+    const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
+    print_checkpoint("Gathered", gather_checkpoint(cluster, paths->input, paths->output, arguments.timeout),
+                     paths->output);
+  };
+  CLI::App& command = add_cluster_command(app, "gather", "Copy a checkpoint from the servers' own disks", run_gather);
+  add_checkpoint_argument(command, paths->input);
+  add_output_option(command, paths->output, "on this machine");
+}
+
+void add_restore_command(CLI::App& app) {
+  const auto directory = std::make_shared<std::string>();
+  const auto run_restore = [directory](const ClusterArguments& arguments) {
+    const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
+    const CheckpointDirectory checkpoint(*directory);
+    checkpoint.verify_ranges();  // Before the previous cluster is forgotten.
+    prepare_restore(cluster, checkpoint, arguments.timeout);
+    fmt::print("The checkpoint is intact. Start the servers now.\n");
+    std::fflush(stdout);
+    load_new_cluster(cluster, checkpoint, arguments.timeout);
+    finish_restore(cluster, arguments.timeout);
+    print_checkpoint("Restored", checkpoint.get_manifest(), *directory);
+  };
+  CLI::App& command = add_cluster_command(app, "restore", "Replace a cluster whose servers are stopped by a checkpoint",
+                                          run_restore, kCheckpointTimeout);
+  add_checkpoint_argument(command, *directory);
+}
+
+void add_export_command(CLI::App& app) {
+  const auto paths = std::make_shared<CheckpointPaths>();
+  CLI::App& command = *app.add_subcommand("export", "Convert a checkpoint to a safetensors file");
+  add_checkpoint_argument(command, paths->input);
+  add_output_option(command, paths->output, "for model.safetensors");
+  command.callback([paths] {
+    fmt::print("Exported {}\n", export_checkpoint(CheckpointDirectory(paths->input), paths->output).native());
+  });
+}
+
+std::map<std::string, Optimizer> list_optimizers(float learning_rate) {
+  std::map<std::string, Optimizer> optimizers;
+  for (const Optimizer& optimizer : {Optimizer::make_sgd(learning_rate), Optimizer::make_adagrad(learning_rate),
+                                     Optimizer::make_rowwise_adagrad(learning_rate),
+                                     Optimizer::make_adam(learning_rate), Optimizer::make_ftrl(learning_rate)}) {
+    optimizers.emplace(get_optimizer_name(optimizer.kind), optimizer);
+  }
+  return optimizers;
+}
+
+struct ImportArguments {
+  std::string path;
+  std::vector<std::string> selections;
+  std::string optimizer_name;
+  float learning_rate = 0;
+};
+
+void run_import(const ImportArguments& arguments, const ClusterArguments& cluster) {
+  ImportOptions options;
+  for (const std::string& selection : arguments.selections) {
+    const size_t separator = selection.find('=');
+    options.table_names[selection.substr(0, separator)] =
+        separator == std::string::npos ? selection : selection.substr(separator + 1);
+  }
+  if (!arguments.optimizer_name.empty())
+    options.optimizer = list_optimizers(arguments.learning_rate).at(arguments.optimizer_name);
+  Client client = Client::connect(cluster.cluster_file, {.timeout = cluster.timeout});
+  import_tensors(client, arguments.path, options, [](const TableSpec& spec, uint64_t row_count) {
+    fmt::print("Imported {} {} into {:?}.\n", row_count, spec.tensor_shape.empty() ? "rows" : "blocks", spec.name);
+  });
+}
+
+void add_import_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ImportArguments>();
+  CLI::App& command = add_cluster_command(
+      app, "import", "Assign the tensors of a safetensors file to tables",
+      [arguments](const ClusterArguments& cluster) { run_import(*arguments, cluster); }, kCheckpointTimeout);
+  command.add_option("file", arguments->path, "An export, or a saved state dict")->type_name("FILE")->required();
+  command
+      .add_option("--tensor", arguments->selections,
+                  "Import only this tensor; repeatable (default: all, each to the table of its name)")
+      ->type_name("KEY[=TABLE]")
+      ->allow_extra_args(false);
+  CLI::Option* learning_rate = command.add_option("--learning-rate", arguments->learning_rate, "Of --optimizer");
+  CLI::Option* optimizer =
+      command.add_option("--optimizer", arguments->optimizer_name, "For the tables that do not exist yet");
+  optimizer->check(CLI::IsMember(list_optimizers(0)))->needs(learning_rate->needs(optimizer));
+}
+
+}  // namespace
+
+void add_checkpoint_commands(CLI::App& app) {
+  add_save_command(app);
+  add_gather_command(app);
+  add_restore_command(app);
+  add_export_command(app);
+  add_import_command(app);
+}
+
+}  // namespace chainps

@@ -1,0 +1,85 @@
+#include "manager/checkpoint_scheduler.h"
+
+#include "base/containers.h"
+#include "checkpoint/remote_files.h"
+#include "manager/polling_thread.h"
+
+namespace chainps {
+namespace {
+
+using enum PeriodicCheckpoint::State;
+
+constexpr Duration kMaxDelayAfterFailure = 1min;
+/// The removal of an expired checkpoint is repeated while it is listed, for the servers that were down at first.
+constexpr size_t kMaxHistoryLength = 32;
+
+bool is_saved(const PeriodicCheckpoint& checkpoint) { return checkpoint.state == kSaved; }
+
+void record_start(CheckpointHistory& history, const std::string& directory) {
+  auto& checkpoints = history.checkpoints;
+  checkpoints.push_back({directory});
+  if (checkpoints.size() > kMaxHistoryLength) checkpoints.erase(std::ranges::find_if_not(checkpoints, is_saved));
+}
+
+/// `manifest` is empty after a failure. A success expires all earlier checkpoints but the retained ones.
+void record_outcome(CheckpointHistory& history, const std::string& directory, const std::optional<Manifest>& manifest) {
+  PeriodicCheckpoint* checkpoint = find_element(history.checkpoints, directory, &PeriodicCheckpoint::directory);
+  if (checkpoint == nullptr || checkpoint->state != kStarted) return;
+  checkpoint->state = manifest ? kSaved : kFailed;
+  if (!manifest) return;
+  history.latest_directory = directory;
+  history.latest_unix_time_s = manifest->unix_time_s;
+  for (size_t saved_count = 1; checkpoint != history.checkpoints.data();) {
+    --checkpoint;
+    if (!is_saved(*checkpoint) || ++saved_count > kRetainedCheckpointCount) checkpoint->state = kExpired;
+  }
+}
+
+}  // namespace
+
+CheckpointScheduler::CheckpointScheduler(ClusterFile cluster, StatusHandler status_handler)
+    : cluster_(std::move(cluster)),
+      status_handler_(std::move(status_handler)),
+      etcd_(cluster_),
+      thread_(start_polling_thread("schedule checkpoints", std::bind_front(&CheckpointScheduler::poll_history, this))) {
+}
+
+void CheckpointScheduler::poll_history(const std::stop_token& stop_token) {
+  const StoreResult result = etcd_.read_record(CheckpointHistory::kKey);
+  auto history = parse_record<CheckpointHistory>(CheckpointHistory::kKey, result);
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (std::exchange(stored_history_, result.value) != result.value) change_time_ = now;
+  if (!history.latest_directory.empty()) {
+    status_handler_({history.latest_directory, (get_unix_time_s() - history.latest_unix_time_s) * 1s});
+  }
+
+  Duration delay = cluster_.checkpoint_interval_s * 1s;
+  if (!history.checkpoints.empty() && history.checkpoints.back().state == kFailed)
+    delay = std::min(delay, kMaxDelayAfterFailure);
+  if (delay == 0s || now - change_time_ < delay) return;
+  const std::string directory = make_automatic_checkpoint_path(cluster_);
+  record_start(history, directory);
+  if (etcd_.compare_and_swap(CheckpointHistory::kKey, result.value, encode_record(history)).status.is_ok()) {
+    take_checkpoint(directory, stop_token);
+  }
+}
+
+void CheckpointScheduler::take_checkpoint(const std::string& directory, const std::stop_token& stop_token) {
+  std::optional<Manifest> manifest;
+  try {
+    manifest = save_checkpoint(cluster_, directory, CheckpointKind::kLive, kCheckpointTimeout, stop_token);
+    write_log("saved checkpoint {:?}: {} bytes", directory, manifest->count_bytes());
+  } catch (const Error& error) {
+    write_log("cannot save checkpoint {:?}: {}", directory, error.what());
+  }
+  const auto history = update_record<CheckpointHistory>(
+      etcd_, CheckpointHistory::kKey, [&](CheckpointHistory& value) { record_outcome(value, directory, manifest); });
+  std::vector<std::string> obsolete_directories;
+  for (const PeriodicCheckpoint& checkpoint : history.checkpoints) {
+    if (checkpoint.state == kExpired || checkpoint.state == kFailed)
+      obsolete_directories.push_back(checkpoint.directory);
+  }
+  if (!stop_token.stop_requested()) remove_checkpoints(cluster_, obsolete_directories);
+}
+
+}  // namespace chainps

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "manager/checkpoint_records.h"
+#include "wire/admin_messages.h"
+
+namespace chainps {
+
+/// Takes the periodic checkpoints, on its own thread. Every manager has one, and there is no leader: once the history
+/// in etcd has been unchanged for the interval, whichever first appends to it takes the next checkpoint.
+class CheckpointScheduler {
+ public:
+  /// Called repeatedly on the scheduler's thread, once there is a checkpoint.
+  using StatusHandler = std::function<void(CheckpointStatus)>;
+
+  CheckpointScheduler(ClusterFile cluster, StatusHandler status_handler);
+
+ private:
+  void poll_history(const std::stop_token& stop_token);
+  void take_checkpoint(const std::string& directory, const std::stop_token& stop_token);
+
+  ClusterFile cluster_;
+  StatusHandler status_handler_;
+  EtcdClient etcd_;
+  std::string stored_history_;
+  TimePoint change_time_ = std::chrono::steady_clock::now();
+  std::jthread thread_;
+};
+
+}  // namespace chainps

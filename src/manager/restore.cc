@@ -1,0 +1,126 @@
+#include "manager/restore.h"
+
+#include "checkpoint/load.h"
+#include "client/blocking_calls.h"
+#include "manager/checkpoint_records.h"
+#include "wire/admin_messages.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kRestorePollInterval = 20ms;
+
+/// Returns one of `addresses` at which a process has the cluster's credentials.
+std::optional<std::string> find_running_node(const ClusterFile& cluster, const std::vector<std::string>& addresses) {
+  struct Probe final : ConnectionHandler {
+    void handle_open(ConnectionId connection) override { running_address = pending.at(connection); }
+    void handle_frame(ConnectionId /*connection*/, Buffer /*frame*/) override {}
+    void handle_close(ConnectionId connection, CloseReason /*reason*/) override { pending.erase(connection); }
+
+    std::map<ConnectionId, std::string> pending;
+    std::optional<std::string> running_address;
+  } probe;
+  EventLoop loop(cluster.read_credentials());
+  for (const std::string& address : addresses) probe.pending[loop.open_connection({address}, probe)] = address;
+  while (!probe.pending.empty() && !probe.running_address) loop.run_iteration(1s);
+  return probe.running_address;
+}
+
+void suspend_managers(const ClusterFile& cluster, EtcdClient& etcd, Duration timeout) {
+  write_record(etcd, RestoreRecord::kKey, RestoreRecord{.suspends_managers = true});
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (const auto address = find_running_node(cluster, cluster.managers)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw_error(StatusCode::kTimeout, "the manager at {} has not noticed the restore; stop it and try again",
+                  *address);
+    }
+    std::this_thread::sleep_for(kRestorePollInterval);
+  }
+}
+
+void wait_for_etcd(EtcdClient& etcd, Duration timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (!etcd.read_record(kMapKey).status.is_ok() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kRestorePollInterval);
+  }
+}
+
+void replace_catalog(EtcdClient& etcd, std::span<const TableRecord> tables) {
+  for (size_t page_index = 0;; ++page_index) {
+    const std::string key = get_catalog_page_key(page_index);
+    const StoreResult old_page = etcd.read_record(key);
+    throw_if_error(old_page.status);
+    if (tables.empty() && old_page.value.empty()) return;
+    std::vector<CatalogChange> page;
+    for (; !tables.empty() && page.size() < kChangesPerPage; tables = tables.subspan(1))
+      page.push_back({tables.front()});
+    write_record(etcd, key, page);
+  }
+}
+
+/// A server that outlived the previous cluster hands its map, and so its rows, to the new managers.
+void check_new_cluster(const RestoreRecord& record, const StatusResponse& status) {
+  const auto has_rows = [](const ServerStatus& server) {
+    return std::ranges::any_of(server.replicas, [](const ReplicaReport& replica) { return replica.row_count > 0; });
+  };
+  const ClusterId id = status.map.cluster_id;
+  if (id == record.new_cluster || (id != record.previous_cluster && std::ranges::none_of(status.servers, has_rows)))
+    return;
+  throw_error(StatusCode::kConflict,
+              "servers of the previous cluster {:016x} are still running; stop all servers, then restore again",
+              to_underlying(id));
+}
+
+}  // namespace
+
+void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
+  const Manifest& manifest = checkpoint.get_manifest();
+  EtcdClient etcd(cluster);
+  wait_for_etcd(etcd, timeout);
+  const auto map = read_record<ClusterMap>(etcd, kMapKey);
+  std::vector<std::string> addresses;
+  addresses.reserve(map.servers.size());
+  for (const ServerRecord& server : map.servers) addresses.push_back(server.info.address);
+  if (const auto address = find_running_node(cluster, addresses)) {
+    if (read_record<OwnerNumber>(etcd, kOwnersKey) == kOwnerDuringRestore &&
+        read_record<RestoreRecord>(etcd, RestoreRecord::kKey).checkpoint == manifest.id) {
+      return;
+    }
+    throw_error(StatusCode::kConflict, "a restore replaces the cluster, so stop all servers first; one runs at {}",
+                *address);
+  }
+  suspend_managers(cluster, etcd, timeout);
+  write_record(etcd, kOwnersKey, kOwnerDuringRestore);
+  write_record(etcd, kMapKey, ClusterMap{});
+  replace_catalog(etcd, manifest.tables);
+  update_record<CheckpointHistory>(etcd, CheckpointHistory::kKey, [&](CheckpointHistory& history) {
+    history.latest_directory = checkpoint.get_path();
+    history.latest_unix_time_s = manifest.unix_time_s;
+  });
+  write_record(etcd, RestoreRecord::kKey, RestoreRecord{manifest.id, map.cluster_id});
+}
+
+void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
+  StatusResponse status;
+  while ((status = call_manager<StatusResponse>(cluster, StatusRequest{}, 24h)).map.ranges.empty()) {
+    std::this_thread::sleep_for(kRestorePollInterval);
+  }
+  EtcdClient etcd(cluster);
+  update_record<RestoreRecord>(etcd, RestoreRecord::kKey, [&](RestoreRecord& record) {
+    if (record.checkpoint != checkpoint.get_manifest().id)
+      throw_error(StatusCode::kConflict, "another restore has replaced this one");
+    check_new_cluster(record, status);
+    record.new_cluster = status.map.cluster_id;
+  });
+  load_checkpoint(cluster, status.map, checkpoint, timeout);
+}
+
+void finish_restore(const ClusterFile& cluster, Duration timeout) {
+  EtcdClient etcd(cluster);
+  wait_for_etcd(etcd, timeout);
+  update_record<OwnerNumber>(etcd, kOwnersKey, [](OwnerNumber& owner) {
+    if (owner == kOwnerDuringRestore) owner = kRestoreOwner;
+  });
+}
+
+}  // namespace chainps

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "checkpoint/directory.h"
+#include "checkpoint/save.h"
+
+// A restore replaces the cluster in etcd by a new one, whose managers open no session until every row is loaded.
+// The steps throw Error, and may be repeated after an interruption.
+namespace chainps {
+
+/// Forgets the previous cluster and seeds the table catalog. etcd must be running, and the servers must be
+/// stopped, unless they already wait for this checkpoint.
+void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);
+
+/// Waits up to a day for the managers and servers to start, and loads them.
+void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);
+
+/// Opens the cluster to workers.
+void finish_restore(const ClusterFile& cluster, Duration timeout);
+
+}  // namespace chainps

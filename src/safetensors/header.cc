@@ -1,0 +1,70 @@
+#include "safetensors/header.h"
+
+#include <nlohmann/json.hpp>
+
+#include "wire/frame.h"
+
+namespace chainps {
+namespace {
+
+constexpr const char* kTablesKey = "chainps.tables";
+constexpr uint64_t kMaxHeaderBytes = 100'000'000;  // The format's limit.
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TensorEntry, dtype, shape, data_offsets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Optimizer, kind, learning_rate, epsilon, initial_accumulator, beta1, beta2, l1, l2,
+                                   beta)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Initializer, kind, offset, scale, seed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableSpec, name, dim, optimizer, initializer, tensor_shape)
+
+SafetensorsHeader SafetensorsHeader::read(const FileDescriptor& file, const std::filesystem::path& path,
+                                          uint64_t& data_offset) {
+  const auto reject_file = [&](std::string_view reason) {
+    throw_error(StatusCode::kInvalidArgument, "{} is not a valid safetensors file: {}", path.native(), reason);
+  };
+  const uint64_t file_bytes = std::filesystem::file_size(path);
+  const Buffer length = read_file_range(file, path, 0, sizeof(uint64_t));
+  if (length.size() < sizeof(uint64_t) ||
+      get_header<uint64_t>(length) > std::min(kMaxHeaderBytes, file_bytes - length.size())) {
+    reject_file("the header's length is out of range");
+  }
+  const Buffer text = read_file_range(file, path, length.size(), get_header<uint64_t>(length));
+  data_offset = length.size() + text.size();
+
+  SafetensorsHeader header;
+  try {
+    auto document = nlohmann::json::parse(std::string_view(reinterpret_cast<const char*>(text.data()), text.size()));
+    if (const auto& tables = document[kMetadataKey][kTablesKey]; !tables.is_null()) {
+      nlohmann::json::parse(tables.get<std::string>()).get_to(header.tables);
+    }
+    document.erase(kMetadataKey);
+    document.get_to(header.tensors);
+  } catch (const nlohmann::json::exception& error) {
+    reject_file(error.what());
+  }
+  for (const auto& [key, tensor] : header.tensors) {
+    const auto [begin, end] = tensor.data_offsets;
+    if (begin > end || end > file_bytes - data_offset) reject_file(fmt::format("tensor {:?} is truncated", key));
+  }
+  return header;
+}
+
+std::string SafetensorsHeader::encode() const {
+  nlohmann::json document = tensors;
+  document[kMetadataKey][kTablesKey] = nlohmann::json(tables).dump();
+  std::string text = document.dump();
+  const uint64_t length = round_up(text.size(), sizeof(uint64_t));
+  text.resize(length, ' ');
+  return std::string(reinterpret_cast<const char*>(&length), sizeof(length)) + text;
+}
+
+uint64_t count_tensor_bytes(const std::vector<uint64_t>& shape, uint64_t element_bytes) {
+  uint64_t byte_count = element_bytes;
+  for (const uint64_t extent : shape) {
+    if (__builtin_mul_overflow(byte_count, extent, &byte_count)) return UINT64_MAX;
+  }
+  return byte_count;
+}
+
+}  // namespace chainps

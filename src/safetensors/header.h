@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "chainps/table_spec.h"
+#include "net/file.h"
+
+// A safetensors file is a 64-bit length, a JSON header of that length, then the tensors' little-endian elements.
+namespace chainps {
+
+/// A sparse table is stored as two tensors, whose keys are its name and these suffixes.
+inline constexpr const char* kIdsSuffix = ".ids";
+inline constexpr const char* kValuesSuffix = ".values";
+inline constexpr const char* kMetadataKey = "__metadata__";
+
+struct TensorEntry {
+  std::string dtype;
+  std::vector<uint64_t> shape;
+  std::pair<uint64_t, uint64_t> data_offsets;  // Of its first byte and its end, from the end of the header.
+};
+
+struct SafetensorsHeader {
+  std::map<std::string, TensorEntry> tensors;
+  std::vector<TableSpec> tables;  // In the metadata of an export.
+
+  /// Throws an Error that names `path`. Sets `data_offset` to the end of the header.
+  static SafetensorsHeader read(const FileDescriptor& file, const std::filesystem::path& path, uint64_t& data_offset);
+  /// Returns all that precedes the elements, padded to 8 bytes.
+  [[nodiscard]] std::string encode() const;
+};
+
+/// Saturates at UINT64_MAX.
+uint64_t count_tensor_bytes(const std::vector<uint64_t>& shape, uint64_t element_bytes);
+
+}  // namespace chainps
