@@ -9,7 +9,7 @@
 
 namespace chainps {
 
-struct ClientCounters {
+struct ServedClientCounters {
   uint64_t client_count = 0;
   uint64_t reply_count = 0;
   uint64_t refusal_count = 0;
@@ -38,7 +38,7 @@ class ClientRegistry {
   bool try_send_reply(const Buffer& reply);
   void refuse_request(const Buffer& request, const Outcome& outcome);
 
-  [[nodiscard]] ClientCounters get_counters() const { return {clients_.size(), reply_count_, refusal_count_}; }
+  [[nodiscard]] ServedClientCounters get_counters() const { return {clients_.size(), reply_count_, refusal_count_}; }
 
  private:
   struct Client {

@@ -14,16 +14,16 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   writer.add_metric("chainps_server_memory_limit_bytes", "Limit of the allocated bytes.", process.memory_limit_bytes);
   writer.add_metric("chainps_server_buffer_bytes", "Memory of messages in flight.", Buffer::get_referenced_bytes());
 
-  const auto add_thread_metric = [&](std::string_view name, std::string_view help, uint64_t ClientCounters::* field) {
+  const auto add_thread_metric = [&](std::string_view name, std::string_view help, uint64_t ServedClientCounters::* field) {
     writer.start_metric(name, help);
     for (const auto& [heartbeat, clients] : threads) {
       writer.add_sample({{"thread", std::to_string(heartbeat.thread_index)}}, clients.*field);
     }
   };
-  add_thread_metric("chainps_server_clients", "Connected clients.", &ClientCounters::client_count);
-  add_thread_metric("chainps_server_replies_total", "Replies to clients.", &ClientCounters::reply_count);
+  add_thread_metric("chainps_server_clients", "Connected clients.", &ServedClientCounters::client_count);
+  add_thread_metric("chainps_server_replies_total", "Replies to clients.", &ServedClientCounters::reply_count);
   add_thread_metric("chainps_server_refusals_total", "Requests refused, mostly to be retried.",
-                    &ClientCounters::refusal_count);
+                    &ServedClientCounters::refusal_count);
 
   const auto add_replica_metric = [&](std::string_view name, std::string_view help, uint64_t ReplicaReport::* field) {
     writer.start_metric(name, help);

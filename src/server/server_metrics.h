@@ -9,7 +9,7 @@ namespace chainps {
 
 struct ServerThreadSample {
   ServerHeartbeat heartbeat;
-  ClientCounters clients;
+  ServedClientCounters clients;
 };
 
 /// Returns a server's /metrics page. `threads` is not empty.
