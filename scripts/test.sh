@@ -71,8 +71,9 @@ run_sanitizer_tests() {
   TSAN_OPTIONS+=" suppressions='$root/tests/tsan_suppressions.txt'"
   (
     trap 'find "$report_directory" -type f -exec cat {} + >&2' EXIT
-    # These suites assert on resident memory and on the absence of evictions, which sanitizers distort.
-    GTEST_FILTER='-OverloadTest.*:LargeCallTest.*' run_ctest "$preset" tests "${@:2}"
+    # Sanitizers distort the resident memory and the evictions that the first two suites assert on. The third repeats
+    # the simulator's sweep for each seeded bug.
+    GTEST_FILTER='-OverloadTest.*:LargeCallTest.*:*/SeededBug.*' run_ctest "$preset" tests "${@:2}"
     (($# > 1)) || PATH=$build_directory/bin:$PATH python -m pytest "$root/tests/cluster" -k multithreaded
   )
   rmdir "$report_directory" 2>/dev/null || exit_with_error "$preset wrote reports to $report_directory"
