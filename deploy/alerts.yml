@@ -38,7 +38,7 @@ groups:
       - alert: ChainpsSpareUsed
         expr: >
           max by (job) (chainps_servers{state="spare"})
-          < max by (job) (max_over_time(chainps_servers{state="spare"}[1d]))
+          < max by (job) (max_over_time(min_over_time(chainps_servers{state="spare"}[10m])[1d:5m]))
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Only {{ $value }} spares remain."}

@@ -2,11 +2,12 @@
 
 #include <fmt/chrono.h>
 
-#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdio>
 #include <string>
+
+#include "base/text.h"
 
 namespace chainps {
 namespace {
@@ -14,12 +15,9 @@ namespace {
 void write_to_standard_error(std::string_view message) {
   const auto now = std::chrono::system_clock::now();
   const auto milliseconds = std::chrono::duration_cast<std::chrono::milliseconds>(now.time_since_epoch()).count();
-  std::string line = fmt::format("{:%FT%T}.{:03}Z {}", fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
-                                 milliseconds % 1000, message);
-  // A name chosen by a user must not start a new line or a terminal escape sequence.
-  std::ranges::replace_if(line, [](unsigned char character) { return character < ' '; }, '?');
-  line += '\n';
-  std::fputs(line.c_str(), stderr);
+  const std::string line = fmt::format("{:%FT%T}.{:03}Z {}", fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
+                                       milliseconds % 1000, message);
+  std::fputs((replace_control_characters(line) + '\n').c_str(), stderr);
 }
 
 std::atomic<LogSink> log_sink = write_to_standard_error;

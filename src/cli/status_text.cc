@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/containers.h"
+#include "base/text.h"
 #include "cli/status_report.h"
 #include "launcher/local_model.h"
 
@@ -19,8 +20,9 @@ std::string format_table(const std::vector<Row>& rows) {
   }
   std::string text = "\n";
   for (const Row& row : rows) {
-    for (size_t index = 0; index < row.size(); ++index) text += fmt::format("{:{}}", row[index], widths[index]);
-    text += '\n';
+    std::string line;
+    for (size_t index = 0; index < row.size(); ++index) line += fmt::format("{:{}}", row[index], widths[index]);
+    text += replace_control_characters(line) + '\n';
   }
   return text;
 }

@@ -46,6 +46,7 @@ def test_promtool_accepts_every_page_whatever_the_labels(cluster, start_process)
     status = cluster.wait_for_status(lambda status: list_servers(status, "spare"))
     for node in status["servers"] + status["managers"]:
         run_promtool("check", "metrics", input=fetch_page(node["metrics_address"], "/metrics"))
+    assert 'a"} 1?b' in cluster.run_command("status", errors="replace").stdout
     (spare,) = (server for server in status["servers"] if server["state"] == "spare")
     assert r'name="a\"} 1\nb\\"' in fetch_page(spare["metrics_address"], "/metrics")
 
@@ -60,7 +61,7 @@ def test_promtool_accepts_every_page_whatever_the_labels(cluster, start_process)
         ("ChainpsRangeUnderReplicated", {"chainps_ranges_under_replicated": "1x30"}),
         ("ChainpsEtcdUnavailable", {"chainps_etcd_available": "0x30"}),
         ("ChainpsNodeDown", {"up": "0x30"}),
-        ("ChainpsSpareUsed", {"chainps_servers": "2 1x29"}),
+        ("ChainpsSpareUsed", {"chainps_servers": "2x14 1x15"}),
         ("ChainpsMemoryHigh", {"chainps_server_allocated_bytes": "8x30"}),
         ("ChainpsCheckpointOld", {"chainps_checkpoint_age_seconds": "120+60x30"}),
         ("ChainpsCheckpointOld", {"chainps_checkpoint_age_seconds": "_"}),
