@@ -31,8 +31,31 @@ replica.
 
 The price is paid after a failure without a spare: the next three servers take all of the dead server's replicas (4/3 of
 their load), and the first of them heads twice as many ranges. Shuffled tokens would spread that. The dead server keeps
-its tokens, so that the next server to register restores the even placement by copying only its own share. The effect of
-the successor count on throughput was not measured here.
+its tokens, so that the next server to register restores the even placement by copying only its own share.
+
+## Token count and order, measured
+
+Eight single-threaded servers without a spare, 2 million rows of 64 floats, and 64 workers that each pull and push 2,048
+rows every 100 ms. Two alternating rounds of 3 s on a busy machine, then the same with one crash.
+
+| Tokens per server | Update messages per step | Server CPU per step, ms | Worker CPU per step, ms | Fullest over mean, before and after the crash | Repair, s |
+|---|---|---|---|---|---|
+| 1 | 8 | 4.5, 4.3 | 1.9, 1.8 | 1.00, 1.17 | 0.35, 0.26 |
+| 8, round-robin | 64 | 5.9, 5.7 | 3.3, 3.2 | 1.00, 1.17 | 0.48, 0.37 |
+| 8, shuffled | 64 | 7.4, 7.5 | 3.2, 3.1 | 1.17, 1.09 | 0.48, 0.38 |
+
+A round with 125 workers saturated both 64-range clusters: server CPU was 2.7, 5.4 and 5.6 ms per step, and repairs took
+0.73, 0.91 and 0.58 s. Round-robin is the default, and `--shuffle-tokens` the switch.
+
+One token per server is cheapest, but it fills only three threads of a server and needs splits for most resizes. The
+default of 64 ranges is one token per server at 64 servers. `--ranges` sets it for smaller clusters.
+
+## Order of a degraded chain
+
+A pull and a push cost a tail about 38 us, a head 22 and a middle member 14. In ring order, a dead server's predecessor
+becomes the tail of twice as many ranges and also feeds their joiners. A new epoch may order its members freely, so
+`order_degraded_chains` swaps head and tail wherever that evens out these costs. By this model, the busiest server goes
+from 1.51 times its normal load to 1.41 with one range per server, and to about 1.3 with eight. The gain was not timed.
 
 ## One mechanism for every move
 
