@@ -3,6 +3,7 @@
 import csv
 import dataclasses
 import math
+import unicodedata
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -72,7 +73,7 @@ def parse_label(text: str, line_number: int) -> float:
 
 def encode_categories(values: Iterable[str]) -> list[int]:
     ids: dict[str, int] = {}
-    return [ids.setdefault(value, len(ids)) for value in values]
+    return [ids.setdefault(unicodedata.normalize("NFC", value), len(ids)) for value in values]
 
 
 def split_dataset(dataset: Dataset, seed: int) -> tuple[Dataset, Dataset]:

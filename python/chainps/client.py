@@ -18,7 +18,7 @@ from chainps._arguments import (
     convert_string,
     convert_timeout,
 )
-from chainps.errors import ArgumentTypeError, Error, SupersededError
+from chainps.errors import ArgumentTypeError, Error
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
@@ -195,8 +195,6 @@ def _close_abandoned_client(native: _native.Client) -> None:
     """Closes a client without delaying exit for long or masking another exception."""
     try:
         native.close(_FINALIZER_TIMEOUT_S)
-    except SupersededError:
-        pass  # The successor has completed or discarded this client's pushes.
     except Error as error:
         logging.getLogger("chainps").warning("closing a chainps client failed: %s", error)
 

@@ -1,6 +1,5 @@
 """Runs the examples and the code samples of the documentation, from outside the checkout."""
 
-import os
 import re
 import shutil
 import subprocess

@@ -22,7 +22,8 @@ OFFSETS = torch.tensor([0, 0, 1, 3, 3, 8])
 
 
 @pytest.fixture(autouse=True)
-def seed_torch():
+def configure_torch():
+    torch.set_num_threads(1)  # Spinning threads make tiny operations slow on a busy machine.
     torch.manual_seed(0)
 
 
@@ -127,7 +128,6 @@ def test_model_matches_plain_pytorch(client, name, rule, local_class, clip_gradi
     actual = [pull_weight(embedding), *remote.state_dict().values()]
     expected = parameters_to_vector(local.parameters())
     rounding_error = (expected - parameters_to_vector(exact.parameters())).abs().max().item()
-    print("DIFF", rounding_error, (parameters_to_vector(actual) - expected).abs().max().item())
     assert rounding_error < 1e-4
     assert_close(parameters_to_vector(actual), expected, atol=4 * rounding_error, rtol=0)
 
@@ -153,6 +153,19 @@ def test_only_backward_passes_produce_gradients(client, embedding):
     loss.backward()
     Optimizer(embedding).step()
     assert_close(pull_weight(embedding)[:, 0], -2.0 * (ALL_IDS == 1))
+
+
+def test_local_optimizer_with_a_closure_skips_server_parameters(embedding):
+    local_optimizer = torch.optim.Adam(embedding.parameters())
+
+    def compute_gradients():
+        local_optimizer.zero_grad()
+        embedding([1, 2]).sum().backward()
+
+    local_optimizer.step(compute_gradients)
+    local_optimizer.step(closure=compute_gradients)
+    Optimizer(embedding).step()
+    assert (local_optimizer.state, embedding(1).tolist()) == ({}, [-1] * DIM)
 
 
 def test_gradient_scaler_unscales_and_skips_overflows(client, embedding):

@@ -128,7 +128,10 @@ class Embedding(_EmbeddingBase):
 
     def forward(self, input: ArrayLike) -> torch.Tensor:
         lookup = self._look_up(input)
-        return functional.embedding(lookup.indices, lookup.weight, scale_grad_by_freq=self.scale_grad_by_freq)
+        if self.scale_grad_by_freq:
+            return functional.embedding(lookup.indices, lookup.weight, scale_grad_by_freq=True)
+        rows = lookup.weight.index_select(0, lookup.indices.flatten())  # Its backward pass is faster.
+        return rows if lookup.indices.dim() == 1 else rows.view(*lookup.indices.shape, self.embedding_dim)
 
 
 class EmbeddingBag(_EmbeddingBase):

@@ -1,5 +1,6 @@
 """Writes initial values exactly once, however many workers start or restart."""
 
+import contextlib
 import random
 import time
 from collections.abc import Iterable, Sequence
@@ -26,7 +27,7 @@ def initialize_once(client: Client, name: str, assignments: Sequence[Updates]) -
     backoff_s = _FIRST_BACKOFF_S
     while any(_select_pending(client, assignment) for assignment in assignments):
         try:
-            with connect(client.cluster_file, f"initializer/{name}") as session:
+            with contextlib.closing(connect(client.cluster_file, f"initializer/{name}")) as session:
                 _assign_pending(session, assignments)
         except SupersededError:
             time.sleep(random.SystemRandom().uniform(0, backoff_s))  # Workers often seed `random` equally.

@@ -76,6 +76,7 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
     """
     if not inputs:
         return
+    inputs = {module: None if input is None else convert_ids(input) for module, input in inputs.items()}
     selections = {module: module._select_rows(input) for module, input in inputs.items()}
     ids = {table: ids for selection in selections.values() for table, ids in selection.ids.items()}
     future = get_common_client(ids).pull_async(ids)

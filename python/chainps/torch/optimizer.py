@@ -1,6 +1,7 @@
 """The optimizer that pushes gradients to the servers."""
 
 import collections
+import functools
 import weakref
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -65,14 +66,33 @@ _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.T
 )
 
 
-def _hide_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
-    if not isinstance(optimizer, Optimizer):
-        parameters = _list_server_parameters(optimizer)
-        # The hooks run twice if a subclass's step() calls its base class's.
-        if any(parameter.grad is not None for parameter in parameters):
-            _hidden_gradients[optimizer] = [parameter.grad for parameter in parameters]
-        for parameter in parameters:
-            parameter.grad = None
+def _prepare_step(
+    optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    if isinstance(optimizer, Optimizer) or not _list_server_parameters(optimizer):
+        return args, kwargs
+    _hide_gradients(optimizer)
+    if len(args) > 1 and callable(args[1]):
+        args = (args[0], functools.partial(_run_closure, optimizer, args[1]), *args[2:])
+    elif closure := kwargs.get("closure"):
+        kwargs = kwargs | {"closure": functools.partial(_run_closure, optimizer, closure)}
+    return args, kwargs
+
+
+def _run_closure(optimizer: torch.optim.Optimizer, closure: Callable[[], Any]) -> Any:
+    _restore_gradients(optimizer)
+    loss = closure()
+    _hide_gradients(optimizer)
+    return loss
+
+
+def _hide_gradients(optimizer: torch.optim.Optimizer) -> None:
+    parameters = _list_server_parameters(optimizer)
+    # The hooks run twice if a subclass's step() calls its base class's.
+    if any(parameter.grad is not None for parameter in parameters):
+        _hidden_gradients[optimizer] = [parameter.grad for parameter in parameters]
+    for parameter in parameters:
+        parameter.grad = None
 
 
 def _restore_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
@@ -81,5 +101,5 @@ def _restore_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
             parameter.grad = gradient
 
 
-register_optimizer_step_pre_hook(_hide_gradients)
+register_optimizer_step_pre_hook(_prepare_step)
 register_optimizer_step_post_hook(_restore_gradients)

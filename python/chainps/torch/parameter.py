@@ -25,6 +25,10 @@ class ServerParameter(torch.nn.Parameter):
         parameter.table = table
         return parameter
 
+    def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
+        """Returns a local parameter."""
+        return torch.nn.Parameter(self.detach().clone(), self.requires_grad)
+
     def accumulate_rows(self, ids: NDArray[np.int64], gradients: torch.Tensor) -> None:
         """Adds the `gradients` of distinct `ids` to `grad`."""
         # Rows that zero_grad(set_to_none=False) has cleared are dropped, or every later push would include them.
