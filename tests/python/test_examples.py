@@ -13,7 +13,8 @@ TRAIN_SCRIPT = ROOT / "examples/click_model/train.py"
 
 
 @pytest.fixture(autouse=True)
-def leave_checkout(tmp_path, monkeypatch):
+def isolate_commands(tmp_path, monkeypatch):
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
     monkeypatch.chdir(tmp_path)
 
 
