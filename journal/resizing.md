@@ -53,4 +53,4 @@ recovers the session first, and deletes under that ballot.
 | 5,000 | 619 | 30.4 | 332 |
 | 10,000 | 1,187 | 31.2 | 332 |
 | 10,500 | 1,237 | 34.2 | 332 |
-| 16,000 | 1,830 | 34.4 | 332 |
+| 19,500 | 2,233 | 34.2 | 340 |

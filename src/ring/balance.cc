@@ -184,6 +184,7 @@ int64_t count_domain_conflicts(const ClusterMap& map, const std::vector<ServerId
 int64_t count_added_conflicts(const ClusterMap& map, ServerId server, size_t ring_index) {
   const uint32_t radius = map.replica_count - 1;
   std::vector<ServerId> neighbours;
+  neighbours.reserve((2 * radius) + 1);
   for (uint32_t offset = 0; offset < 2 * radius; ++offset) {
     neighbours.push_back(map.ring[(ring_index + map.ring.size() - radius + offset) % map.ring.size()]);
   }
