@@ -36,12 +36,23 @@ void check_unused(const fs::path& data_directory) {
                 "a cluster is already running in data directory '{}'; stop it with 'chainps down'",
                 data_directory.string());
   }
-  for (const char* name : {kClusterFileName, kEtcdDirectoryName}) {
+  for (const char* name : {kClusterFileName, kEtcdDirectoryName, kServersDirectoryName}) {
     if (fs::exists(data_directory / name)) {
       throw_error(StatusCode::kConflict, "data directory '{}' contains '{}', which no local cluster created",
                   data_directory.string(), name);
     }
   }
+}
+
+/// Whether the only current copy of the model is in the files of etcd and of the servers.
+bool is_resumable(const fs::path& data_directory, const ClusterRecord& record) {
+  return record.options.durability == Durability::kDisk && !record.nodes.empty() &&
+         LocalModel(data_directory).is_serving();
+}
+
+void remove_node_data(const fs::path& data_directory) {
+  fs::remove_all(data_directory / kEtcdDirectoryName);
+  fs::remove_all(data_directory / kServersDirectoryName);
 }
 
 void spawn_node(LocalNode& node, bool is_detached) {
@@ -74,15 +85,39 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
                                             .replica_count = options.replica_count}));
   std::ignore = find_etcd_executable();  // Fails before any file is written.
   LocalCluster cluster(data_directory);
-  const std::optional<CheckpointDirectory> checkpoint = cluster.start_nodes(options);
+  const bool is_resumed = options.restore_directory.empty() && cluster.try_resume_nodes(options);
+  const std::optional<CheckpointDirectory> checkpoint = is_resumed ? std::nullopt : cluster.start_nodes(options);
   cluster.is_owner_ = true;
   const ClusterFile cluster_file = ClusterFile::read(cluster.get_cluster_file_path());
   wait_until_serving(cluster_file, cluster.list_nodes());
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
-  if (!options.is_temporary) LocalModel(cluster.data_directory_).mark_serving(checkpoint);
+  if (!options.is_temporary && !is_resumed) LocalModel(cluster.data_directory_).mark_serving(checkpoint);
   if (checkpoint) finish_restore(cluster_file, kCheckpointTimeout);
   cluster.is_owner_ = !options.is_detached;
   return cluster;
+}
+
+bool LocalCluster::try_resume_nodes(const LocalClusterOptions& options) {
+  if (!exists(data_directory_)) return false;
+  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  check_unused(data_directory_);
+  ClusterRecord record = read_record(data_directory_);
+  if (!is_resumable(data_directory_, record)) return false;
+  // The nodes' commands hold absolute paths.
+  const fs::path original_directory = record.nodes.front().spec.log_file.parent_path().parent_path();
+  if (std::error_code error; !fs::equivalent(original_directory, data_directory_, error)) {
+    throw_error(StatusCode::kConflict, "the cluster in data directory '{}' can recover only at its original path '{}'",
+                data_directory_.string(), original_directory.string());
+  }
+  record.owner = get_current_process();
+  record.options.is_owner_dedicated = options.is_owner_dedicated;
+  for (const LocalNode& node : record.nodes) planner_->reserve_port(node);
+  is_owner_ = true;
+  for (LocalNode& node : record.nodes) {
+    spawn_node(node, options.is_detached);
+    record.write(data_directory_);
+  }
+  return true;
 }
 
 std::optional<CheckpointDirectory> LocalCluster::start_nodes(const LocalClusterOptions& options) {
@@ -93,7 +128,7 @@ std::optional<CheckpointDirectory> LocalCluster::start_nodes(const LocalClusterO
   ClusterRecord record{.options = options, .owner = get_current_process()};
   record.options.executable = fs::canonical(options.executable.empty() ? "/proc/self/exe" : options.executable);
   record.write(data_directory_);
-  fs::remove_all(data_directory_ / kEtcdDirectoryName);
+  remove_node_data(data_directory_);
   record.nodes = planner_->plan_cluster(record.options);
   try {
     for (const bool is_etcd : {true, false}) {
@@ -192,8 +227,11 @@ void LocalCluster::discard_model() {
 void LocalCluster::stop() {
   FileDescriptor lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_record(data_directory_);
-  kill_and_wait(std::exchange(record.nodes, {}));
-  fs::remove_all(data_directory_ / kEtcdDirectoryName);  // Its map names only dead servers now.
+  kill_and_wait(record.nodes);
+  if (!is_resumable(data_directory_, record)) {
+    record.nodes.clear();
+    remove_node_data(data_directory_);
+  }
   record.write(data_directory_);
   LocalModel(data_directory_).remove_old_checkpoints();
   is_owner_ = false;

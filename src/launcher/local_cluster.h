@@ -55,6 +55,8 @@ class LocalCluster {
  private:
   explicit LocalCluster(const std::filesystem::path& data_directory);
 
+  /// Restarts the nodes of a resumable cluster, with the options that they had. Returns false if there is none.
+  bool try_resume_nodes(const LocalClusterOptions& options);
   /// Returns the checkpoint that the nodes wait for.
   std::optional<CheckpointDirectory> start_nodes(const LocalClusterOptions& options);
 

@@ -6,6 +6,7 @@
 
 #include "launcher/cluster_record.h"
 #include "launcher/port_reservation.h"
+#include "net/address.h"
 
 namespace chainps {
 
@@ -20,6 +21,8 @@ class NodePlanner {
   /// Writes the cluster file and the credentials of a new cluster, and returns its nodes.
   std::vector<LocalNode> plan_cluster(const LocalClusterOptions& options);
   LocalNode plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare);
+  /// Reserves the port of a node that an earlier planner chose.
+  void reserve_port(const LocalNode& node) { reservations_.emplace_back(HostPort::parse(node.address).port); }
 
  private:
   LocalNode plan_manager(const LocalClusterOptions& options, size_t manager_index);

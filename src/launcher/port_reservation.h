@@ -13,8 +13,8 @@ inline constexpr const char* kLoopbackHost = "127.0.0.1";
 /// connections are refused while that node is down.
 class PortReservation {
  public:
-  /// Reserves a free port.
-  PortReservation();
+  /// Reserves `port`, or a free port if that is 0.
+  explicit PortReservation(uint16_t port = 0);
 
   /// Returns host:port.
   [[nodiscard]] const std::string& get_address() const { return address_; }

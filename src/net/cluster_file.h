@@ -10,6 +10,7 @@
 namespace chainps {
 
 inline constexpr const char* kClusterFileName = "cluster.toml";
+inline constexpr const char* kServersDirectoryName = "servers";
 
 enum class CheckpointStorage : uint8_t {
   kLocal,   // Each server writes to its own disk, and every member of a range writes a copy.
@@ -28,7 +29,8 @@ struct ClusterFile {
   std::filesystem::path secret_file = "cluster.secret";
   Encryption encryption = Encryption::kRemote;
   Durability durability = Durability::kMemory;
-  std::filesystem::path servers_directory = "servers";  // The parent of each server's default data directory.
+  std::filesystem::path servers_directory =
+      kServersDirectoryName;  // The parent of each server's default data directory.
   // The size at which a new cluster starts.
   uint32_t server_count = 3;
   uint32_t range_count = 64;

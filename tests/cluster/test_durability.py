@@ -13,10 +13,14 @@ MANAGERS = ["manager-0", "manager-1", "manager-2"]
 SERVERS = ["server-0", "server-1", "server-2"]
 
 
+def count_rows(status):
+    return sum(server["rows"] for server in status["servers"])
+
+
 @contextlib.contextmanager
 def run_training(cluster, duration_s):
     def is_training(status):  # Only training adds rows to the prefilled ones.
-        return sum(server["rows"] for server in status["servers"]) > 3 * TABLES[0]["rows"]
+        return count_rows(status) > 3 * TABLES[0]["rows"]
 
     with ThreadPoolExecutor() as executor:
         bench = executor.submit(cluster.run_bench, duration_s=duration_s)
@@ -58,6 +62,18 @@ def test_up_continues_after_every_process_was_killed(cluster):
         cluster.stop()  # Must not delete what the next start needs.
         cluster.start()
     assert cluster.get_status()["cluster_id"] == cluster_id
+
+
+def test_clean_stop_replaces_the_files_with_a_checkpoint(cluster):
+    cluster.start("--durability", "disk")
+    cluster.run_bench(duration_s=1)
+    row_count = count_rows(cluster.get_status())
+    cluster.stop()
+    assert not (cluster.data_directory / "servers").exists()
+    cluster.start("--durability", "disk")
+    kill_all_processes(cluster)
+    cluster.start()
+    cluster.wait_for_status(lambda status: count_rows(status) == row_count)
 
 
 def test_corrupt_files_are_reported_and_a_valid_copy_suffices(cluster):
