@@ -1,0 +1,62 @@
+# Disk durability
+
+**Problem.** Three replicas in memory do not survive a site's power loss, and a checkpoint is up to ten minutes old.
+Separately, a joiner's log was limited by memory, so a slow copy could stall its range.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When to sync | Before each forward: three syncs in series | Forward at once, and send the synced index after it. The syncs overlap, for one small message per sync. |
+| Which file is current | The highest epoch on disk: a server may never have adopted the last epoch in which it took part | The map decides. It keeps crashed members as standbys, and a directory id links a new process to an old one. Recovery is then the existing rebuild. |
+| Torn end or corruption | Stop at the first bad record: one flipped bit silently drops acknowledged pushes | A marker after each sync, which the reader also searches for behind a bad record |
+| A rebuild's memory | Merge all joiner logs, then apply: a spilled log does not fit | Log the tail's APPLY messages too, and replay epoch by epoch |
+| A split | Stall until both parts have snapshots | Each part continues the file of the whole |
+| Unreadable files | Report the range lost: that is final for workers, and the cause may be a wrong permission | Wait, say why, and try again after a restart |
+| A joiner log that cannot spill | Evict the joiner (built first): the restarted copy can meet a full disk again | RETRY while the copy finishes |
+
+## Cost
+
+`chainps bench workloads/durability.toml` with `--set durability=...`, `workers=...` and `duration_s=5`, in a build with test
+hooks. All four servers shared one virtual ext4 disk, which unrelated builds and tests were also using. Bytes written are
+the servers' `write_bytes` in `/proc`. No run had a violation or an eviction.
+
+| Workers | Mode | Pairs/s per server | Push p50, ms | Push p99, ms | Written by all servers, MB/s |
+|---|---|---|---|---|---|
+| 32, three runs | memory | 640 | 2.3, 2.4, 1.8 | 9, 16, 7 | 0 |
+| 32, two runs | disk | 640 | 54, 41 | 83, 74 | 107 |
+| 32, one run of 20 s | disk | 531 of 640 | 226 | 3,522 | 97 |
+| 128 | disk | 2,560 | 87 | 189 | 403 |
+| 400 | disk | 3,772 of 8,000 | 1,465 | 2,797 | 530 |
+| 400 | memory | 8,000 | 3.3 | 9 | 0 |
+
+Disk mode saturates at about 3,800 pairs/s per server, with 172 us of server CPU per pair; memory mode carries 8,000 with
+74 us and is not saturated. Pulls take as long as pushes. The servers write 1.4 to 1.7 times the three copies of the
+gradients. The 20 s run fell behind at a load far below that saturation; whether other users of the disk or the longer run
+caused it was not established.
+
+An append of 8 KiB plus `fdatasync`, by 32 threads with one file each, took these medians on the same disk:
+
+| Write pattern | Two runs, ms |
+|---|---|
+| `O_DIRECT`, then a truncation to the exact length (in use) | 5.2, 4.6 |
+| Buffered | 3.1, 2.6 |
+| `O_DIRECT` over blocks that were written before | 1.3, 1.4 |
+
+So most of a push's latency is not one sync. It waits for the slowest of 48 files, which queue for eight I/O threads per server.
+
+## What it would take to be the default
+
+1. One log per server thread instead of one per replica, in recycled segments: one sync of the third kind per group commit.
+   A recovery must then read that log once for all its ranges.
+2. Pulls that do not wait for a sync. Today they are log entries and may carry a commit.
+3. Fewer bytes. At full load a server receives about 250 MB/s, or 22 TB a day, which is more than five daily overwrites of
+   a 4 TB disk. The first two steps do not change that, so only smaller gradients or high-endurance disks would.
+
+## Testing
+
+A fifth of the simulator's seeds use disk mode, with power losses of any subset that drop or tear unsynced bytes, and a
+compaction every few entries. The seeded bugs `no_sync` and `only_tail_syncs` are caught within 50 seeds. Four of the first
+2,000 seeds failed because an etcd rollback preceded the loss of every server's memory, which is etcd's only backup. That
+combination is now a stated limit, and those seeds do not roll etcd back. Storing the map and the registry in the data
+directory would remove it.
