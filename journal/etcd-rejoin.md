@@ -28,6 +28,10 @@ etcd's `--strict-reconfig-check` is off, because it refuses an addition until al
 On three separate machines under load, etcd was available 4.2 s after the managers restarted from a simultaneous power
 loss. A manager restarted with an empty directory voted after 0.4 s. Each was measured once.
 
+After 7,200 writes, when the learner needs a snapshot, it still voted after 0.2 s, but served its own clients only after
+5.9 s (four restarts). That matches the timeout with which etcd repeats a new member's announcement. Managers use the
+other members meanwhile.
+
 ## What remains
 
 A directory that is rolled back while no quorum exists is trusted after 3 s, since no member can tell. etcd may then

@@ -34,6 +34,10 @@ std::string format_manager_metrics(const StatusResponse& status) {
   const CopyProgress copies = get_copy_progress(status, map.ranges);
   writer.add_metric("chainps_copy_remaining_bytes", "State that joiners have yet to copy.",
                     copies.total_bytes - copies.copied_bytes);
+  if (status.checkpoint) {
+    writer.add_metric("chainps_checkpoint_age_seconds", "Age of the latest periodic or restored checkpoint.",
+                      to_seconds(status.checkpoint->age));
+  }
   return writer.get_text();
 }
 

@@ -24,7 +24,7 @@ from harness import TIMEOUT_S, get_error, run_chainps, write_workload
         ("down --data-dir missing", "missing"),
         ("local kill server-0 --data-dir missing", "missing"),
         ("status --cluster missing.toml", "missing.toml"),
-        ("server --cluster missing.toml", "--listen"),
+        ("server --cluster missing.toml", "missing.toml"),
     ],
 )
 def test_bad_command_line(tmp_path, command_line, expected_words):

@@ -38,6 +38,12 @@ def test_metrics_count_rows_and_replies(cluster):
     assert manager['chainps_servers{state="serving"}'] == 3
 
 
+def test_managers_report_the_checkpoint_age(cluster):
+    cluster.start("--checkpoint-interval", 1)
+    addresses = [manager["metrics_address"] for manager in cluster.get_status()["managers"]]
+    wait_until(lambda: any("chainps_checkpoint_age_seconds" in read_metrics(address) for address in addresses))
+
+
 @require_program("promtool")
 def test_promtool_accepts_every_page_whatever_the_labels(cluster, start_process):
     cluster.start()

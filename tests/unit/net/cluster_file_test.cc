@@ -35,6 +35,8 @@ TEST_F(ClusterFileTest, DirectoryCanBeMoved) {
   std::filesystem::rename(directory / "original", directory / "moved");
 
   cluster.etcd_key_file = directory / "moved/key.pem";
+  cluster.servers_directory = directory / "moved/servers";
+  cluster.checkpoint_directory = directory / "moved/checkpoints";
   cluster.secret_file = directory / "moved/cluster.secret";
   EXPECT_EQ(ClusterFile::read(directory / "moved/cluster.toml"), cluster);
 }
