@@ -1,6 +1,7 @@
 #include "membership/rebuild_decision.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/containers.h"
 
@@ -19,8 +20,8 @@ class RebuildPlanner {
       : map_(map), range_(range), assumes_return_(assumes_return) {}
 
   [[nodiscard]] std::optional<Rebuild> plan_any_standby() const {
-    for (auto standby = range_.standbys.rbegin(); standby != range_.standbys.rend(); ++standby) {
-      if (auto rebuild = plan_standby(*standby)) return rebuild;
+    for (const Standby& standby : std::views::reverse(range_.standbys)) {
+      if (auto rebuild = plan_standby(standby)) return rebuild;
     }
     return std::nullopt;
   }
