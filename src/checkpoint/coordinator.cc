@@ -96,8 +96,8 @@ void CheckpointCoordinator::finish_phase() {
                                            std::vector{make_request({.operation = Operation::kBarrier})});
     barrier_->start();
   } else if (phase_ == CheckpointPhase::kSync) {
-    managers_.start_call<TableResponse>(TableRequest{.action = TableAction::kList},
-                                        std::bind_front(&CheckpointCoordinator::publish_manifest, this));
+    catalog_call_id_ = managers_.start_call<TableResponse>(
+        TableRequest{.action = TableAction::kList}, std::bind_front(&CheckpointCoordinator::publish_manifest, this));
   } else {
     finish_attempt({});
   }
@@ -145,6 +145,7 @@ void CheckpointCoordinator::finish_attempt(const Status& status) {
   if (outcome_) return;
   outcome_ = status;
   tick_timer_.cancel();
+  managers_.cancel_call(catalog_call_id_);
   managers_.close_connections();
   if (!participants_) return;
   router_->stop();

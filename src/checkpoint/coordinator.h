@@ -51,6 +51,7 @@ class CheckpointCoordinator {
   Transport& transport_;
   CheckpointOptions options_;
   ManagerCaller managers_;
+  uint64_t catalog_call_id_ = 0;
   ClusterMap initial_map_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<RangeCall> barrier_;

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "checkpoint/coordinator.h"
+#include "checkpoint/remote_files.h"
 #include "client/blocking_calls.h"
 
 namespace chainps {
@@ -40,6 +41,8 @@ Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path
       deadline = std::min(deadline, loop.get_time() + timeout);
       if (status.code != StatusCode::kUnavailable || loop.get_time() >= deadline) throw Error(status);
     }
+    // A server that failed after writing the manifest cannot remove it.
+    if (!coordinator.get_manifest().ranges.empty()) remove_checkpoints(cluster, {std::filesystem::absolute(directory)});
     // The delay is random, because two coordinators that start together refuse each other.
     std::this_thread::sleep_for(Duration(loop.generate_random() % kMaxAttemptDelay.count()));
   }

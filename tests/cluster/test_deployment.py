@@ -6,7 +6,10 @@ import signal
 import socket
 
 import pytest
+from counting_workers import check_counts, run_workers, wait_for_steps
 from harness import Cluster, call_etcd, get_error, list_pids, read_cluster_file, run_chainps, wait_until
+
+import chainps
 
 
 class Deployment(Cluster):
@@ -24,13 +27,24 @@ class Deployment(Cluster):
         source = self.source_file.parent
         run_chainps("init", "--output", source, "--managers", managers, "--servers", 4, "--ranges", 8, *init_arguments)
         shutil.copytree(source, self.data_directory, ignore=shutil.ignore_patterns("etcd"))
-        for _ in range(4):
-            address = f"{host}:{self.reserve_ports(1)}"
-            self.servers.append(self.start_process("chainps", "server", "--cluster", self.file, "--advertise", address))
+        self.start_servers(host)
         for index in (2, 1, 0):
             shutil.copytree(source, self.directory / f"manager-{index}")
             self.start_manager(index)
         self.wait_for_status(lambda status: status["healthy"])
+
+    def start_servers(self, host="localhost"):
+        for index in range(4):
+            directory = self.directory / f"server-{index}"
+            directory.mkdir(exist_ok=True)
+            command = ["chainps", "server", "--cluster", self.file, "--advertise", f"{host}:{self.reserve_ports(1)}"]
+            self.servers.append(self.start_process(*command, cwd=directory))
+
+    def kill_servers(self):
+        for server in self.servers:
+            server.kill()
+        while self.servers:
+            self.servers.pop().wait()
 
     def start_manager(self, index):
         cluster_file = self.directory / f"manager-{index}" / "cluster.toml"
@@ -181,3 +195,40 @@ def test_init_keeps_existing_credentials(tmp_path):
     key = (tmp_path / "etcd" / "etcd.key").read_text()
     assert "already exists" in get_error(*arguments)
     assert (tmp_path / "etcd" / "etcd.key").read_text() == key
+
+
+def test_restore_from_the_servers_own_disks_after_all_of_them_crashed(deployment, tmp_path):
+    deployment.start_nodes()
+    # Each server has its own working directory, so this path names another "disk" on each.
+    directory = "/proc/self/cwd/checkpoint"
+    with run_workers(deployment) as steps:
+        wait_for_steps(steps)
+        acknowledged_steps = list(steps)
+        deployment.run_command("checkpoint", "--output", directory)
+    assert len(list(tmp_path.glob("server-*/checkpoint/range-*"))) == 3 * 8
+    assert "chainps gather" in get_error(
+        "restore", tmp_path / "server-0/checkpoint", "--cluster", deployment.source_file
+    )
+
+    deployment.kill_servers()
+    shutil.rmtree(tmp_path / "server-0")
+    for path in tmp_path.glob("server-1/checkpoint/*"):
+        os.truncate(path, 100)
+    deployment.start_servers()
+    deployment.wait_for_status(
+        lambda status: {server.pid for server in deployment.servers} <= {server["pid"] for server in status["servers"]}
+    )
+    deployment.run_command("gather", directory, "--output", tmp_path / "gathered")
+    restore_arguments = ["restore", tmp_path / "gathered", "--cluster", deployment.source_file]
+    assert "stop all servers" in get_error(*restore_arguments)
+
+    deployment.kill_servers()
+    interrupted_restore = deployment.start_process("chainps", *restore_arguments)
+    wait_until(lambda: "Start the servers" in interrupted_restore.log_file.read_text())
+    interrupted_restore.kill()
+    deployment.start_servers()
+    deployment.wait_for_status(lambda status: status["healthy"])
+    with pytest.raises(chainps.TimeoutError, match="restore"):
+        chainps.connect(deployment.file, timeout=2)
+    run_chainps(*restore_arguments)
+    assert (check_counts(deployment) >= acknowledged_steps).all()

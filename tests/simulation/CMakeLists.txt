@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS runtime/*.cc cluster/*.cc workload/*.cc checkers/*.cc faults/*.cc)
 add_library(chainps_simulation STATIC ${sources} simulation.cc random_run.cc seed_sweep.cc)
 target_include_directories(chainps_simulation PUBLIC .)
-target_link_libraries(chainps_simulation PUBLIC chainps_chain chainps_membership)
+target_link_libraries(chainps_simulation PUBLIC chainps_checkpoint chainps_membership)
 chainps_use_precompiled_headers(chainps_simulation chainps_common_headers)
 
 add_executable(simulator main.cc)

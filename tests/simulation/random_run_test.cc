@@ -14,6 +14,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
   for (const char* probe : {"aborted_fragment",
                             "ambiguous_store_call",
                             "broken_stream",
+                            "checked_checkpoint",
                             "commit_spans_entries",
                             "compaction",
                             "duplicate_fragment",
@@ -68,7 +69,8 @@ INSTANTIATE_TEST_SUITE_P(Protocol, SeededBug,
                                          "no_duplicate_check", "no_ballot_check", "no_joiner_log",
                                          "rebuild_keeps_stale_entry", "recovery_drops_staged_push", "partial_resolve",
                                          "two_participants", "refusal_confirms_crash", "no_sync", "only_tail_syncs",
-                                         "no_preview", "fused_read_skips_push", "lose_update", "double_update"),
+                                         "no_preview", "fused_read_skips_push", "lose_update", "double_update",
+                                         "cut_from_first_range", "restore_beyond_cut"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

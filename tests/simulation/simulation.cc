@@ -58,6 +58,9 @@ void Simulation::finish() {
   check_freshness(history);
   check_atomicity(history);
   check_errors(history);
+  for (const Checkpointer& checkpointer : checkpointers_) {
+    if (checkpointer.has_succeeded()) check_checkpoint(history, checkpointer, cluster.checkpoint_disk);
+  }
   if (checks_latency_) check_latency(history);
   if (history.has_lost_range) return;
   wait_until("every server has the latest map", [this] { return cluster.is_map_distributed(); });
@@ -94,6 +97,12 @@ Worker& Simulation::open_worker(const std::string& name) {
   Worker& worker = workload.start_worker(name);
   wait_for_success(worker.get_record().get_open_call());
   return worker;
+}
+
+Checkpointer& Simulation::start_checkpoint(CheckpointOptions options) {
+  options.directory = fmt::format("checkpoint{}", checkpointers_.size());
+  return checkpointers_.emplace_back(network, cluster.get_manager_addresses(), options,
+                                     workload.get_history().last_event);
 }
 
 void Simulation::observe_frame(const Host& source, const Host& destination, const Buffer& frame) {

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "checkers/frame_monitor.h"
+#include "cluster/checkpointer.h"
 #include "cluster/cluster.h"
 #include "cluster/raw_client.h"
 #include "runtime/trace.h"
@@ -50,6 +51,8 @@ class Simulation {
   void exhaust_memory(SimulatedServer& server, size_t free_bytes = 0);
   /// Starts a worker that does not train, and waits until its session is open.
   Worker& open_worker(const std::string& name);
+  /// Chooses the directory.
+  Checkpointer& start_checkpoint(CheckpointOptions options);
 
   /// Summarizes the time, the type and the size of every delivered frame.
   [[nodiscard]] uint64_t get_event_hash() const { return event_hash_; }
@@ -72,6 +75,7 @@ class Simulation {
 
   bool checks_latency_;
   FrameMonitor frame_monitor_;
+  std::deque<Checkpointer> checkpointers_;
   uint64_t event_hash_ = 0;
   FrameFilter awaited_frame_filter_;
   std::optional<Delivery> awaited_delivery_;

@@ -7,6 +7,8 @@
 namespace chainps::simulation {
 
 class Cluster;
+struct Checkpointer;
+struct VirtualDisk;
 
 inline constexpr Duration kMaxCallDuration = 2s;
 
@@ -18,6 +20,9 @@ void check_freshness(const History& history);
 void check_atomicity(const History& history);
 /// No call takes longer than kMaxCallDuration. It holds only if the failed servers can be replaced.
 void check_latency(const History& history);
+/// The synced files of a confirmed checkpoint hold whole pushes: exactly those up to each named worker's recorded step,
+/// and all that were acknowledged before it started.
+void check_checkpoint(const History& history, const Checkpointer& checkpointer, const VirtualDisk& disk);
 
 /// A call fails only for a reason that the injected faults justify.
 void check_errors(const History& history);

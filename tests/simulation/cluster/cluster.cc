@@ -5,7 +5,8 @@
 
 namespace chainps::simulation {
 
-SimulatedServer::SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, ServerNodeOptions options)
+SimulatedServer::SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, VirtualDisk& checkpoint_disk,
+                                 ServerNodeOptions options)
     : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count),
       info(options.info),
       data_disk(data_disk) {
@@ -14,7 +15,10 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk
   for (; options.thread_index < info.thread_count; ++options.thread_index) {
     VirtualLoop& loop = get_loop(options.thread_index);
     FileSystem& data_files = data_file_systems.emplace_back(data_disk, network.get_scheduler(), loop);
-    loop.set_accept_handler(nodes.emplace_back(loop, memory, data_files, options));
+    ServerNode& node = nodes.emplace_back(loop, memory, data_files, options);
+    FileSystem& checkpoint_files = checkpoint_file_systems.emplace_back(checkpoint_disk, network.get_scheduler(), loop);
+    loop.set_accept_handler(checkpoint_services.emplace_back(
+        CheckpointContext{info, loop, checkpoint_files, node, {.chunk_bytes = 200, .window_bytes = 16 * kKiB}}));
   }
 }
 
@@ -91,7 +95,7 @@ SimulatedServer& Cluster::start_server(const std::string& address, bool is_spare
     info.failure_domain = fmt::format("rack{}", random.draw_integer(1, options_.failure_domain_count));
   }
   if (options_.durability == Durability::kDisk) info.disk_id = DiskId{hash_string(address)};
-  SimulatedServer& server = servers_.emplace_back(network_, data_disks_[address],
+  SimulatedServer& server = servers_.emplace_back(network_, data_disks_[address], checkpoint_disk,
                                                   ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
   servers_by_id_[info.id] = current_servers_[address] = &server;
   return server;

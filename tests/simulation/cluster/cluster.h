@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "chain/server_node.h"
+#include "checkpoint/service.h"
 #include "cluster/map_history.h"
 #include "membership/manager_node.h"
 #include "runtime/virtual_disk.h"
@@ -28,7 +28,8 @@ struct ClusterOptions {
 };
 
 struct SimulatedServer : VirtualProcess {
-  SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, ServerNodeOptions options);
+  SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, VirtualDisk& checkpoint_disk,
+                  ServerNodeOptions options);
 
   /// Returns null unless the server is running, and has a role in this epoch of `range`.
   [[nodiscard]] const Role* find_role(const RangeConfig& range) const;
@@ -38,6 +39,8 @@ struct SimulatedServer : VirtualProcess {
   VirtualDisk& data_disk;
   std::deque<VirtualFileSystem> data_file_systems;
   std::deque<ServerNode> nodes;  // One per thread.
+  std::deque<VirtualFileSystem> checkpoint_file_systems;
+  std::deque<CheckpointService> checkpoint_services;
 };
 
 struct SimulatedManager : VirtualProcess {
@@ -80,6 +83,8 @@ class Cluster {
   /// Whether fewer than replica_count are dead, counting `next_victim`, of the servers that took part in `range` since
   /// it last had replica_count members.
   bool must_survive(const RangeConfig& range, const SimulatedServer* next_victim = nullptr);
+
+  VirtualDisk checkpoint_disk;  // Shared by all servers.
 
  private:
   SimulatedServer& start_server(const std::string& address, bool is_spare);

@@ -57,6 +57,7 @@ struct Fault {
 std::vector<Fault> list_server_faults();
 std::vector<Fault> list_process_faults();
 std::vector<Fault> list_disk_faults();
+std::vector<Fault> list_checkpoint_faults();
 std::vector<Fault> list_network_faults();
 std::vector<Fault> list_worker_faults();
 std::vector<Fault> list_control_plane_faults();

@@ -1,0 +1,70 @@
+#include "scenarios/scenario.h"
+
+// Simulation::finish() checks the cut of every checkpoint that was confirmed.
+namespace chainps::simulation {
+namespace {
+
+StatusCode wait_for_checkpoint(Scenario& scenario, const Checkpointer& checkpointer) {
+  for (int count = 0; count < 30 && !checkpointer.coordinator.get_outcome(); ++count) scenario.train_for(5ms);
+  scenario.wait_until("the end of the checkpoint", [&] { return checkpointer.coordinator.get_outcome().has_value(); });
+  scenario.train_for(50ms);
+  return checkpointer.coordinator.get_outcome()->code;
+}
+
+TEST(Checkpoint, HoldsWholePushesWhileRowsAreCreatedAndAPushIsAborted) {
+  run_scenario(
+      {.workload = {.new_row_percent = 60}},
+      [](Scenario& scenario) {
+        Worker& worker = scenario.open_worker("aborted");
+        const Checkpointer& checkpointer = scenario.start_checkpoint({});
+        scenario.train_for(scenario.scheduler.get_random().draw_duration(10ms, 80ms));
+        scenario.hold_frames(worker, scenario.get_member(kHead));
+        worker.push({scenario.create_row(0), scenario.create_row(1)});
+        scenario.train_for(5ms);
+        worker.crash(CrashKind::kPowerLoss);
+        scenario.open_worker("aborted").push({scenario.create_row(0), scenario.create_row(1)});
+        EXPECT_EQ(wait_for_checkpoint(scenario, checkpointer), StatusCode::kOk);
+      },
+      50);
+}
+
+TEST(Checkpoint, FailsOnAFullDiskOrACrashWithoutHarmingTrainingOrThePreviousOne) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    VirtualDisk& disk = scenario.cluster.checkpoint_disk;
+    EXPECT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({})), StatusCode::kOk);
+    const size_t file_count = disk.files.size();
+
+    disk.capacity_bytes = disk.count_used_bytes() * 3 / 2;
+    EXPECT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({})), StatusCode::kIoError);
+    EXPECT_EQ(disk.files.size(), file_count);
+    disk.capacity_bytes = SIZE_MAX;
+
+    const Checkpointer& interrupted = scenario.start_checkpoint({});
+    scenario.wait_until("the first file", [&] { return disk.files.size() > file_count; });
+    scenario.get_member(kTail).crash(CrashKind::kPowerLoss);
+    EXPECT_EQ(wait_for_checkpoint(scenario, interrupted), StatusCode::kUnavailable);
+    scenario.wait_for_repair();
+    EXPECT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({})), StatusCode::kOk);
+  });
+}
+
+TEST(Checkpoint, ToASlowDiskDelaysNoCall) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    scenario.cluster.checkpoint_disk.min_latency = scenario.cluster.checkpoint_disk.max_latency = 3s;
+    EXPECT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({.is_shared = true})), StatusCode::kOk);
+  });
+}
+
+TEST(Checkpoint, WorkersResumeWhenTheCoordinatorOfAFinalOneFallsSilent) {
+  run_scenario({}, [](Scenario& scenario) {
+    Checkpointer& checkpointer = scenario.start_checkpoint({.is_final = true});
+    scenario.wait_until("the first file", [&] { return !scenario.cluster.checkpoint_disk.files.empty(); });
+    checkpointer.crash(CrashKind::kPowerLoss);
+    scenario.train_for(kCheckpointSilenceTimeout + 1s);
+    scenario.expect_progress();
+    EXPECT_TRUE(scenario.cluster.checkpoint_disk.files.empty());
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation
