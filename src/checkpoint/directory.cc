@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <atomic>
 #include <future>
 #include <thread>

@@ -1,5 +1,4 @@
 import numpy as np
-import pytest
 import safetensors.numpy
 import safetensors.torch
 import torch
