@@ -33,3 +33,17 @@ CPython ends a daemon thread with `pthread_exit` when it acquires the GIL during
 
 Its first eight-worker run was not concurrent: worker 0 had finished before the supervisor killed it. Workers now start
 at a barrier, crashes follow worker 0's progress, and the tests require a restart.
+
+## Overhead of the modules
+
+With fifty tables the modules added 112 us per table to the client's time; local `torch.nn` takes 58 us per table. The
+profile is flat. Microbenchmarks on one thread, best of 15:
+
+| Operation | 128 ids | 2,048 ids | Decision |
+|---|---|---|---|
+| `functional.embedding`, forward and backward | 54 us | 180 us | Only for `scale_grad_by_freq` |
+| `index_select`, forward and backward | 34 us | 113 us | Chosen |
+| `numpy.unique` | 16 us | 32 us | Kept |
+| `torch.unique` | 13 us | 33 us | No gain |
+
+`prefetch` also converts each tensor once instead of twice. Neither change has been timed over a whole step.
