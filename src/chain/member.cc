@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "wire/sections.h"
 
 namespace chainps {
 
@@ -205,8 +206,9 @@ void Member::apply_entries(LogIndex index) {
     if (!is_tail() && request.operation != Operation::kDigest) return;
     if ((request.flags & kNoReply) != 0) return;
     const bool is_relayed = (request.flags & kReplyThroughHead) != 0;
-    const bool is_refused =
-        request.operation == Operation::kPull && is_reply_path_congested(request.client, is_relayed);
+    const bool reads_rows = request.operation == Operation::kPull ||
+                            (request.operation == Operation::kStage && count_read_bytes(entry) > 0);
+    const bool is_refused = reads_rows && is_reply_path_congested(request.client, is_relayed);
     send_reply(is_refused ? encode_reply(entry, {ReplyCode::kRetry})
                           : log_->get_state().answer_entry(entry, outcome, server_.id),
                is_relayed);

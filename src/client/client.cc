@@ -109,9 +109,11 @@ std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TableP
       push.call, step, add_tables_first(pushes, add_tables_first(pulls, std::move(start_both))), deadline);
   if (original == push.call) return {original, pull};
 
-  const auto pull_after_original = [=](Session& session, const Completion& complete_pull) {
+  const auto pull_after_original = [=](Session& session, Completion complete_pull) {
     return session.push_pull({}, 0, ignore_status, std::move(*plan),
-                             [=](const Status& status) { complete_pull(status.is_ok() ? original->status : status); });
+                             [original, complete_pull = std::move(complete_pull)](const Status& status) {
+                               complete_pull(status.is_ok() ? original->status : status);
+                             });
   };
   core.submit_call(pull, add_tables_first(pulls, pull_after_original), deadline);
   return {original, pull};

@@ -98,6 +98,20 @@ TEST_F(RangeStateTest, RefusesAWrongDimAndASequenceBeyondTheWindow) {
   EXPECT_EQ(pull_row(kMaxPendingPushes + 1), 0);
 }
 
+TEST_F(RangeStateTest, APartOfASplitNeedsAsManyEntriesForACommitAsTheWholeRange) {
+  RequestHeader header = make_header(Operation::kStage, kFirstBallot, 0);
+  header.sequence = 1;
+  for (; header.fragment_index < kMaxExtraFragmentsPerEntry + 2; ++header.fragment_index) {
+    state_.apply_entry(build_row_request(header, {9}, 1, -1));
+  }
+  RangeState empty_part(state_, RangeId{1}, Arc{0, 0});
+  const Buffer commit = allocate_frame(make_header(Operation::kCommit, {}, 1), 0);
+  for (const ReplyCode expected : {ReplyCode::kApplying, ReplyCode::kOk}) {
+    EXPECT_EQ(state_.apply_entry(commit).code, expected);
+    EXPECT_EQ(empty_part.apply_entry(commit).code, expected);
+  }
+}
+
 TEST_F(RangeStateTest, ALateFenceDoesNotRecreateAClosedSession) {
   state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 0), 0));
   EXPECT_EQ(fence_session(kFirstBallot, 5).code, ReplyCode::kNoSession);
