@@ -19,7 +19,7 @@ meaningful. Worker CPU includes generating and checking the data.
 | `atomicity = "range"`, `pull_delay_ms = 20` | 93, 106, 109 | 121, 140, 148 |
 
 A separate commit costs the servers 17-23% and the workers 35-42%. Atomic pushes are the default because they are the
-guarantee; `"range"` stays as a switch.
+guarantee; `"range"` stays as a switch. [fused-step.md](fused-step.md) later made that commit cheaper.
 
 ## What failed
 
