@@ -35,7 +35,7 @@ struct ClusterFile {
   uint32_t server_count = 3;
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
-  bool shuffles_tokens = false;  // See ManagerSettings.
+  bool shuffles_tokens = false;                                // See ManagerSettings.
   std::filesystem::path checkpoint_directory = "checkpoints";  // Of periodic checkpoints.
   CheckpointStorage checkpoint_storage = CheckpointStorage::kLocal;
   uint32_t checkpoint_interval_s = 600;  // 0: no periodic checkpoints.

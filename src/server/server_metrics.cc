@@ -14,7 +14,8 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   writer.add_metric("chainps_server_memory_limit_bytes", "Limit of the allocated bytes.", process.memory_limit_bytes);
   writer.add_metric("chainps_server_buffer_bytes", "Memory of messages in flight.", Buffer::get_referenced_bytes());
 
-  const auto add_thread_metric = [&](std::string_view name, std::string_view help, uint64_t ServedClientCounters::* field) {
+  const auto add_thread_metric = [&](std::string_view name, std::string_view help,
+                                     uint64_t ServedClientCounters::* field) {
     writer.start_metric(name, help);
     for (const auto& [heartbeat, clients] : threads) {
       writer.add_sample({{"thread", std::to_string(heartbeat.thread_index)}}, clients.*field);
