@@ -45,8 +45,9 @@ void Participant::take_step() {
   if (is_scanning && count_queued_bytes() >= context_.limits.window_bytes)
     return step_timer_.fire_within(kStepRetryDelay);
   const bool is_finished = advance_range(unfinished_indexes_.front());
-  if (!is_finished) unfinished_indexes_.push_back(unfinished_indexes_.front());
-  unfinished_indexes_.pop_front();
+  // Ranges are scanned one at a time, because each file receives all its range's pushes from its start to the cut.
+  if (!is_finished && !is_scanning) unfinished_indexes_.push_back(unfinished_indexes_.front());
+  if (is_finished || !is_scanning) unfinished_indexes_.pop_front();
   step_timer_.fire_within(is_finished || is_scanning ? 0s : kStepRetryDelay);
 }
 
