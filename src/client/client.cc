@@ -21,7 +21,7 @@ Call make_call(CallState state, Completion completion) {
 /// Returns a starter that first registers the tables of `arguments`, which may come from another client.
 template <class Argument, class Starter>
 ClientCore::CallStarter add_tables_first(const std::vector<Argument>& arguments, Starter starter) {
-  return [arguments, starter = std::move(starter)](Session& session, Completion completion) mutable {
+  return [arguments, starter = std::move(starter)](Session& session, Completion&& completion) mutable {
     for (const Argument& argument : arguments) session.add_table(argument.table.get_handle()->record);
     return starter(session, std::move(completion));
   };

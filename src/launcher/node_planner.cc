@@ -34,6 +34,7 @@ std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& opti
   configure_etcd(members, data_directory_ / kEtcdDirectoryName, cluster);
 
   std::vector<LocalNode> nodes;
+  nodes.reserve(kEtcdMemberCount + kManagerCount + options.server_count + options.spare_count);
   for (size_t index = 0; index < kEtcdMemberCount; ++index) {
     nodes.push_back(make_node(NodeRole::kEtcd, get_etcd_member_name(index), members[index].client_address,
                               {options.executable, "etcd", "--cluster", data_directory_ / kClusterFileName,

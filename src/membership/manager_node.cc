@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "membership/cluster_status.h"
+#include "membership/move_budget.h"
 #include "membership/prefault_hints.h"
 #include "membership/server_actions.h"
 #include "wire/codec.h"
