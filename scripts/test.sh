@@ -55,26 +55,31 @@ run_pytest() {
   build_targets release chainps chainps_library chainps_python history_recorder
   build_targets hooks chainps
   (($#)) || set -- "$root/tests"
-  CHAINPS_HOOKS_BINARY=$(get_build_directory hooks)/bin/chainps \
-    python -m pytest --numprocesses "$(get_job_count 6 6144)" "$@"
+  CHAINPS_HOOKS_BINARY=$(get_build_directory hooks)/bin/chainps run_pytest_workers "$@"
 }
 
-# Runs the C++ tests and, unless CTEST_ARGUMENTs select tests, a cluster of multithreaded servers through crashes.
+run_pytest_workers() {
+  python -m pytest --numprocesses "$(get_job_count 6 6144)" "$@"
+}
+
+# Runs the C++ tests and, unless CTEST_ARGUMENTs select tests, the Python tests marked "sanitized".
 # Reports go to files, because nothing checks the exit status of a server that a test kills.
 run_sanitizer_tests() {
   local preset=$1 build_directory report_directory
   build_directory=$(get_build_directory "$preset")
   report_directory=$build_directory/reports
   build_targets "$preset" tests/all
+  build_targets release chainps_python
   rm -rf "$report_directory" && mkdir "$report_directory"
   export {ASAN,UBSAN,TSAN}_OPTIONS="log_path='$report_directory/report'"
   TSAN_OPTIONS+=" suppressions='$root/tests/tsan_suppressions.txt'"
   (
     trap 'find "$report_directory" -type f -exec cat {} + >&2' EXIT
-    # Sanitizers distort the resident memory and the evictions that the first two suites assert on. The third repeats
-    # the simulator's sweep for each seeded bug.
-    GTEST_FILTER='-OverloadTest.*:LargeCallTest.*:*/SeededBug.*' run_ctest "$preset" tests "${@:2}"
-    (($# > 1)) || PATH=$build_directory/bin:$PATH python -m pytest "$root/tests/cluster" -k multithreaded
+    # Sanitizers distort the resident memory and the evictions that the first two suites assert on. The other two
+    # patterns match sweeps of thousands of simulator seeds.
+    export GTEST_FILTER='-OverloadTest.*:LargeCallTest.*:*/SeededBug.*:RandomRun.FixedSeeds*'
+    run_ctest "$preset" tests "${@:2}"
+    (($# > 1)) || PATH=$build_directory/bin:$PATH run_pytest_workers "$root/tests/cluster" -m sanitized
   )
   rmdir "$report_directory" 2>/dev/null || exit_with_error "$preset wrote reports to $report_directory"
 }

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import os
+import signal
 import ssl
 import subprocess
 import time
@@ -49,6 +51,12 @@ def list_pids(data_directory):
             if bytes(data_directory) in (process / "cmdline").read_bytes():
                 pids.append(int(process.name))
     return pids
+
+
+def kill_processes(pids):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):  # A child may already have ended with its parent.
+            os.kill(pid, signal.SIGKILL)
 
 
 def fetch_page(address, path, tls_context=None, body=None):

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
-from harness import TIMEOUT_S, get_error, list_pids, run_chainps, wait_until
+from harness import TIMEOUT_S, get_error, kill_processes, list_pids, run_chainps, wait_until
 
 import chainps
 
@@ -26,6 +26,7 @@ def list_automatic_checkpoints(cluster):
 
 
 @pytest.mark.parametrize("fault", [None, "kill", "pause"])
+@pytest.mark.sanitized
 def test_checkpoint_under_load_restores_on_another_server_count(cluster, tmp_path, fault):
     cluster.start("--threads", 2, servers=4)
     with run_workers(cluster) as steps:
@@ -109,8 +110,7 @@ def test_periodic_checkpoints_expire_and_an_unclean_stop_needs_an_explicit_resto
     wait_until(
         lambda: cluster.run_command("status").stdout, lambda text: "12 ranges are lost" in text and "--restore" in text
     )
-    for pid in list_pids(cluster.data_directory):
-        os.kill(pid, signal.SIGKILL)
+    kill_processes(list_pids(cluster.data_directory))
     wait_until(lambda: not list_pids(cluster.data_directory))
 
     error = run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr

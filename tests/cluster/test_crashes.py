@@ -71,6 +71,7 @@ def test_second_crash_during_failover(cluster, roles, has_spares):
     check_crashes(cluster, roles, has_spares, interval_s=0.015)
 
 
+@pytest.mark.sanitized
 def test_crashes_of_multithreaded_servers(cluster):
     check_crashes(cluster, ["head", "tail"], has_spares=True, thread_count=2)
 

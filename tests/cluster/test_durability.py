@@ -2,12 +2,11 @@
 
 import contextlib
 import json
-import os
 import resource
-import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import TABLES, get_error, is_in_ring_order, list_pids, list_servers, wait_until
+import pytest
+from harness import TABLES, get_error, is_in_ring_order, kill_processes, list_pids, list_servers, wait_until
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
 SERVERS = ["server-0", "server-1", "server-2"]
@@ -33,8 +32,7 @@ def run_training(cluster, duration_s):
 def kill_all_processes(cluster):
     record = json.loads((cluster.data_directory / "processes.json").read_text())
     pids = [record["owner"]["pid"], *(node["process"]["pid"] for node in record["nodes"])]
-    for pid in pids:
-        os.kill(pid, signal.SIGKILL)
+    kill_processes(pids)
     wait_until(lambda: set(pids).isdisjoint(list_pids(cluster.data_directory)))
 
 
@@ -42,6 +40,7 @@ def list_snapshots(cluster, server):
     return sorted(cluster.data_directory.glob(f"servers/{server}/*.snapshot"))
 
 
+@pytest.mark.sanitized
 def test_all_servers_crash_twice_under_load(cluster):
     cluster.start("--durability", "disk", "--threads", 2)
     with run_training(cluster, duration_s=8):

@@ -1,14 +1,19 @@
 import numpy as np
-import safetensors.numpy
-import safetensors.torch
+import pytest
 import torch
 from harness import get_error, run_chainps
 
 import chainps
 
+pytest.importorskip("safetensors")  # Debian 12 has no package of it.
+
+import safetensors.numpy
+import safetensors.torch
+
 SPARSE_NAME = '../a/"b"\n.values'
 
 
+@pytest.mark.sanitized
 def test_export_equals_pull_and_imports_into_another_cluster(cluster, tmp_path):
     cluster.start()
     random = np.random.default_rng(1)
