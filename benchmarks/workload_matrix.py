@@ -1,0 +1,83 @@
+"""Runs variants of workloads/capacity.toml with `chainps bench`, and prints one line for each.
+
+Usage: ./dev run python benchmarks/workload_matrix.py [PATTERN]
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+
+WORKLOAD_FILE = Path(__file__).parents[1] / "workloads" / "capacity.toml"
+# Each step is overdue, so the workers run in a closed loop, and a push's latency from its due time means nothing.
+CLOSED_LOOP_KEYS = {"workers": 256, "step_interval_ms": 1, "duration_s": 3, "server_threads": 1}
+OPEN_LOOP_KEYS = {"workers": 2000, "step_interval_ms": 200}
+
+
+def make_tables(count: int = 1, **keys: object) -> dict[str, object]:
+    defaults = {"rows": 2**20, "dim": 64, "rows_per_step": 128}
+    return {"tables": [{"name": f"table{index}", **defaults, **keys} for index in range(count)]}
+
+
+def make_tensor(size: int) -> dict[str, object]:
+    return {"workers": 8, "tables": [], "tensors": [{"name": "dense", "size": size}]}
+
+
+VARIANTS = {
+    "default": {},
+    **{f"dim_{dim}": make_tables(dim=dim, rows=2**18) for dim in (1, 7, 16, 63, 64, 65, 255, 1024)},
+    **{name: make_tables(optimizer=name) for name in ("adagrad", "rowwise_adagrad", "adam", "ftrl")},
+    **{f"tables_{count}": make_tables(count, rows=2**20 // count, rows_per_step=4) for count in (32, 320)},
+    **{f"rows_{count}": make_tables(rows_per_step=count) for count in (4, 1280)},
+    **{f"rows_{count}": make_tables(rows_per_step=count) | {"workers": 8} for count in (12800, 128000)},
+    "tensor_1m": make_tensor(10**6),
+    "tensor_10m": make_tensor(10**7),
+    "uniform": make_tables(distribution="uniform"),
+    "uniform_10x": make_tables(distribution="uniform", rows=10 * 2**20),
+    "growing": make_tables(distribution="uniform", rows=10 * 2**20, prefill=False),
+    "workers_2560": {"workers": 2560, "step_interval_ms": 10},
+    "ranges_64": make_tables(rows_per_step=2048) | {"ranges": 64},
+    "coalesce": make_tables(rows_per_step=2048) | {"ranges": 64, "coalesce": True},
+    "threads_4": make_tables(rows_per_step=2048) | {"ranges": 64, "server_threads": 4},
+    "lone": {"workers": 1, "step_interval_ms": 0.05, "coalesce": True},
+    "lone_64": {"workers": 1, "step_interval_ms": 0.05, "coalesce": True, "ranges": 64, "server_threads": 4},
+    "spread": OPEN_LOOP_KEYS,
+    "aligned": OPEN_LOOP_KEYS | {"phase": "aligned"},
+    "server_down": {"faults": [{"at_s": 0, "action": "kill", "target": "head"}]},
+    **{f"replicas_{count}": {"replicas": count} for count in (1, 2)},
+    "range_atomicity": {"atomicity": "range"},
+    "tls": {"encryption": "always"},
+}
+
+
+def run_variant(keys: dict[str, object]) -> str:
+    with tempfile.TemporaryDirectory() as directory:
+        report_file = Path(directory) / "report.json"
+        command = ["chainps", "bench", str(WORKLOAD_FILE), "--report", str(report_file)]
+        for key, value in (CLOSED_LOOP_KEYS | make_tables() | keys).items():
+            command += ["--set", f"{key}={json.dumps(value, separators=(',', '='))}"]
+        process = subprocess.run(command, capture_output=True, text=True, check=False)
+        if process.returncode != 0:
+            return f"failed: {(process.stdout + process.stderr)[-200:]}"
+        report = json.loads(report_file.read_text())
+    return (
+        f"{report['pairs_per_server_s']:7.0f} {report['server_cpu_us_per_pair']:7.1f} "
+        f"{report['worker_cpu_us_per_pair']:7.1f} {report['pull_ms']['p50']:6.2f} {report['pull_ms']['p99']:6.1f} "
+        f"{report['push_ms']['p99']:6.1f} {report['server_rss_bytes'] >> 20:5} {report['state_bytes'] >> 20:5}"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("pattern", nargs="?", default=".*", help="a regular expression for the variants' names")
+    pattern = parser.parse_args().pattern
+    print("pairs/server/s; CPU us/pair: servers, workers; ms: pull p50, pull p99, push p99; MiB: RSS, state")
+    for name, keys in VARIANTS.items():
+        if re.fullmatch(pattern, name):
+            print(f"{name:16}{run_variant(keys)}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
