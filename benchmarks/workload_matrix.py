@@ -48,6 +48,8 @@ VARIANTS = {
     "server_down": {"faults": [{"at_s": 0, "action": "kill", "target": "head"}]},
     **{f"replicas_{count}": {"replicas": count} for count in (1, 2)},
     "range_atomicity": {"atomicity": "range"},
+    "bfloat16": {"bfloat16": True},
+    "bfloat16_tls": {"bfloat16": True, "encryption": "always"},
     "tls": {"encryption": "always"},
 }
 

@@ -29,6 +29,10 @@ struct ClientOptions {
   /// push, or a refused push, leaves some ranges updated. Turn it on only if the model tolerates that.
   /// See journal/atomic-push.md.
   Atomicity atomicity = Atomicity::kPush;
+  /// Rounds gradients and pulled rows to bfloat16 in transit, which halves their bytes. Stored rows, assigned rows and
+  /// optimizer state remain float32. It is off because it keeps only 8 significant bits. Turn it on if the network is
+  /// the limit and the model tolerates that. See journal/wire-trade-offs.md.
+  bool bfloat16 = false;
   /// While incomplete calls hold more than this, a new call waits. One call of any size is always admitted.
   size_t max_pending_bytes = size_t{256} << 20;
   /// The result of another client's get_io_thread(), for the same cluster. Null: the client starts its own thread.

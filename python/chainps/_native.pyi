@@ -52,7 +52,9 @@ class Future:
 
 class Client:
     @staticmethod
-    def connect(cluster_file: bytes, worker_id: str, timeout: float | None, max_pending_bytes: int, /) -> Client: ...
+    def connect(
+        cluster_file: bytes, worker_id: str, timeout: float | None, max_pending_bytes: int, bfloat16: bool, /
+    ) -> Client: ...
     def create_table(self, spec: TableSpec, timeout: float | None, /) -> Table: ...
     def create_tensor(
         self, name: str, shape: Sequence[int], optimizer: Optimizer, initializer: Initializer, timeout: float | None, /

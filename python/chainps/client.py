@@ -37,6 +37,7 @@ def connect(
     *,
     timeout: float | None = None,
     max_pending_bytes: int = 256 << 20,
+    bfloat16: bool = False,
 ) -> "Client":
     """Opens a session with the cluster that `cluster_file` describes.
 
@@ -45,12 +46,15 @@ def connect(
             same id supersedes this one.
         timeout: The default timeout of every blocking call, this one included, in seconds. None selects 60.
         max_pending_bytes: While incomplete calls hold more memory than this, a new call waits.
+        bfloat16: Rounds gradients and pulled rows to 8 significant bits in transit, which halves their bytes. Arrays
+            and stored rows remain float32.
     """
     native = _native.Client.connect(
         os.fsencode(check_type("cluster_file", cluster_file, str | os.PathLike, "a path")),
         "" if worker_id is None else convert_string("worker_id", worker_id),
         convert_timeout(_DEFAULT_TIMEOUT_S if timeout is None else timeout),
         convert_integer("max_pending_bytes", max_pending_bytes),
+        check_type("bfloat16", bfloat16, bool, "a bool"),
     )
     return Client(native, Path(cluster_file).absolute())
 

@@ -82,9 +82,10 @@ void call_push_pull(Client& client, const Pushes& pushes, Pulls pulls, std::opti
 }
 
 Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
-                      size_t max_pending_bytes) {
+                      size_t max_pending_bytes, bool bfloat16) {
   return Client::connect(cluster_file, {.worker_id = worker_id,
                                         .timeout = timeout,
+                                        .bfloat16 = bfloat16,
                                         .max_pending_bytes = max_pending_bytes,
                                         .check_interrupt = check_signals});
 }

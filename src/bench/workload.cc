@@ -35,6 +35,9 @@ TableWorkload read_name_and_optimizer(TomlReader& reader, const Workload& worklo
     reader.reject_value("name", "another table or tensor has this name");
   }
   table.optimizer = reader.read_enum<OptimizerKind>("optimizer", kOptimizerNames, table.optimizer);
+  if (workload.bfloat16 && table.optimizer == OptimizerKind::kRowWiseAdagrad) {
+    reader.reject_value("optimizer", "its updates cannot be counted with bfloat16 = true");
+  }
   return table;
 }
 
@@ -95,6 +98,7 @@ void read_worker_keys(TomlReader& reader, Workload& workload) {
   workload.workers_per_process = reader.read_integer("workers_per_process", 1, kMaxProcessCount, 0);
   workload.coalesce = reader.read_boolean("coalesce", workload.coalesce);
   workload.atomicity = reader.read_enum<Atomicity>("atomicity", kAtomicityNames, workload.atomicity);
+  workload.bfloat16 = reader.read_boolean("bfloat16", workload.bfloat16);
   workload.duration_s = reader.read_float("duration_s", 0.001, kMaxSeconds);
   workload.step_interval_ms =
       reader.read_float("step_interval_ms", 0.01, 1000 * kMaxSeconds, workload.step_interval_ms);

@@ -69,6 +69,7 @@ struct Workload {
   uint32_t workers_per_process = 0;  // 0: chosen by the bench.
   bool coalesce = false;
   Atomicity atomicity = Atomicity::kPush;
+  bool bfloat16 = false;
 
   double duration_s = 0;
   double step_interval_ms = 200;

@@ -18,13 +18,14 @@ struct RowWrite {
 };
 using RowWrites = boost::unordered_flat_map<std::pair<TableId, uint64_t>, RowWrite>;
 
-RowWrites index_writes(const Buffer& fragment) {
+RowWrites index_writes(const Buffer& fragment, std::vector<Buffer>& storage) {
   RowWrites writes;
   writes.reserve(count_rows(fragment));
   for_each_section(fragment, [&](const Section& section) {
     const SectionHeader& header = section.header;
+    const float* values = section.decode_values(storage.emplace_back()).data();
     for (size_t index = 0; index < section.ids.size(); ++index) {
-      writes[{header.table, section.ids[index]}] = {&header, section.values.data() + index * header.dim};
+      writes[{header.table, section.ids[index]}] = {&header, values + index * header.dim};
     }
   });
   return writes;
@@ -47,7 +48,8 @@ void preview_write(const RowTable& table, uint64_t id, const RowWrite& write, fl
 }
 
 void preview_fragment(const TableSet& tables, const Buffer& fragment, float* values) {
-  const RowWrites writes = index_writes(fragment);
+  std::vector<Buffer> storage;
+  const RowWrites writes = index_writes(fragment, storage);
   std::vector<float> scratch_row;
   for_each_read_section(fragment, [&](const Section& section) {
     const RowTable& table = *tables.get_tables().at(section.header.table);

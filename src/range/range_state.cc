@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "range/digest.h"
 #include "range/fused_read.h"
+#include "wire/bfloat16_frames.h"
 
 namespace chainps {
 namespace {
@@ -13,6 +14,13 @@ Body decode_body(const Buffer& entry) {
   std::optional<Body> body = decode_value<Body>(get_body<RequestHeader>(entry));
   CHAINPS_CHECK(body.has_value());
   return *std::move(body);
+}
+
+Buffer convert_rows(const Buffer& entry, Buffer reply) {
+  return (get_header<RequestHeader>(entry).flags & kBfloat16Reply) != 0 &&
+                 get_header<ReplyHeader>(reply).code == ReplyCode::kOk
+             ? narrow_reply(reply)
+             : std::move(reply);
 }
 
 }  // namespace
@@ -61,9 +69,9 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
   if (!outcome.is_ok()) return encode_reply(entry, outcome);
   switch (get_header<RequestHeader>(entry).operation) {
     case Operation::kStage:
-      return answer_fragment(tables, entry);
+      return convert_rows(entry, answer_fragment(tables, entry));
     case Operation::kPull:
-      return tables.answer_pull(entry);
+      return convert_rows(entry, tables.answer_pull(entry));
     case Operation::kBarrier:
       return encode_reply(entry, {ReplyCode::kOk, BarrierReply{sessions.find_oldest_staged_index()}});
     case Operation::kDigest:

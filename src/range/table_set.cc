@@ -144,8 +144,10 @@ void TableSet::apply_fragment(const Buffer& fragment) {
     if (section.header.kind == SectionKind::kAssign) {
       table->assign_rows(section.ids, section.values.data(), missing_rows_);
     } else {
+      Buffer storage;
+      const float* gradients = section.decode_values(storage).data();
       for (int count = get_apply_count(get_header<RequestHeader>(fragment), table->get_spec()); count > 0; --count) {
-        table->apply_gradients(section.ids, section.values.data(), section.header.learning_rate, missing_rows_);
+        table->apply_gradients(section.ids, gradients, section.header.learning_rate, missing_rows_);
       }
     }
     created_bytes_ += count_new_rows(*table, previous_row_count);

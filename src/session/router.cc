@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "session/backoff.h"
+#include "wire/bfloat16_frames.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -47,6 +48,7 @@ Router::Router(Transport& transport, const ClusterMap& map, RouterOptions option
     : transport_(transport),
       handle_failure_(std::move(options.handle_failure)),
       worker_(options.worker),
+      uses_bfloat16_(options.bfloat16),
       routes_(transport, *this, {map.cluster_id, select_client_id(transport, options.client), options.coalesce}, map),
       map_fetcher_(transport, routes_, options.managers),
       timer_(transport, [this] { handle_timer(); }) {}
@@ -72,6 +74,7 @@ void Router::stop() {
 void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay) {
   if (is_stopped_) return;
   const RequestHeader header = get_header<RequestHeader>(frame);
+  if (uses_bfloat16_ && has_sections(header.operation)) frame = narrow_request(frame);
   routes_.for_each_range(header.arc, [&](uint32_t range_index) {
     const RangeConfig& range = routes_.get_map().ranges[range_index];
     Buffer part = range.arc == header.arc ? std::exchange(frame, {}) : restrict_request(frame, range.id, range.arc);

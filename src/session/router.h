@@ -14,6 +14,7 @@ struct RouterOptions {
   ClientId client{};  // 0: a random id with kToolClientBit.
   WorkerId worker{};  // Of kStage, kPull and kCommit requests.
   bool coalesce = true;
+  bool bfloat16 = false;
   ManagerCaller* managers = nullptr;  // The fallback source of maps. Its owner passes them to update_map().
   /// Called when the servers turn out to belong to another cluster. It must not destroy the router.
   std::function<void(const Status&)> handle_failure = [](const Status&) {};
@@ -82,6 +83,7 @@ class Router final : private ConnectionHandler {
   Transport& transport_;
   std::function<void(const Status&)> handle_failure_;
   WorkerId worker_;
+  bool uses_bfloat16_;
   bool is_stopped_ = false;
   RouteTable routes_;
   MapFetcher map_fetcher_;

@@ -1,6 +1,8 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "session/router.h"
+#include "wire/bfloat16_frames.h"
+#include "wire/sections.h"
 
 namespace chainps {
 namespace {
@@ -65,7 +67,13 @@ bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
   if (header.client != routes_.get_hello().client || header.operation != request->operation) return false;
   if (header.code != ReplyCode::kOk) return handle_refusal(connection, *request, frame);
 
-  const std::span<const std::byte> body = get_body<ReplyHeader>(frame);
+  std::span<const std::byte> body = get_body<ReplyHeader>(frame);
+  Buffer widened_reply;
+  if (uses_bfloat16_ && !body.empty() && (get_header<RequestHeader>(request->frame).flags & kBfloat16Reply) != 0) {
+    widened_reply = widen_reply(frame, count_read_bytes(request->frame) / sizeof(float));
+    if (widened_reply.empty()) return false;
+    body = get_body<ReplyHeader>(widened_reply);
+  }
   if (!is_valid_result(*request, body)) return false;
   if (header.index < request->minimum_index) {
     schedule_retry(*request);

@@ -121,6 +121,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                      RouterOptions{.client = ClientId{response.owner},
                                                    .worker = worker_,
                                                    .coalesce = options_.coalesce,
+                                                   .bfloat16 = options_.bfloat16,
                                                    .managers = &managers_,
                                                    .handle_failure = [this](const Status& status) { stop(status); }});
   pipeline_ =

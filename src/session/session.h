@@ -18,6 +18,7 @@ struct SessionOptions {
   std::string worker_name;  // Empty: anonymous.
   bool coalesce = true;
   Atomicity atomicity = Atomicity::kPush;
+  bool bfloat16 = false;
 };
 
 enum class CallId : uint64_t {};

@@ -13,7 +13,8 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 Status validate_section_header(const SectionHeader& header, Operation operation, size_t remaining_bytes) {
   const bool is_fused_read = header.kind == SectionKind::kRead && operation == Operation::kStage;
-  if (header.kind > SectionKind::kAssign || (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
+  if (header.kind > SectionKind::kBfloat16Gradients ||
+      (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
     return make_status(kInvalid, "section kind {} is not valid in operation {}", to_underlying(header.kind),
                        to_underlying(operation));
   }
@@ -32,9 +33,11 @@ Status validate_section_rows(const Section& section, const Arc& arc) {
       return make_status(kInvalid, "id {} of table {} is outside the request's arc", id, to_underlying(table));
     }
   }
-  if (const auto index = find_invalid_value(section.values)) {
+  Buffer storage;
+  const std::span<const float> values = section.decode_values(storage);
+  if (const auto index = find_invalid_value(values)) {
     return make_status(kInvalid, "value {} for id {} of table {} is not finite, or its square overflows",
-                       section.values[*index], section.ids[*index / section.header.dim], to_underlying(table));
+                       values[*index], section.ids[*index / section.header.dim], to_underlying(table));
   }
   return {};
 }

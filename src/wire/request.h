@@ -45,6 +45,8 @@ inline constexpr uint16_t kReplyThroughHead = 1;
 inline constexpr uint16_t kApplyOnArrival = 2;
 /// RequestHeader::flags: the request comes from a CommitNotice, and nobody awaits it.
 inline constexpr uint16_t kNoReply = 4;
+/// RequestHeader::flags: the reply has its values in bfloat16.
+inline constexpr uint16_t kBfloat16Reply = 8;
 
 struct RequestHeader {
   static constexpr FrameType kType = FrameType::kRequest;

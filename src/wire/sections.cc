@@ -23,10 +23,11 @@ Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
   auto header = headers.begin();
   for_each_section(request, [&](const Section& input) {
     const Section output = append_section(position, *header++);
-    const size_t width = input.values.empty() ? 0 : input.header.dim;
+    const size_t row_bytes = input.header.get_value_bytes() / std::max<size_t>(input.ids.size(), 1);
     for (size_t input_row = 0, output_row = 0; input_row < input.ids.size(); ++input_row) {
       if (!arc.contains(get_ring_position(input.header.table, input.ids[input_row]))) continue;
-      std::ranges::copy(input.values.subspan(input_row * width, width), output.values.data() + output_row * width);
+      std::ranges::copy(input.get_value_bytes().subspan(input_row * row_bytes, row_bytes),
+                        output.get_value_bytes().data() + output_row * row_bytes);
       output.ids[output_row++] = input.ids[input_row];
     }
   });
@@ -41,6 +42,14 @@ Buffer copy_request_in_arc(const Buffer& request, const Arc& arc) {
 }
 
 }  // namespace
+
+std::span<const float> Section::decode_values(Buffer& storage) const {
+  if (!header.is_bfloat16()) return values;
+  storage = Buffer::allocate(header.get_value_count() * sizeof(float));
+  const std::span result(reinterpret_cast<float*>(storage.data()), header.get_value_count());
+  decode_bfloat16({reinterpret_cast<Bfloat16*>(get_value_bytes().data()), result.size()}, result.data());
+  return result;
+}
 
 size_t count_read_bytes(const Buffer& request) {
   size_t value_count = 0;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/bfloat16.h"
 #include "wire/request.h"
 
 // The body of a kStage or kPull request is a sequence of sections, one per table:
@@ -14,10 +15,11 @@ namespace chainps {
 inline constexpr TableId kPlaceholderTable{0};
 
 enum class SectionKind : uint32_t {
-  kRead,       // In kPull and kStage.
-  kReadState,  // In kPull: reads the optimizer state. `dim` is the number of 4-byte words of state per row.
-  kGradients,  // In kStage: one optimizer step per row.
-  kAssign,     // In kStage: overwrites the rows and resets their optimizer state.
+  kRead,               // In kPull and kStage.
+  kReadState,          // In kPull: reads the optimizer state. `dim` is the number of 4-byte words of state per row.
+  kGradients,          // In kStage: one optimizer step per row.
+  kAssign,             // In kStage: overwrites the rows and resets their optimizer state.
+  kBfloat16Gradients,  // In kStage: kGradients with two bytes per value.
 };
 
 struct SectionHeader {
@@ -29,10 +31,13 @@ struct SectionHeader {
   uint32_t reserved = 0;
 
   [[nodiscard]] bool is_read() const { return kind == SectionKind::kRead || kind == SectionKind::kReadState; }
+  [[nodiscard]] bool is_bfloat16() const { return kind == SectionKind::kBfloat16Gradients; }
   [[nodiscard]] size_t get_value_count() const { return is_read() ? 0 : size_t{row_count} * dim; }
+  [[nodiscard]] size_t get_value_bytes() const {
+    return get_value_count() * (is_bfloat16() ? sizeof(Bfloat16) : sizeof(float));
+  }
   [[nodiscard]] size_t get_section_bytes() const {
-    return sizeof(SectionHeader) + row_count * sizeof(uint64_t) +
-           round_up(get_value_count() * sizeof(float), kFrameAlignment);
+    return sizeof(SectionHeader) + row_count * sizeof(uint64_t) + round_up(get_value_bytes(), kFrameAlignment);
   }
 };
 
@@ -40,14 +45,20 @@ struct SectionHeader {
 struct Section {
   const SectionHeader& header;
   std::span<uint64_t> ids;
-  std::span<float> values;
+  std::span<float> values;  // Empty in a bfloat16 section.
+
+  [[nodiscard]] std::span<std::byte> get_value_bytes() const {
+    return {reinterpret_cast<std::byte*>(values.data()), header.get_value_bytes()};
+  }
+  /// Returns the values of any kind of section. The result may refer to `storage`.
+  std::span<const float> decode_values(Buffer& storage) const;
 };
 
 inline Section view_section(std::byte* position) {
   const auto& header = *reinterpret_cast<const SectionHeader*>(position);
   auto* ids = reinterpret_cast<uint64_t*>(position + sizeof(SectionHeader));
-  return {
-      header, {ids, header.row_count}, {reinterpret_cast<float*>(ids + header.row_count), header.get_value_count()}};
+  const size_t float_count = header.is_bfloat16() ? 0 : header.get_value_count();
+  return {header, {ids, header.row_count}, {reinterpret_cast<float*>(ids + header.row_count), float_count}};
 }
 
 /// Writes `header` and the padding at `position`, and advances it. The caller fills in the returned ids and values.

@@ -53,6 +53,20 @@ TEST_F(TableTest, AssignOverwritesRowsAndResetsOptimizerState) {
   EXPECT_THAT(pull_rows(client_, table, {1, 2}), ElementsAre(7, -1));
 }
 
+TEST_F(TableTest, Bfloat16RoundsOnlyGradientsAndPulledRows) {
+  Client rounding_client = connect_client({.bfloat16 = true});
+  rounding_client.assign({{table_, Ids{1}, Values{257, 259, 1}}});
+  rounding_client.push({{table_, Ids{2}, Values{257, 259, 1}}});
+  const Table adagrad = create_table("/adagrad", 1, Optimizer::make_adagrad(1));
+  rounding_client.push({{adagrad, Ids{1}, Values{17}}});
+  rounding_client.flush();
+  EXPECT_THAT(pull_rows(client_, table_, {1, 2}), ElementsAre(257, 259, 1, -256, -260, -1));
+  EXPECT_THAT(pull_rows(rounding_client, table_, {1}), ElementsAre(256, 260, 1));
+  Values accumulators(1);
+  rounding_client.pull_optimizer_state({{adagrad, Ids{1}, accumulators}});
+  EXPECT_THAT(accumulators, ElementsAre(289));
+}
+
 TEST_F(TableTest, StoresTensorsOfAnyShape) {
   for (const Ids& shape : {Ids{}, Ids{7}, Ids{2, 256}, Ids{31, 17, 101}}) {
     Values gradients(std::accumulate(shape.begin(), shape.end(), size_t{1}, std::multiplies()));

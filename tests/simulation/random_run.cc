@@ -45,7 +45,8 @@ WorkloadOptions draw_workload_options(Random& random) {
           .max_call_interval = random.draw_choice({100ms, 300ms, 300ms}),
           .operation_mask = random.draw_bits() | kPushAndPullMask,
           .coalesce = random.draw_boolean(85),
-          .atomicity = random.draw_boolean(90) ? Atomicity::kPush : Atomicity::kRange};
+          .atomicity = random.draw_boolean(90) ? Atomicity::kPush : Atomicity::kRange,
+          .bfloat16 = random.draw_boolean(20)};
 }
 
 SimulationOptions draw_options(Random random) {

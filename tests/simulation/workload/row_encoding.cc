@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/bfloat16.h"
 #include "runtime/trace.h"
 
 namespace chainps::simulation {
@@ -30,7 +31,9 @@ PushOrder decode_row(const TrackedRow& row, std::span<const float> values) {
     const double value = values[column];
     if (value == 0) continue;
     const double position = std::round(1 / (value * value));
-    const bool is_valid = position <= pushes.size() && std::abs(value + 1 / std::sqrt(position)) < 1e-6;
+    const auto expected = static_cast<float>(-1 / std::sqrt(position));
+    const bool is_valid = position <= pushes.size() &&
+                          (std::abs(value - expected) < 1e-6 || value == decode_bfloat16(encode_bfloat16(expected)));
     if (!is_valid || column >= row.pushes.size() || pushes[position - 1] != nullptr) {
       throw Violation("exactly once: {} reads [{}], which no sequence of distinct pushes produces", describe_row(row),
                       fmt::join(values, ", "));

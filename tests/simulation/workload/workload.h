@@ -18,6 +18,7 @@ struct WorkloadOptions {
   uint64_t operation_mask = UINT64_MAX;  // Bit i enables element i of list_operations().
   bool coalesce = true;
   Atomicity atomicity = Atomicity::kPush;
+  bool bfloat16 = false;
 };
 
 /// The workers, the tables and rows that they share, and their history.
