@@ -14,6 +14,7 @@ WORKLOAD_FILE = Path(__file__).parents[1] / "workloads" / "capacity.toml"
 # Each step is overdue, so the workers run in a closed loop, and a push's latency from its due time means nothing.
 CLOSED_LOOP_KEYS = {"workers": 256, "step_interval_ms": 1, "duration_s": 3, "server_threads": 1}
 OPEN_LOOP_KEYS = {"workers": 2000, "step_interval_ms": 200}
+MERGE_KEYS = {"atomicity": "range", "merge_pushes": True}
 
 
 def make_tables(count: int = 1, **keys: object) -> dict[str, object]:
@@ -48,6 +49,10 @@ VARIANTS = {
     "server_down": {"faults": [{"at_s": 0, "action": "kill", "target": "head"}]},
     **{f"replicas_{count}": {"replicas": count} for count in (1, 2)},
     "range_atomicity": {"atomicity": "range"},
+    "merged": MERGE_KEYS,
+    "merged_uniform": MERGE_KEYS | make_tables(distribution="uniform"),
+    "merged_tensor": MERGE_KEYS | make_tensor(32768) | {"workers": 256},
+    "tensor_32k": make_tensor(32768) | {"workers": 256},
     "bfloat16": {"bfloat16": True},
     "bfloat16_tls": {"bfloat16": True, "encryption": "always"},
     "tls": {"encryption": "always"},

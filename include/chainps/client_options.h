@@ -33,6 +33,10 @@ struct ClientOptions {
   /// optimizer state remain float32. It is off because it keeps only 8 significant bits. Turn it on if the network is
   /// the limit and the model tolerates that. See journal/wire-trade-offs.md.
   bool bfloat16 = false;
+  /// Lets heads sum this client's SGD gradients with those of other such clients before forwarding them, so that a
+  /// popular row crosses the chain once per batch. It is off because it requires Atomicity::kRange. Turn it on if the
+  /// links between servers are the limit and workers push mostly the same rows. See journal/wire-trade-offs.md.
+  bool merge_pushes = false;
   /// While incomplete calls hold more than this, a new call waits. One call of any size is always admitted.
   size_t max_pending_bytes = size_t{256} << 20;
   /// The result of another client's get_io_thread(), for the same cluster. Null: the client starts its own thread.

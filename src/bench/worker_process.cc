@@ -41,8 +41,10 @@ void run_worker_process(const WorkerProcessOptions& options) {
   SharedRunState run(options.shared_state_file);
   const bool is_restart = run.get_start_time().has_value();
   const Workload& workload = run.get_workload();
-  ClientOptions client_options{
-      .coalesce = workload.coalesce, .atomicity = workload.atomicity, .bfloat16 = workload.bfloat16};
+  ClientOptions client_options{.coalesce = workload.coalesce,
+                               .atomicity = workload.atomicity,
+                               .bfloat16 = workload.bfloat16,
+                               .merge_pushes = workload.merge_pushes};
   std::vector<BenchTable> tables;
   std::vector<std::vector<float>> gradients;
   std::deque<Worker> workers;

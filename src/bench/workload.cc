@@ -99,6 +99,10 @@ void read_worker_keys(TomlReader& reader, Workload& workload) {
   workload.coalesce = reader.read_boolean("coalesce", workload.coalesce);
   workload.atomicity = reader.read_enum<Atomicity>("atomicity", kAtomicityNames, workload.atomicity);
   workload.bfloat16 = reader.read_boolean("bfloat16", workload.bfloat16);
+  workload.merge_pushes = reader.read_boolean("merge_pushes", workload.merge_pushes);
+  if (workload.merge_pushes && workload.atomicity != Atomicity::kRange) {
+    reader.reject_value("merge_pushes", "requires atomicity = \"range\"");
+  }
   workload.duration_s = reader.read_float("duration_s", 0.001, kMaxSeconds);
   workload.step_interval_ms =
       reader.read_float("step_interval_ms", 0.01, 1000 * kMaxSeconds, workload.step_interval_ms);

@@ -70,6 +70,7 @@ struct Workload {
   bool coalesce = false;
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
+  bool merge_pushes = false;
 
   double duration_s = 0;
   double step_interval_ms = 200;

@@ -39,11 +39,22 @@ bool Member::is_memory_full() const {
 void Member::handle_request(Buffer request) {
   if (const auto refusal = admission_.check_request(request, is_memory_full())) {
     server_.clients.refuse_request(request, *refusal);
+  } else if (is_synced_ && PushMerger::is_mergeable(request, log_->get_state().tables)) {
+    if (!merger_)
+      merger_.emplace(server_.transport, server_.limits.merge_delay, std::bind_front(&Member::append_request, this));
+    merger_->add_fragment(std::move(request));
   } else if (is_synced_) {
     append_request(std::move(request));
   } else {
     admission_.hold_request(std::move(request));
   }
+}
+
+void Member::refuse_held_requests() {
+  if (merger_) {
+    for (Buffer& fragment : merger_->take_fragments()) admission_.hold_request(std::move(fragment));
+  }
+  admission_.refuse_held_requests();
 }
 
 void Member::handle_tick() {
@@ -205,6 +216,10 @@ void Member::apply_entries(LogIndex index) {
     if (is_bug_seeded("drop_reply") && request.operation == Operation::kPull && request.commit.sequence == 7) return;
     if (!is_tail() && request.operation != Operation::kDigest) return;
     if ((request.flags & kNoReply) != 0) return;
+    if (request.get_merged_count() > 0) {
+      for (const Buffer& fragment : list_merged_fragments(entry)) send_reply(encode_reply(fragment, outcome), false);
+      return;
+    }
     const bool is_relayed = (request.flags & kReplyThroughHead) != 0;
     const bool reads_rows = request.operation == Operation::kPull ||
                             (request.operation == Operation::kStage && count_read_bytes(entry) > 0);

@@ -5,6 +5,7 @@
 
 #include "chain/admission.h"
 #include "chain/copy_stream.h"
+#include "chain/push_merger.h"
 #include "chain/role.h"
 
 namespace chainps {
@@ -26,7 +27,7 @@ class Member final : public Role {
   /// Head only. `request` holds at least a RequestHeader, and names this range's arc.
   void handle_request(Buffer request);
   /// Call it before the epoch ends.
-  void refuse_held_requests() { admission_.refuse_held_requests(); }
+  void refuse_held_requests();
 
   void handle_tick() override;
   void relay_commit(const CommitNotice& notice) override;
@@ -70,6 +71,7 @@ class Member final : public Role {
   std::shared_ptr<Link> successor_;
   std::vector<CopyStream> streams_;
   Timer acknowledge_timer_;
+  std::optional<PushMerger> merger_;  // Created on first use.
 
   bool is_collected_ = false;  // The log includes those of all members downstream.
   bool is_synced_ = false;

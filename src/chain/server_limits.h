@@ -28,6 +28,8 @@ struct ServerLimits {
   size_t compaction_slack_bytes = 16 * kMiB;
   /// How long a tail batches acknowledgements. They only release memory upstream; no client waits for them.
   Duration acknowledge_delay = 1ms;
+  /// How long a head collects fragments to merge. Zero: until the end of the loop iteration.
+  Duration merge_delay{};
   /// Per range: the records of disconnected anonymous workers. Those beyond it expire after session_expiry_delay.
   size_t disconnected_session_count = 4096;
   Duration session_expiry_delay = 30s;

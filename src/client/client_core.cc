@@ -23,9 +23,12 @@ void clean_up_on_exception(const Action& action, const Cleanup& cleanup) {
 }  // namespace
 
 std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, ClientOptions options) {
+  if (options.merge_pushes && options.atomicity != Atomicity::kRange) {
+    throw Error(StatusCode::kInvalidArgument, R"(merge_pushes requires atomicity "range", got "push")");
+  }
   if (!options.io_thread) options.io_thread = std::make_shared<EventLoopThread>(cluster.read_credentials());
-  const SessionOptions session_options{cluster.managers, options.worker_id, options.coalesce, options.atomicity,
-                                       options.bfloat16};
+  const SessionOptions session_options{cluster.managers,  options.worker_id, options.coalesce,
+                                       options.atomicity, options.bfloat16,  options.merge_pushes};
   std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
     if (!core->io_thread_.is_inherited()) delete core;
   });

@@ -62,23 +62,48 @@ bool SessionTable::advance_commit(WorkerId worker, const Commit& commit, size_t 
   return is_complete;
 }
 
-Outcome SessionTable::stage_fragment(const Buffer& fragment) {
-  const auto& request = get_header<RequestHeader>(fragment);
-  Session* session = find_session(request.worker);
-  if (session == nullptr) return {ReplyCode::kNoSession};
+std::optional<Outcome> SessionTable::check_fragment(const Session* session, const RequestHeader& request) {
+  if (session == nullptr) return Outcome{ReplyCode::kNoSession};
   const SessionRecord& record = session->record;
   if (!record.is_open || record.ballot != request.ballot) {
     record_probe("fenced_worker");
-    if (!is_bug_seeded("no_ballot_check")) return {ReplyCode::kStaleBallot, record.ballot};
+    if (!is_bug_seeded("no_ballot_check")) return Outcome{ReplyCode::kStaleBallot, record.ballot};
   }
   const auto is_original = [&](const StagedFragment& staged) {
     return staged.sequence == request.sequence && staged.fragment_index == request.fragment_index;
   };
   if (request.sequence <= record.commit.sequence || std::ranges::any_of(session->staged, is_original)) {
     record_probe("duplicate_fragment");
-    if (!is_bug_seeded("no_duplicate_check")) return {};
+    if (!is_bug_seeded("no_duplicate_check")) return Outcome{};
   }
-  if (request.sequence - record.commit.sequence > kMaxPendingPushes) return {ReplyCode::kRetry};
+  if (request.sequence - record.commit.sequence > kMaxPendingPushes) return Outcome{ReplyCode::kRetry};
+  return std::nullopt;
+}
+
+Outcome SessionTable::apply_merged_fragments(const Buffer& entry) {
+  const std::vector<Buffer> fragments = list_merged_fragments(entry);
+  const auto is_acceptable = [this](const Buffer& fragment) {
+    const auto& request = get_header<RequestHeader>(fragment);
+    advance_commit(request.worker, request.commit, kMaxExtraFragmentsPerEntry);
+    return !check_fragment(find_session(request.worker), request);
+  };
+  if (!std::ranges::all_of(fragments, is_acceptable) || !tables_.check_sections(entry).is_ok()) {
+    record_probe("merged_entry_refused");
+    return {ReplyCode::kApplying};
+  }
+  record_probe("merged_entry_applied");
+  tables_.apply_fragment(entry);
+  for (const Buffer& fragment : fragments) {
+    insert_fragment(*find_session(get_header<RequestHeader>(fragment).worker), fragment.compact());
+  }
+  return {};
+}
+
+Outcome SessionTable::stage_fragment(const Buffer& fragment) {
+  const auto& request = get_header<RequestHeader>(fragment);
+  if (request.get_merged_count() > 0) return apply_merged_fragments(fragment);
+  Session* session = find_session(request.worker);
+  if (std::optional<Outcome> outcome = check_fragment(session, request)) return *std::move(outcome);
   if (Outcome outcome = tables_.check_sections(fragment); !outcome.is_ok()) return outcome;
 
   if (is_applied_on_arrival(fragment)) {

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <optional>
 #include <vector>
 
 #include "range/outcome.h"
@@ -75,6 +76,9 @@ class SessionTable {
   };
 
   Session* find_session(WorkerId worker);
+  /// Returns the outcome of a fragment that is refused or is a duplicate, and nullopt for one that may be staged.
+  static std::optional<Outcome> check_fragment(const Session* session, const RequestHeader& request);
+  Outcome apply_merged_fragments(const Buffer& entry);
   void insert_fragment(Session& session, Buffer fragment);
 
   TableSet& tables_;

@@ -134,8 +134,14 @@ bool TableSet::would_create_rows(const Buffer& fragment) const {
   return has_new_row;
 }
 
+bool TableSet::matches_filter(const Buffer& fragment) const {
+  // A sum cannot be divided, so it is applied if any of its fragments matches.
+  const auto& header = get_header<RequestHeader>(fragment);
+  return std::ranges::any_of(std::span(&header, 1 + header.get_merged_count()), std::cref(fragment_filter_));
+}
+
 void TableSet::apply_fragment(const Buffer& fragment) {
-  if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
+  if (fragment_filter_ && !matches_filter(fragment)) return;
   if (separation_) separation_->get_copy().apply_fragment(fragment);
   for_each_section(fragment, [&](const Section& section) {
     RowTable* table = find_table(section.header.table);

@@ -59,6 +59,7 @@ class TableSet {
   }
 
  private:
+  [[nodiscard]] bool matches_filter(const Buffer& fragment) const;
   [[nodiscard]] const TableSet& get_own_rows() const;
   [[nodiscard]] RowTable* find_table(TableId table) const;
   /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.

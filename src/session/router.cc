@@ -49,6 +49,7 @@ Router::Router(Transport& transport, const ClusterMap& map, RouterOptions option
       handle_failure_(std::move(options.handle_failure)),
       worker_(options.worker),
       uses_bfloat16_(options.bfloat16),
+      permits_merging_(options.merge_pushes),
       routes_(transport, *this, {map.cluster_id, select_client_id(transport, options.client), options.coalesce}, map),
       map_fetcher_(transport, routes_, options.managers),
       timer_(transport, [this] { handle_timer(); }) {}
@@ -137,7 +138,8 @@ void Router::transmit_request(PendingRequest& request) {
 
   count_transmission(request, counters_);
   // The transport may still hold the earlier transmission.
-  if (std::exchange(request.was_sent, true)) request.frame = Buffer::copy_from(request.frame.get_bytes());
+  const bool is_retransmission = std::exchange(request.was_sent, true);
+  if (is_retransmission) request.frame = Buffer::copy_from(request.frame.get_bytes());
   request.send_time = transport_.get_time();
   restart_timeout(request);
 
@@ -146,7 +148,8 @@ void Router::transmit_request(PendingRequest& request) {
   header.epoch = range.epoch;
   header.client = routes_.get_hello().client;
   header.request_id = request.id;
-  header.flags &= ~kReplyThroughHead;
+  header.flags &= ~(kReplyThroughHead | kMergeable);
+  if (permits_merging_ && !is_retransmission && header.flags == kApplyOnArrival) header.flags |= kMergeable;
   const bool is_tail_silent = request.timeout_count > 0 || route.members.back()->relay_end_time > request.send_time;
   if (is_tail_silent || request.operation == Operation::kDigest) header.flags |= kReplyThroughHead;
   if (carries_commit(request.operation)) {

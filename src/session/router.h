@@ -15,6 +15,7 @@ struct RouterOptions {
   WorkerId worker{};  // Of kStage, kPull and kCommit requests.
   bool coalesce = true;
   bool bfloat16 = false;
+  bool merge_pushes = false;
   ManagerCaller* managers = nullptr;  // The fallback source of maps. Its owner passes them to update_map().
   /// Called when the servers turn out to belong to another cluster. It must not destroy the router.
   std::function<void(const Status&)> handle_failure = [](const Status&) {};
@@ -84,6 +85,7 @@ class Router final : private ConnectionHandler {
   std::function<void(const Status&)> handle_failure_;
   WorkerId worker_;
   bool uses_bfloat16_;
+  bool permits_merging_;
   bool is_stopped_ = false;
   RouteTable routes_;
   MapFetcher map_fetcher_;

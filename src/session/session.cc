@@ -122,6 +122,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                                    .worker = worker_,
                                                    .coalesce = options_.coalesce,
                                                    .bfloat16 = options_.bfloat16,
+                                                   .merge_pushes = options_.merge_pushes,
                                                    .managers = &managers_,
                                                    .handle_failure = [this](const Status& status) { stop(status); }});
   pipeline_ =

@@ -19,6 +19,7 @@ struct SessionOptions {
   bool coalesce = true;
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
+  bool merge_pushes = false;
 };
 
 enum class CallId : uint64_t {};

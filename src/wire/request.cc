@@ -45,7 +45,7 @@ Status validate_section_rows(const Section& section, const Arc& arc) {
 Status validate_sections(const Buffer& frame) {
   const auto& request = get_header<RequestHeader>(frame);
   size_t value_bytes = 0;
-  for (std::span<std::byte> remaining = get_body<RequestHeader>(frame); !remaining.empty();) {
+  for (std::span<std::byte> remaining = frame.get_bytes().subspan(request.get_sections_offset()); !remaining.empty();) {
     if (remaining.size() < sizeof(SectionHeader)) {
       return make_status(kInvalid, "section header is truncated to {} bytes", remaining.size());
     }
@@ -84,7 +84,13 @@ Status validate_request(const Buffer& frame) {
   if (frame.size() > kMaxRequestBytes) {
     return make_status(kInvalid, "request has {} bytes; the limit is {}", frame.size(), kMaxRequestBytes);
   }
-  const Operation operation = get_header<RequestHeader>(frame).operation;
+  const auto& header = get_header<RequestHeader>(frame);
+  const Operation operation = header.operation;
+  if (header.get_merged_count() > 0 &&
+      (operation != Operation::kStage || header.get_sections_offset() > frame.size())) {
+    return make_status(kInvalid, "operation {} with {} bytes cannot hold {} merged fragments", to_underlying(operation),
+                       frame.size(), header.get_merged_count());
+  }
   switch (operation) {
     case Operation::kStage:
     case Operation::kPull:

@@ -47,6 +47,11 @@ inline constexpr uint16_t kApplyOnArrival = 2;
 inline constexpr uint16_t kNoReply = 4;
 /// RequestHeader::flags: the reply has its values in bfloat16.
 inline constexpr uint16_t kBfloat16Reply = 8;
+/// RequestHeader::flags: the head may merge this kApplyOnArrival fragment with others. A retransmission never has it.
+inline constexpr uint16_t kMergeable = 16;
+/// RequestHeader::flags: the sections are the sum of `fragment_index` fragments, whose headers precede them. The entry
+/// takes effect only if each of those is new and acceptable. Otherwise each is answered with kApplying.
+inline constexpr uint16_t kMergedPushes = 32;
 
 struct RequestHeader {
   static constexpr FrameType kType = FrameType::kRequest;
@@ -68,6 +73,9 @@ struct RequestHeader {
   uint64_t step = 0;
   uint32_t total_row_count = 0;  // Over all fragments of the push.
   uint32_t fragment_index = 0;   // Among the fragments that the push sends to this range.
+
+  [[nodiscard]] size_t get_merged_count() const { return (flags & kMergedPushes) != 0 ? fragment_index : 0; }
+  [[nodiscard]] size_t get_sections_offset() const { return sizeof(RequestHeader) * (1 + get_merged_count()); }
 };
 static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representations_v<RequestHeader>);
 

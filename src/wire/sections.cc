@@ -10,7 +10,10 @@ namespace {
 
 Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
   std::vector<SectionHeader> headers;
-  size_t body_bytes = 0;
+  const auto& request_header = get_header<RequestHeader>(request);
+  const auto merged_headers =
+      get_body<RequestHeader>(request).first(request_header.get_merged_count() * sizeof(RequestHeader));
+  size_t body_bytes = merged_headers.size();
   for_each_section(request, [&](const Section& section) {
     SectionHeader& header = headers.emplace_back(section.header);
     header.row_count = static_cast<uint32_t>(std::ranges::count_if(
@@ -18,8 +21,8 @@ Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
     body_bytes += header.get_section_bytes();
   });
 
-  Buffer result = allocate_frame(get_header<RequestHeader>(request), body_bytes);
-  std::byte* position = get_body<RequestHeader>(result).data();
+  Buffer result = allocate_frame(request_header, body_bytes);
+  std::byte* position = std::ranges::copy(merged_headers, get_body<RequestHeader>(result).data()).out;
   auto header = headers.begin();
   for_each_section(request, [&](const Section& input) {
     const Section output = append_section(position, *header++);
@@ -62,6 +65,21 @@ uint64_t count_rows(const Buffer& request) {
   uint64_t row_count = 0;
   for_each_section(request, [&](const Section& section) { row_count += section.ids.size(); });
   return row_count;
+}
+
+std::vector<Buffer> list_merged_fragments(const Buffer& entry) {
+  const auto& entry_header = get_header<RequestHeader>(entry);
+  std::vector<Buffer> fragments;
+  for (RequestHeader header : std::span(&entry_header + 1, entry_header.get_merged_count())) {
+    header.range = entry_header.range;
+    header.operation = Operation::kStage;
+    header.flags = kApplyOnArrival;
+    header.index = entry_header.index;
+    header.arc = entry_header.arc;
+    if (entry_header.client == ClientId{}) header.client = {};  // One part of a split entry is not answered.
+    fragments.push_back(allocate_frame(header, 0));
+  }
+  return fragments;
 }
 
 Buffer restrict_request(const Buffer& request, RangeId range, const Arc& arc) {

@@ -72,7 +72,7 @@ inline Section append_section(std::byte*& position, const SectionHeader& header)
 /// Calls `visitor` with each Section of a valid request for which SectionHeader::is_read() equals `is_read`.
 template <class Visitor>
 void for_each_section(const Buffer& request, bool is_read, const Visitor& visitor) {
-  for (size_t offset = sizeof(RequestHeader); offset < request.size();) {
+  for (size_t offset = get_header<RequestHeader>(request).get_sections_offset(); offset < request.size();) {
     const Section section = view_section(request.data() + offset);
     offset += section.header.get_section_bytes();
     if (section.header.is_read() == is_read) visitor(section);
@@ -93,6 +93,8 @@ void for_each_read_section(const Buffer& request, const Visitor& visitor) {
 /// Returns the size of the values that `request` reads.
 size_t count_read_bytes(const Buffer& request);
 uint64_t count_rows(const Buffer& request);
+/// Returns the fragments that were merged into `entry`, without their sections.
+std::vector<Buffer> list_merged_fragments(const Buffer& entry);
 
 /// Returns a copy of a valid request of any operation, addressed to `range`, with only the rows in `arc`.
 /// Sections that become empty remain, so that both halves of a split refuse what the whole range would have refused.

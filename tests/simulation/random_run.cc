@@ -55,6 +55,11 @@ SimulationOptions draw_options(Random random) {
                             .network = {.max_latency = random.draw_choice<Duration>({100us, 1ms, 5ms}),
                                         .socket_buffer_bytes = random.draw_choice({kKiB, 64 * kKiB})},
                             .checks_latency = random.draw_boolean(10)};
+  if (options.workload.atomicity == Atomicity::kRange && random.draw_boolean()) {
+    options.workload.merge_pushes = true;
+    options.workload.worker_count = 3;
+    options.cluster.limits.merge_delay = 5ms;
+  }
   if (options.checks_latency) {
     options.cluster.server_count = random.draw_integer(5, 6);
     options.cluster.replica_count = 3;

@@ -25,6 +25,8 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "joiner_failure",
                             "joiner_log_file_read",
                             "manager_writes_map_back",
+                            "merged_entry_applied",
+                            "merged_entry_refused",
                             "owner_number_replaced",
                             "planned_move",
                             "previewed_row",

@@ -27,7 +27,7 @@ Simulation::Simulation(const SimulationOptions& options, uint64_t seed, bool is_
 
 void Simulation::start() {
   Worker& loader = open_worker("");
-  wait_for_success(workload.create_table(loader, make_tracked_table_spec("table0")));
+  wait_for_success(workload.create_table(loader, make_tracked_table_spec(workload.get_options().get_table_name(0))));
   TrackedRows rows(workload.get_options().initial_row_count);
   for (TrackedRow*& row : rows) row = workload.create_row();
   wait_for_success(loader.push(rows));

@@ -41,7 +41,7 @@ void check_exactly_once(const History& history) {
     if (row.reads.empty()) continue;
     const RowRead& longest_read =
         *std::ranges::max_element(row.reads, {}, [](const RowRead& read) { return read.pushes.size(); });
-    check_single_order(row, longest_read);
+    if (row.table->spec.optimizer.kind != OptimizerKind::kSgd) check_single_order(row, longest_read);
     check_step_order(row, longest_read.pushes);
     if (history.final_pull != nullptr) check_no_loss(row, row.reads.back().pushes);
   }

@@ -7,13 +7,15 @@
 namespace chainps::simulation {
 
 void FrameMonitor::check_frame(const Buffer& frame) {
+  if (get_frame_type(frame) == FrameType::kRequest)
+    has_mergeable_pushes_ |= (get_header<RequestHeader>(frame).flags & kMergeable) != 0;
   if (get_frame_type(frame) == FrameType::kReply) check_reply(frame);
   if (get_frame_type(frame) == FrameType::kMapUpdate) check_map(frame);
 }
 
 void FrameMonitor::check_reply(const Buffer& frame) {
   const auto& reply = get_header<ReplyHeader>(frame);
-  if (reply.index == 0) return;
+  if (reply.index == 0 || (has_mergeable_pushes_ && reply.operation == Operation::kStage)) return;
   const std::pair request(reply.client, reply.request_id);
   if (answered_requests_.try_emplace({reply.range, reply.index}, request).first->second != request) {
     throw Violation("complete log: range {} answered two requests with index {}", to_underlying(reply.range),

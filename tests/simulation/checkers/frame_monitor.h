@@ -23,6 +23,7 @@ class FrameMonitor {
 
   boost::unordered_flat_map<std::pair<RangeId, LogIndex>, std::pair<ClientId, uint64_t>> answered_requests_;
   boost::unordered_flat_map<uint64_t, MapVersion> map_versions_;  // By the hash of the frame.
+  bool has_mergeable_pushes_ = false;                             // Merged pushes share an index.
 };
 
 }  // namespace chainps::simulation

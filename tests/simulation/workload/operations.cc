@@ -25,8 +25,8 @@ void overfill_push_window(Workload& workload, Worker& worker) {
 }
 
 void create_tracked_table(Workload& workload, Worker& worker) {
-  workload.create_table(worker,
-                        make_tracked_table_spec(fmt::format("table{}", workload.get_random().draw_integer(0, 4))));
+  workload.create_table(
+      worker, make_tracked_table_spec(workload.get_options().get_table_name(workload.get_random().draw_integer(0, 4))));
 }
 
 void create_scratch_table(Workload& workload, Worker& worker) {

@@ -15,6 +15,7 @@ static_assert(kGradient * kGradient == kTrackedDim);
 }  // namespace
 
 TableSpec make_tracked_table_spec(const std::string& name) {
+  if (name.starts_with("sgd")) return {name, kTrackedDim, Optimizer::make_sgd(1 / kGradient)};
   return {.name = name, .dim = kTrackedDim, .optimizer = Optimizer::make_rowwise_adagrad(1 / kGradient)};
 }
 
@@ -27,11 +28,12 @@ void encode_push(TrackedRow& row, const Call& push, std::vector<float>& gradient
 
 PushOrder decode_row(const TrackedRow& row, std::span<const float> values) {
   PushOrder pushes(values.size() - std::ranges::count(values, 0.0F));
-  for (size_t column = 0; column < values.size(); ++column) {
+  const bool is_sgd = row.table->spec.optimizer.kind == OptimizerKind::kSgd;
+  for (size_t column = 0, push_count = 0; column < values.size(); ++column) {
     const double value = values[column];
     if (value == 0) continue;
-    const double position = std::round(1 / (value * value));
-    const auto expected = static_cast<float>(-1 / std::sqrt(position));
+    const double position = is_sgd ? ++push_count : std::round(1 / (value * value));
+    const auto expected = static_cast<float>(is_sgd ? -1 : -1 / std::sqrt(position));
     const bool is_valid = position <= pushes.size() &&
                           (std::abs(value - expected) < 1e-6 || value == decode_bfloat16(encode_bfloat16(expected)));
     if (!is_valid || column >= row.pushes.size() || pushes[position - 1] != nullptr) {

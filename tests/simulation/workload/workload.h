@@ -19,6 +19,11 @@ struct WorkloadOptions {
   bool coalesce = true;
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
+  bool merge_pushes = false;
+
+  [[nodiscard]] std::string get_table_name(size_t index) const {
+    return (merge_pushes ? "sgd" : "table") + std::to_string(index);
+  }
 };
 
 /// The workers, the tables and rows that they share, and their history.

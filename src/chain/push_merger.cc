@@ -1,0 +1,111 @@
+#include "chain/push_merger.h"
+
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include <algorithm>
+
+#include "wire/sections.h"
+
+namespace chainps {
+namespace {
+
+constexpr size_t kMaxMergedFragmentCount = 64;
+
+/// The sections of one table and learning rate.
+struct SectionGroup {
+  SectionHeader header;
+  std::vector<Section> inputs;
+  boost::unordered_flat_map<uint64_t, uint32_t> row_indexes;
+
+  void add_section(const Section& section) {
+    inputs.push_back(section);
+    for (const uint64_t id : section.ids) row_indexes.try_emplace(id, row_indexes.size());
+    header = section.header;
+    header.kind = SectionKind::kGradients;
+    header.row_count = row_indexes.size();
+  }
+
+  void append_sum(std::byte*& position) const {
+    const Section output = append_section(position, header);
+    std::ranges::fill(output.values, 0.0F);
+    for (const Section& input : inputs) {
+      Buffer storage;
+      run_vectorized([&, dim = size_t{header.dim}, gradient = input.decode_values(storage).data()]() mutable {
+        for (const uint64_t id : input.ids) {
+          const size_t row_index = row_indexes.find(id)->second;
+          output.ids[row_index] = id;
+          for (float& sum : output.values.subspan(row_index * dim, dim)) sum += *gradient++;
+        }
+      });
+    }
+  }
+};
+
+Buffer merge_fragments(const std::vector<Buffer>& fragments) {
+  boost::container::flat_map<std::pair<TableId, float>, size_t> group_indexes;
+  std::vector<SectionGroup> groups;
+  for (const Buffer& fragment : fragments) {
+    for_each_section(fragment, [&](const Section& section) {
+      const auto [entry, is_new] =
+          group_indexes.try_emplace({section.header.table, section.header.learning_rate}, groups.size());
+      if (is_new) groups.emplace_back().row_indexes.reserve(section.ids.size() * fragments.size());
+      groups[entry->second].add_section(section);
+    });
+  }
+
+  RequestHeader header = get_header<RequestHeader>(fragments.front());
+  header.flags |= kMergedPushes;
+  header.fragment_index = fragments.size();
+  size_t body_bytes = fragments.size() * sizeof(RequestHeader);
+  for (const SectionGroup& group : groups) body_bytes += group.header.get_section_bytes();
+  Buffer entry = allocate_frame(header, body_bytes);
+  std::byte* position = get_body<RequestHeader>(entry).data();
+  for (const Buffer& fragment : fragments) position = std::copy_n(fragment.data(), sizeof(RequestHeader), position);
+  for (const SectionGroup& group : groups) group.append_sum(position);
+  return entry;
+}
+
+}  // namespace
+
+PushMerger::PushMerger(Transport& transport, Duration delay, EntrySink append_entry)
+    : delay_(delay), append_entry_(std::move(append_entry)), timer_(transport, [this] { flush_fragments(); }) {}
+
+bool PushMerger::is_mergeable(const Buffer& request, const TableSet& tables) {
+  const auto& header = get_header<RequestHeader>(request);
+  if (header.operation != Operation::kStage || header.flags != (kApplyOnArrival | kMergeable)) return false;
+  bool is_linear = count_read_bytes(request) == 0;
+  for_each_section(request, [&](const Section& section) {
+    const auto table = tables.get_tables().find(section.header.table);
+    is_linear = is_linear && section.header.kind != SectionKind::kAssign && table != tables.get_tables().end() &&
+                table->second->get_spec().optimizer.kind == OptimizerKind::kSgd;
+  });
+  return is_linear && tables.check_sections(request).is_ok();
+}
+
+void PushMerger::add_fragment(Buffer fragment) {
+  const auto get_worker = [](const Buffer& request) { return get_header<RequestHeader>(request).worker; };
+  if (fragments_.size() == kMaxMergedFragmentCount || byte_count_ + fragment.size() > kTargetRequestBytes ||
+      std::ranges::count(fragments_, get_worker(fragment), get_worker) > 0) {
+    flush_fragments();
+  }
+  byte_count_ += fragment.size();
+  fragments_.push_back(std::move(fragment));
+  timer_.fire_within(delay_);
+}
+
+std::vector<Buffer> PushMerger::take_fragments() {
+  byte_count_ = 0;
+  return std::exchange(fragments_, {});
+}
+
+void PushMerger::flush_fragments() {
+  std::vector<Buffer> entries = take_fragments();
+  if (entries.size() > 1) {
+    // A sum of valid values may be too large.
+    if (Buffer entry = merge_fragments(entries); validate_request(entry).is_ok()) entries = {std::move(entry)};
+  }
+  for (Buffer& entry : entries) append_entry_(std::move(entry));
+}
+
+}  // namespace chainps
