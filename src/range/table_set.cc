@@ -28,6 +28,7 @@ TableSet::TableSet(MemorySource& memory) : memory_(memory) {}
 TableSet::TableSet(const TableSet& whole, const Arc& arc)
     : memory_(whole.memory_),
       tables_(whole.tables_),
+      table_index_(whole.table_index_),
       dropped_tables_(whole.dropped_tables_),
       separation_(std::make_unique<RowSeparation>(memory_, arc)) {
   for (const auto& [id, table] : tables_) separation_->get_copy().create_table({id, table->get_spec()});
@@ -40,6 +41,7 @@ bool TableSet::separate_rows(size_t byte_limit) {
   if (separation_->copy_rows(*this, byte_limit)) return true;
   TableSet& copy = separation_->get_copy();
   tables_ = std::move(copy.tables_);
+  table_index_ = std::move(copy.table_index_);
   row_count_ = copy.row_count_;
   record_bytes_ = copy.record_bytes_;
   separation_.reset();
@@ -49,13 +51,24 @@ bool TableSet::separate_rows(size_t byte_limit) {
 const TableSet& TableSet::get_own_rows() const { return separation_ ? separation_->get_copy() : *this; }
 
 RowTable* TableSet::find_table(TableId table) const {
-  const auto found = tables_.find(table);
-  return found == tables_.end() ? nullptr : found->second.get();
+  const auto found = table_index_.find(table);
+  return found == table_index_.end() ? nullptr : found->second;
+}
+
+void TableSet::prefetch_short_sections(const Buffer& request, bool is_read) const {
+  constexpr size_t kMaxRowCount = 8;
+  for (const auto prefetch : {&RowTable::prefetch_buckets, &RowTable::prefetch_records}) {
+    for_each_section(request, is_read, [&](const Section& section) {
+      if (section.ids.size() > kMaxRowCount) return;
+      if (const RowTable* table = find_table(section.header.table)) (table->*prefetch)(section.ids);
+    });
+  }
 }
 
 void TableSet::create_table(const TableRecord& record) {
   if (tables_.contains(record.id) || dropped_tables_.contains(record.id)) return;
   tables_.emplace(record.id, std::make_shared<RowTable>(record.spec, memory_));
+  table_index_.emplace(record.id, tables_.at(record.id).get());
   if (separation_) separation_->get_copy().create_table(record);
 }
 
@@ -64,6 +77,7 @@ void TableSet::drop_table(TableId table) {
     row_count_ -= rows->get_row_count();
     record_bytes_ -= rows->get_row_count() * rows->get_record_bytes();
     tables_.erase(table);
+    table_index_.erase(table);
   }
   dropped_tables_.insert(table);
   if (separation_) separation_->get_copy().drop_table(table);
@@ -143,6 +157,7 @@ bool TableSet::matches_filter(const Buffer& fragment) const {
 void TableSet::apply_fragment(const Buffer& fragment) {
   if (fragment_filter_ && !matches_filter(fragment)) return;
   if (separation_) separation_->get_copy().apply_fragment(fragment);
+  prefetch_short_sections(fragment, false);
   for_each_section(fragment, [&](const Section& section) {
     RowTable* table = find_table(section.header.table);
     if (table == nullptr) return;
@@ -162,6 +177,7 @@ void TableSet::apply_fragment(const Buffer& fragment) {
 
 Buffer TableSet::answer_pull(const Buffer& request) const {
   if (const Outcome outcome = check_sections(request, true); !outcome.is_ok()) return encode_reply(request, outcome);
+  prefetch_short_sections(request, true);
 
   const ReplyHeader header = make_reply_header(get_header<RequestHeader>(request), ReplyCode::kOk);
   Buffer reply = allocate_frame(header, count_read_bytes(request));

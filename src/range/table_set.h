@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include <functional>
 #include <memory>
@@ -62,11 +63,14 @@ class TableSet {
   [[nodiscard]] bool matches_filter(const Buffer& fragment) const;
   [[nodiscard]] const TableSet& get_own_rows() const;
   [[nodiscard]] RowTable* find_table(TableId table) const;
+  /// Overlaps the cache misses of sections that are too short to overlap their own.
+  void prefetch_short_sections(const Buffer& request, bool is_read) const;
   /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.
   uint64_t count_new_rows(const RowTable& table, uint64_t previous_row_count);
 
   MemorySource& memory_;
   Tables tables_;
+  boost::unordered_flat_map<TableId, RowTable*> table_index_;  // A binary search of tables_ mispredicts its branches.
   boost::container::flat_set<TableId> dropped_tables_;
   std::unique_ptr<RowSeparation> separation_;
   MissingRows missing_rows_ = MissingRows::kCreate;

@@ -44,6 +44,22 @@ float* RowTable::append_row(uint64_t id) {
   return get_record_row(rows_.append_record(id));
 }
 
+inline std::byte* RowTable::prefetch_candidate(uint64_t id, size_t accessed_bytes) const {
+  const RowIndex row_index = row_indexes_.find_index(id, [](RowIndex) { return true; });
+  if (row_index == kNoRow) return nullptr;
+  std::byte* candidate = rows_.get_record(row_index);
+  prefetch_bytes(candidate, std::min(accessed_bytes, kMaxPrefetchBytes));
+  return candidate;
+}
+
+[[gnu::flatten]] void RowTable::prefetch_buckets(std::span<const uint64_t> ids) const {
+  for (const uint64_t id : ids) row_indexes_.prefetch_buckets(id);
+}
+
+[[gnu::flatten]] void RowTable::prefetch_records(std::span<const uint64_t> ids) const {
+  for (const uint64_t id : ids) prefetch_candidate(id, get_record_bytes());
+}
+
 /// Resolves `ids`, and calls process_batch(first_index, rows) for consecutive batches.
 /// on_missing(id) supplies the row, or null, of an id that has none.
 ///
@@ -52,17 +68,14 @@ float* RowTable::append_row(uint64_t id) {
 template <class OnMissing, class ProcessBatch>
 [[gnu::flatten]] void RowTable::visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, OnMissing on_missing,
                                            ProcessBatch process_batch) const {
-  for (size_t index = 0; index < std::min(ids.size(), kBatchSize); ++index) row_indexes_.prefetch_buckets(ids[index]);
+  prefetch_buckets(ids.first(std::min(ids.size(), kBatchSize)));
   std::array<std::byte*, kBatchSize> candidates;
   std::array<float*, kBatchSize> batch;
   for (size_t first = 0; first < ids.size(); first += kBatchSize) {
     const size_t end = std::min(first + kBatchSize, ids.size());
     for (size_t index = first; index < end; ++index) {
       if (index + kBatchSize < ids.size()) row_indexes_.prefetch_buckets(ids[index + kBatchSize]);
-      const RowIndex row_index = row_indexes_.find_index(ids[index], [](RowIndex) { return true; });
-      std::byte* candidate = row_index == kNoRow ? nullptr : rows_.get_record(row_index);
-      if (candidate != nullptr) prefetch_bytes(candidate, std::min(accessed_bytes, kMaxPrefetchBytes));
-      candidates[index - first] = candidate;
+      candidates[index - first] = prefetch_candidate(ids[index], accessed_bytes);
     }
     for (size_t index = first; index < end; ++index) {
       const uint64_t id = ids[index];

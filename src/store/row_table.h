@@ -26,6 +26,10 @@ class RowTable {
   [[nodiscard]] const TableSpec& get_spec() const { return spec_; }
   [[nodiscard]] uint64_t get_row_count() const { return rows_.get_row_count(); }
 
+  /// The two dependent loads of a lookup, for a caller that overlaps the cache misses of several tables.
+  void prefetch_buckets(std::span<const uint64_t> ids) const;
+  void prefetch_records(std::span<const uint64_t> ids) const;
+
   /// Writes ids.size() * dim values. A missing row reads as its initial value and is not created.
   void read_rows(std::span<const uint64_t> ids, float* values) const;
   /// Writes ids.size() * get_state_dim(spec) values. A missing row reads as its initial state.
@@ -46,6 +50,8 @@ class RowTable {
  private:
   /// Returns the row's values, which its optimizer state follows, or null.
   [[nodiscard]] float* find_row(uint64_t id) const;
+  /// Returns the first record whose hash matches that of `id`, or null, and starts to load its first `accessed_bytes`.
+  std::byte* prefetch_candidate(uint64_t id, size_t accessed_bytes) const;
   /// Creates an uninitialized row for `id`, which must have none.
   float* append_row(uint64_t id);
 
