@@ -13,6 +13,8 @@ namespace {
 // Waking a thread that blocks in epoll costs an inter-processor interrupt per message. A busy loop therefore polls at a
 // fixed interval instead, which also batches its writes. A lightly loaded one blocks, and adds no latency.
 constexpr size_t kBusyEventCount = 4;
+// A few clients that wait for each reply send nothing during a sleep, so it would only delay them.
+constexpr size_t kBusyDescriptorCount = 40;
 constexpr int kSleepCountAfterBusyPoll = 8;
 constexpr Duration kPollingInterval = 250us;
 
@@ -29,7 +31,9 @@ bool Poller::change_registration(int operation, int descriptor, uint64_t token, 
 }
 
 bool Poller::add_descriptor(int descriptor, uint64_t token) {
-  return change_registration(EPOLL_CTL_ADD, descriptor, token, EPOLLIN);
+  const bool is_added = change_registration(EPOLL_CTL_ADD, descriptor, token, EPOLLIN);
+  if (is_added) ++descriptor_count_;
+  return is_added;
 }
 
 void Poller::add_wakeup_descriptor(int descriptor) {
@@ -42,7 +46,9 @@ void Poller::set_events(int descriptor, uint64_t token, uint32_t events) {
   CHAINPS_CHECK(change_registration(EPOLL_CTL_MOD, descriptor, token, events));
 }
 
-void Poller::remove_descriptor(int descriptor) { change_registration(EPOLL_CTL_DEL, descriptor, 0, 0); }
+void Poller::remove_descriptor(int descriptor) {
+  if (change_registration(EPOLL_CTL_DEL, descriptor, 0, 0)) --descriptor_count_;
+}
 
 std::span<const epoll_event> Poller::wait_until(TimePoint deadline) {
   std::span events = poll_events(remaining_sleep_count_ > 0 ? TimePoint::min() : deadline);
@@ -51,7 +57,9 @@ std::span<const epoll_event> Poller::wait_until(TimePoint deadline) {
     std::this_thread::sleep_for(std::min(deadline - now, kPollingInterval));
     events = poll_events(TimePoint::min());
   }
-  if (events.size() >= kBusyEventCount) remaining_sleep_count_ = kSleepCountAfterBusyPoll;
+  if (events.size() >= kBusyEventCount && descriptor_count_ >= kBusyDescriptorCount) {
+    remaining_sleep_count_ = kSleepCountAfterBusyPoll;
+  }
   return events;
 }
 

@@ -37,6 +37,7 @@ class Poller {
   std::span<const epoll_event> poll_events(TimePoint deadline);
 
   int remaining_sleep_count_ = 0;
+  size_t descriptor_count_ = 0;
   FileDescriptor epoll_;
   FileDescriptor timer_;
   TimePoint timer_deadline_;
