@@ -13,7 +13,8 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
       messages_{config.id, config.epoch},
       log_(std::move(log)),
       admission_(server, *log_),
-      acknowledge_timer_(server.transport, [this] { send_acknowledgement(); }) {
+      acknowledge_timer_(server.transport, [this] { send_acknowledgement(); }),
+      merger_(server.transport, server.limits.merge_delay, [this](Buffer entry) { append_request(std::move(entry)); }) {
   if (ReplicaStore* store = log_->get_store()) store->set_observer([this] { propagate_entries(); });
   const auto position = std::ranges::find(config.members, server.id);
   if (position != config.members.begin()) {
@@ -39,21 +40,15 @@ bool Member::is_memory_full() const {
 void Member::handle_request(Buffer request) {
   if (const auto refusal = admission_.check_request(request, is_memory_full())) {
     server_.clients.refuse_request(request, *refusal);
-  } else if (is_synced_ && PushMerger::is_mergeable(request, log_->get_state().tables)) {
-    if (!merger_)
-      merger_.emplace(server_.transport, server_.limits.merge_delay, std::bind_front(&Member::append_request, this));
-    merger_->add_fragment(std::move(request));
   } else if (is_synced_) {
-    append_request(std::move(request));
+    if (!merger_.try_add_request(request, log_->get_state().tables)) append_request(std::move(request));
   } else {
     admission_.hold_request(std::move(request));
   }
 }
 
 void Member::refuse_held_requests() {
-  if (merger_) {
-    for (Buffer& fragment : merger_->take_fragments()) admission_.hold_request(std::move(fragment));
-  }
+  for (Buffer& fragment : merger_.take_fragments()) admission_.hold_request(std::move(fragment));
   admission_.refuse_held_requests();
 }
 

@@ -71,7 +71,7 @@ class Member final : public Role {
   std::shared_ptr<Link> successor_;
   std::vector<CopyStream> streams_;
   Timer acknowledge_timer_;
-  std::optional<PushMerger> merger_;  // Created on first use.
+  PushMerger merger_;
 
   bool is_collected_ = false;  // The log includes those of all members downstream.
   bool is_synced_ = false;

@@ -11,6 +11,8 @@ namespace chainps {
 namespace {
 
 constexpr size_t kMaxMergedFragmentCount = 64;
+/// A checkpoint needs unmerged pushes from its first barrier until its files are closed.
+constexpr Duration kSuspensionAfterBarrier = 1s;
 
 /// The sections of one table and learning rate.
 struct SectionGroup {
@@ -66,12 +68,8 @@ Buffer merge_fragments(const std::vector<Buffer>& fragments) {
   return entry;
 }
 
-}  // namespace
-
-PushMerger::PushMerger(Transport& transport, Duration delay, EntrySink append_entry)
-    : delay_(delay), append_entry_(std::move(append_entry)), timer_(transport, [this] { flush_fragments(); }) {}
-
-bool PushMerger::is_mergeable(const Buffer& request, const TableSet& tables) {
+/// Whether the client permits merging, and `request` has only gradients of SGD tables.
+bool is_mergeable(const Buffer& request, const TableSet& tables) {
   const auto& header = get_header<RequestHeader>(request);
   if (header.operation != Operation::kStage || header.flags != (kApplyOnArrival | kMergeable)) return false;
   bool is_linear = count_read_bytes(request) == 0;
@@ -83,15 +81,30 @@ bool PushMerger::is_mergeable(const Buffer& request, const TableSet& tables) {
   return is_linear && tables.check_sections(request).is_ok();
 }
 
-void PushMerger::add_fragment(Buffer fragment) {
-  const auto get_worker = [](const Buffer& request) { return get_header<RequestHeader>(request).worker; };
-  if (fragments_.size() == kMaxMergedFragmentCount || byte_count_ + fragment.size() > kTargetRequestBytes ||
-      std::ranges::count(fragments_, get_worker(fragment), get_worker) > 0) {
+}  // namespace
+
+PushMerger::PushMerger(Transport& transport, Duration delay, EntrySink append_entry)
+    : transport_(transport),
+      delay_(delay),
+      append_entry_(std::move(append_entry)),
+      timer_(transport, [this] { flush_fragments(); }) {}
+
+bool PushMerger::try_add_request(const Buffer& request, const TableSet& tables) {
+  if (get_header<RequestHeader>(request).operation == Operation::kBarrier) {
+    flush_fragments();
+    suspension_end_time_ = transport_.get_time() + kSuspensionAfterBarrier;
+  }
+  if (!is_mergeable(request, tables) || transport_.get_time() < suspension_end_time_) return false;
+
+  const auto get_worker = [](const Buffer& fragment) { return get_header<RequestHeader>(fragment).worker; };
+  if (fragments_.size() == kMaxMergedFragmentCount || byte_count_ + request.size() > kTargetRequestBytes ||
+      std::ranges::count(fragments_, get_worker(request), get_worker) > 0) {
     flush_fragments();
   }
-  byte_count_ += fragment.size();
-  fragments_.push_back(std::move(fragment));
+  byte_count_ += request.size();
+  fragments_.push_back(request);
   timer_.fire_within(delay_);
+  return true;
 }
 
 std::vector<Buffer> PushMerger::take_fragments() {

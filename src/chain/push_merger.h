@@ -15,18 +15,19 @@ class PushMerger {
 
   PushMerger(Transport& transport, Duration delay, EntrySink append_entry);
 
-  /// Whether the client permits merging, and `request` has only gradients of SGD tables.
-  static bool is_mergeable(const Buffer& request, const TableSet& tables);
-  void add_fragment(Buffer fragment);
+  /// Call it for each admitted request. If it returns false, the caller appends the request itself.
+  bool try_add_request(const Buffer& request, const TableSet& tables);
   /// Removes the fragments that have not been appended yet.
   std::vector<Buffer> take_fragments();
 
  private:
   void flush_fragments();
 
+  Transport& transport_;
   Duration delay_;
   EntrySink append_entry_;
   Timer timer_;
+  TimePoint suspension_end_time_;
   std::vector<Buffer> fragments_;  // Of distinct workers, so none is a duplicate of another.
   size_t byte_count_ = 0;
 };

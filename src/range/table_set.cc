@@ -148,14 +148,8 @@ bool TableSet::would_create_rows(const Buffer& fragment) const {
   return has_new_row;
 }
 
-bool TableSet::matches_filter(const Buffer& fragment) const {
-  // A sum cannot be divided, so it is applied if any of its fragments matches.
-  const auto& header = get_header<RequestHeader>(fragment);
-  return std::ranges::any_of(std::span(&header, 1 + header.get_merged_count()), std::cref(fragment_filter_));
-}
-
 void TableSet::apply_fragment(const Buffer& fragment) {
-  if (fragment_filter_ && !matches_filter(fragment)) return;
+  if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
   if (separation_) separation_->get_copy().apply_fragment(fragment);
   prefetch_short_sections(fragment, false);
   for_each_section(fragment, [&](const Section& section) {

@@ -60,7 +60,6 @@ class TableSet {
   }
 
  private:
-  [[nodiscard]] bool matches_filter(const Buffer& fragment) const;
   [[nodiscard]] const TableSet& get_own_rows() const;
   [[nodiscard]] RowTable* find_table(TableId table) const;
   /// Overlaps the cache misses of sections that are too short to overlap their own.

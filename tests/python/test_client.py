@@ -196,3 +196,10 @@ def test_push_pull_returns_rows_that_reflect_the_push(client, table):
         rows = client.push_pull({table: ([5, 7, 9], GRADIENTS)}, {table: [9, 4]}, step=1, lr=2.0)
         assert_array_equal(rows[table], [[-10, -12], [0, 0]])
     assert client.last_step == 1
+
+
+def test_bfloat16_rounds_gradients_as_pytorch_does(cluster, table):
+    gradients = torch.randn(101, 2, generator=torch.Generator().manual_seed(0))
+    with cluster.connect(bfloat16=True) as rounding_client:
+        rounding_client.get_table(table.name).push(range(101), gradients)
+    assert_array_equal(-table.pull(range(101)), gradients.bfloat16().float().numpy())

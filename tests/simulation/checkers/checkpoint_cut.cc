@@ -54,7 +54,7 @@ std::map<const Call*, size_t> count_saved_rows_per_push(const History& history, 
     const auto saved = saved_rows.find({row.table->id, row.id});
     if (saved == saved_rows.end()) continue;
     const PushOrder pushes = decode_row(row, std::span(saved->second).first(kTrackedDim));
-    if (saved->second.back() != static_cast<float>(pushes.size())) {
+    if (saved->second.size() > kTrackedDim && saved->second.back() != static_cast<float>(pushes.size())) {
       throw Violation("checkpoint: {} has {} pushes but accumulator {}", describe_row(row), pushes.size(),
                       saved->second.back());
     }
