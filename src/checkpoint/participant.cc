@@ -59,7 +59,8 @@ bool Participant::advance_range(size_t index) {
     writers_.push_back(std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_));
   }
   if (index >= writers_.size() || !writers_[index]->can_continue(log)) {
-    status_ = make_status(StatusCode::kUnavailable, "range {} has moved or split", to_underlying(assignment.range));
+    status_ = make_status(StatusCode::kUnavailable, "range {} has moved, split or merged pushes",
+                          to_underlying(assignment.range));
     return false;
   }
   RangeWriter& writer = *writers_[index];

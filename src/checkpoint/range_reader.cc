@@ -144,8 +144,12 @@ class RangeReplay {
 
 RangeReader::RangeReader(const Manifest& manifest, const RangeFile& file, ByteSource source)
     : manifest_(manifest), file_(file), source_(std::move(source)) {
-  for_each_frame([this](const Buffer& frame) {
+  bool is_stopped = false;
+  for_each_frame([&](const Buffer& frame) {
     const std::optional<Buffer> request = extract_request(frame);
+    if (get_frame_type(frame) == FrameType::kCheckpointStop && std::exchange(is_stopped, true)) {
+      last_index_ = get_header<ChainHeader>(frame).index;
+    }
     if (!request || get_header<RequestHeader>(*request).operation != Operation::kStage) return;
     for_each_section(*request, [this](const Section& section) {
       for (const uint64_t id : section.ids) pushed_rows_.insert(get_ring_position(section.header.table, id));
@@ -155,7 +159,10 @@ RangeReader::RangeReader(const Manifest& manifest, const RangeFile& file, ByteSo
 
 void RangeReader::read_rows(const RecordSink& sink) const {
   RangeReplay replay(manifest_, pushed_rows_, sink);
-  for_each_frame([&](const Buffer& frame) { replay.replay_frame(frame); });
+  for_each_frame([&](const Buffer& frame) {
+    const bool is_entry = get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader);
+    if (!is_entry || get_header<RequestHeader>(frame).index <= last_index_) replay.replay_frame(frame);
+  });
   replay.finish_replay();
 }
 

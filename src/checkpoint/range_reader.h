@@ -30,6 +30,7 @@ class RangeReader {
   const Manifest& manifest_;
   const RangeFile& file_;
   ByteSource source_;
+  LogIndex last_index_ = UINT64_MAX;
   boost::unordered_flat_set<RingPosition> pushed_rows_;
 };
 

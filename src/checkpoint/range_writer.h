@@ -8,6 +8,7 @@ namespace chainps {
 
 /// Writes one replica to a range file, outside the acknowledgement path: a snapshot of the sessions, then chunks of
 /// rows interleaved with each entry as it is applied, then a stop mark and the entries that follow it.
+/// A second stop mark names the last entry that counts, so that all replicas of a range yield the same rows.
 class RangeWriter final : private LogFollower {
  public:
   /// Extends `cut` to every push of which the rows at the stop mark hold a part.
