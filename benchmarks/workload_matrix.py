@@ -12,7 +12,7 @@ from pathlib import Path
 
 WORKLOAD_FILE = Path(__file__).parents[1] / "workloads" / "capacity.toml"
 # Each step is overdue, so the workers run in a closed loop, and a push's latency from its due time means nothing.
-CLOSED_LOOP_KEYS = {"workers": 256, "step_interval_ms": 1, "duration_s": 3, "server_threads": 1}
+CLOSED_LOOP_KEYS = {"workers": 256, "step_interval_ms": 1, "duration_s": 2, "server_threads": 1}
 OPEN_LOOP_KEYS = {"workers": 2000, "step_interval_ms": 200}
 MERGE_KEYS = {"atomicity": "range", "merge_pushes": True}
 
@@ -54,7 +54,7 @@ VARIANTS = {
     "merged_tensor": MERGE_KEYS | make_tensor(32768) | {"workers": 256},
     "tensor_32k": make_tensor(32768) | {"workers": 256},
     "bfloat16": {"bfloat16": True},
-    "bfloat16_tls": {"bfloat16": True, "encryption": "always"},
+    "bfloat16_1280": make_tables(rows_per_step=1280) | {"bfloat16": True},
     "tls": {"encryption": "always"},
 }
 
