@@ -57,7 +57,9 @@ void Recovery::add_fence_reply(const FenceReply& reply) {
 
 void Recovery::resolve_pushes() {
   for (const auto& [sequence, push] : staged_) {
-    if (sequence == commit_.sequence + 1 && push.row_count == push.total_row_count) {
+    // A push that was applied on arrival must never be repeated, even if its predecessor reached no range.
+    const bool may_commit = push.total_row_count == 0 ? sequence > commit_.sequence : sequence == commit_.sequence + 1;
+    if (may_commit && push.row_count == push.total_row_count) {
       record_probe("recovery_completed_push");
       if (!is_bug_seeded("recovery_drops_staged_push")) commit_ = {sequence, push.step};
     } else if (sequence > commit_.sequence) {

@@ -65,8 +65,6 @@ std::map<const Call*, size_t> count_saved_rows_per_push(const History& history, 
 
 /// Returns the reason why the checkpoint must not hold `push`, or null.
 const char* explain_exclusion(const History& history, const Call& push, std::optional<uint64_t> recorded_step) {
-  // With Atomicity::kRange, the cluster itself resumes a dead worker before a push that follows one that never arrived.
-  if (push.worker->atomicity == Atomicity::kRange && !push.is_successful()) return nullptr;
   if (recorded_step && push.step > *recorded_step) return "follows the recorded step";
   if (history.final_pull == nullptr || push.worker->atomicity != Atomicity::kPush) return nullptr;
   return contains_value(push.rows.front()->reads.back().pushes, &push) ? nullptr : "was aborted";
