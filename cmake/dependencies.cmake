@@ -30,4 +30,8 @@ target_compile_definitions(chainps_dependencies INTERFACE
 target_compile_options(chainps_dependencies INTERFACE
   -Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>
   -ffp-contract=off -fno-math-errno -fno-strict-aliasing -fno-semantic-interposition -fno-trapping-math)
+# At -O3, GCC 12 reports impossible sizes for a literal that is prepended to a temporary std::string.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
+  target_compile_options(chainps_dependencies INTERFACE -Wno-restrict -Wno-stringop-overflow)
+endif()
 target_link_libraries(chainps_dependencies INTERFACE Threads::Threads)
