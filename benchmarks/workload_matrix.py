@@ -12,9 +12,9 @@ from pathlib import Path
 
 WORKLOAD_FILE = Path(__file__).parents[1] / "workloads" / "capacity.toml"
 # Each step is overdue, so the workers run in a closed loop, and a push's latency from its due time means nothing.
-CLOSED_LOOP_KEYS = {"workers": 256, "step_interval_ms": 1, "duration_s": 2, "server_threads": 1}
-OPEN_LOOP_KEYS = {"workers": 2000, "step_interval_ms": 200}
-MERGE_KEYS = {"atomicity": "range", "merge_pushes": True}
+CLOSED_LOOP_KEYS: dict[str, object] = {"workers": 256, "step_interval_ms": 1, "duration_s": 2, "server_threads": 1}
+OPEN_LOOP_KEYS: dict[str, object] = {"workers": 2000, "step_interval_ms": 200}
+MERGE_KEYS: dict[str, object] = {"atomicity": "range", "merge_pushes": True}
 
 
 def make_tables(count: int = 1, **keys: object) -> dict[str, object]:
@@ -26,7 +26,7 @@ def make_tensor(size: int) -> dict[str, object]:
     return {"workers": 8, "tables": [], "tensors": [{"name": "dense", "size": size}]}
 
 
-VARIANTS = {
+VARIANTS: dict[str, dict[str, object]] = {
     "default": {},
     **{f"dim_{dim}": make_tables(dim=dim, rows=2**18) for dim in (1, 7, 16, 63, 64, 65, 255, 1024)},
     **{name: make_tables(optimizer=name) for name in ("adagrad", "rowwise_adagrad", "adam", "ftrl")},
