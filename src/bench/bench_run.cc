@@ -23,7 +23,7 @@ constexpr Duration kIdleRepairTimeout = 3s;
 BenchRun::BenchRun(Testbed& testbed, const Workload& workload, const RunOptions& options)
     : testbed_(testbed),
       shard_(options.shard),
-      monitor_(ClusterFile::read(testbed.get_cluster_file())),
+      monitor_(ClusterFile::read(testbed.get_cluster_file()), shard_),
       spec_{
           .prefix = choose_run_prefix(testbed.get_cluster_file(), workload, shard_, options.run_id),
           .plan = {.seed = workload.seed,

@@ -9,7 +9,9 @@
 namespace chainps::bench {
 namespace {
 
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kTracePollInterval = 20ms;
+/// A status grows with the servers and its readers with the shards, so the managers' load would be quadratic.
+constexpr Duration kOtherShardPollInterval = 1s;
 constexpr Duration kFirstStatusTimeout = 10s;
 
 bool has_all_members(const ClusterMap& map) {
@@ -69,8 +71,9 @@ void record_changes(const StatusResponse& previous, const StatusResponse& curren
   }
 }
 
-ClusterMonitor::ClusterMonitor(const ClusterFile& cluster)
-    : status_(std::make_shared<StatusResponse>(
+ClusterMonitor::ClusterMonitor(const ClusterFile& cluster, Shard shard)
+    : poll_interval_(shard.index == 0 ? kTracePollInterval : kOtherShardPollInterval),
+      status_(std::make_shared<StatusResponse>(
           call_manager<StatusResponse>(cluster, StatusRequest{}, kFirstStatusTimeout))),
       loop_(cluster.read_credentials()),
       managers_(loop_, cluster.managers),
@@ -82,7 +85,7 @@ ClusterMonitor::ClusterMonitor(const ClusterFile& cluster)
 void ClusterMonitor::request_status() {
   managers_.start_call<StatusResponse>(StatusRequest{}, [this](StatusResponse status) {
     adopt_status(std::move(status));
-    poll_timer_.fire_within(kPollInterval);
+    poll_timer_.fire_within(poll_interval_);
   });
 }
 

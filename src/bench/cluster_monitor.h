@@ -21,8 +21,8 @@ void record_changes(const StatusResponse& previous, const StatusResponse& curren
 /// Follows the status of a cluster on a thread of its own. Thread-safe.
 class ClusterMonitor {
  public:
-  /// Throws if no manager answers.
-  explicit ClusterMonitor(const ClusterFile& cluster);
+  /// Throws if no manager answers. Only shard 0, whose trace a merged report uses, records precise times.
+  ClusterMonitor(const ClusterFile& cluster, Shard shard);
 
   [[nodiscard]] std::shared_ptr<const StatusResponse> get_status() const;
   /// Discards the trace so far. Times in the new one are relative to `start_time`.
@@ -32,6 +32,8 @@ class ClusterMonitor {
  private:
   void request_status();
   void adopt_status(StatusResponse status);
+
+  Duration poll_interval_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const StatusResponse> status_;
