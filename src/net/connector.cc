@@ -1,18 +1,39 @@
 #include "net/connector.h"
 
+#include <algorithm>
 #include <thread>
 
 namespace chainps {
 namespace {
 constexpr size_t kMaxStartsPerIteration = 32;
+/// Linux repeats a lost SYN only after 1 s, when the managers already consider a chain link broken. A new socket is
+/// quicker. The last attempt is left to the kernel, so a path with a longer round trip still connects.
+constexpr Duration kSynTimeout = 200ms;
+constexpr uint32_t kMaxRestartCount = 3;
+}  // namespace
+
+TimePoint Connector::get_next_deadline() const {
+  if (!queue_.empty()) return {};
+  const TimePoint deadline = handshakes_.get_next_deadline();
+  return started_attempts_.empty() ? deadline : std::min(deadline, started_attempts_.front().restart_time);
 }
 
 void Connector::run_due_attempts(TimePoint now) {
   handshakes_.expire_handshakes(now);
+  restart_unanswered_attempts(now);
   for (size_t count = std::min(queue_.size(), kMaxStartsPerIteration); count > 0; --count) {
     Attempt attempt = std::move(queue_.front());
     queue_.pop_front();
     start_attempt(std::move(attempt));
+  }
+}
+
+void Connector::restart_unanswered_attempts(TimePoint now) {
+  for (; !started_attempts_.empty() && started_attempts_.front().restart_time <= now; started_attempts_.pop_front()) {
+    StartedAttempt& started = started_attempts_.front();
+    if (!handshakes_.cancel_if_unconnected(started.handshake_token)) continue;
+    ++started.attempt.restart_count;
+    queue_.push_back(std::move(started.attempt));
   }
 }
 
@@ -65,7 +86,7 @@ void Connector::handle_resolution(const std::string& address, const std::vector<
 
 void Connector::connect_to_first_address(const Attempt& attempt) {
   Socket socket = Socket::connect_to(attempt.addresses.front());
-  handshakes_.add_handshake(
+  const uint64_t token = handshakes_.add_handshake(
       Handshake(std::move(socket), ConnectionRole::kConnector, credentials_,
                 attempt.endpoint.is_liveness_probe ? kLivenessThreadIndex : attempt.endpoint.thread_index),
       [this, attempt](Handshake& handshake, const ConnectionFailure* failure) {
@@ -75,6 +96,9 @@ void Connector::connect_to_first_address(const Attempt& attempt) {
           callbacks_.handle_success(attempt.connection, std::move(handshake.get_channel()));
         }
       });
+  if (attempt.restart_count < kMaxRestartCount) {
+    started_attempts_.push_back({attempt, token, TimePoint::clock::now() + kSynTimeout});
+  }
 }
 
 void Connector::handle_failure(Attempt attempt, const ConnectionFailure& failure) {

@@ -29,9 +29,7 @@ class Connector {
   void handle_event(uint64_t token) { handshakes_.handle_event(token); }
   /// Times out old attempts and starts a bounded number of new ones.
   void run_due_attempts(TimePoint now);
-  [[nodiscard]] TimePoint get_next_deadline() const {
-    return queue_.empty() ? handshakes_.get_next_deadline() : TimePoint();
-  }
+  [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
   struct Attempt {
@@ -39,8 +37,15 @@ class Connector {
     Endpoint endpoint;
     std::vector<SocketAddress> addresses;  // Those that have not failed. Empty until resolved.
     bool was_refused = false;
+    uint32_t restart_count = 0;
+  };
+  struct StartedAttempt {
+    Attempt attempt;
+    uint64_t handshake_token = 0;
+    TimePoint restart_time;
   };
 
+  void restart_unanswered_attempts(TimePoint now);
   void start_attempt(Attempt attempt);
   void resolve_in_background(const HostPort& name, Attempt attempt);
   void handle_resolution(const std::string& address, const std::vector<SocketAddress>& results, const Status& status);
@@ -52,6 +57,7 @@ class Connector {
   Callbacks callbacks_;
   HandshakePool handshakes_;
   std::deque<Attempt> queue_;
+  std::deque<StartedAttempt> started_attempts_;  // By restart_time. Includes those that have since finished.
   std::map<std::string, std::vector<Attempt>> resolving_attempts_;  // By address: they share one DNS query.
   FailureLog failure_log_;
 };

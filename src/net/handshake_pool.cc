@@ -2,7 +2,7 @@
 
 namespace chainps {
 
-void HandshakePool::add_handshake(Handshake handshake, Callback callback) {
+uint64_t HandshakePool::add_handshake(Handshake handshake, Callback callback) {
   const uint64_t token = next_token_++;
   const int descriptor = handshake.get_channel().socket.get_descriptor();
   entries_.emplace(token, Entry{std::move(handshake), std::move(callback), TimePoint::clock::now()});
@@ -10,6 +10,15 @@ void HandshakePool::add_handshake(Handshake handshake, Callback callback) {
     const ConnectionFailure failure(CloseReason::kBroken, "epoll cannot watch another socket");
     finish_handshake(token, &failure);
   }
+  return token;
+}
+
+bool HandshakePool::cancel_if_unconnected(uint64_t token) {
+  const auto entry = entries_.find(token);
+  if (entry == entries_.end() || entry->second.handshake.get_channel().socket.get_peer_address().port != 0)
+    return false;
+  take_entry(token);
+  return true;
 }
 
 void HandshakePool::handle_event(uint64_t token) {
@@ -34,10 +43,14 @@ TimePoint HandshakePool::get_next_deadline() const {
   return entries_.empty() ? TimePoint::max() : entries_.begin()->second.start_time + kTimeout;
 }
 
-void HandshakePool::finish_handshake(uint64_t token, const ConnectionFailure* failure) {
-  const auto node = entries_.extract(token);
-  Entry& entry = node.mapped();
+HandshakePool::Entry HandshakePool::take_entry(uint64_t token) {
+  Entry entry = std::move(entries_.extract(token).mapped());
   poller_.remove_descriptor(entry.handshake.get_channel().socket.get_descriptor());
+  return entry;
+}
+
+void HandshakePool::finish_handshake(uint64_t token, const ConnectionFailure* failure) {
+  Entry entry = take_entry(token);
   entry.callback(entry.handshake, failure);
 }
 

@@ -20,7 +20,10 @@ class HandshakePool {
 
   explicit HandshakePool(Poller& poller) : poller_(poller) {}
 
-  void add_handshake(Handshake handshake, Callback callback);
+  /// Returns the handshake's token.
+  uint64_t add_handshake(Handshake handshake, Callback callback);
+  /// Returns true, and drops the handshake without its callback, if its TCP connection is not yet established.
+  bool cancel_if_unconnected(uint64_t token);
   /// Ignores a token that names no handshake.
   void handle_event(uint64_t token);
   void expire_handshakes(TimePoint now, Duration timeout = kTimeout);
@@ -35,6 +38,7 @@ class HandshakePool {
     TimePoint start_time;
   };
 
+  Entry take_entry(uint64_t token);
   void finish_handshake(uint64_t token, const ConnectionFailure* failure);
 
   Poller& poller_;
