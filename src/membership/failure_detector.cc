@@ -99,6 +99,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
     if (server.state == ServerState::kCrashed) server.crash_reason = "an earlier map confirmed it";
     if (was_available && !server.is_available()) start_quarantine(server, now);
+    if (!was_available && server.is_available()) server.admission_time = now;
   }
   has_stalled_range_ = std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
     const auto is_available = [&](ServerId server) { return servers_.at(server).is_available(); };
@@ -157,7 +158,8 @@ size_t FailureDetector::count_suspecting_peers(ServerId server, TimePoint now) c
 }
 
 std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerView& server, TimePoint now) const {
-  const Duration silence = server.get_silence(now);
+  // Another manager may have readmitted the server before its first heartbeat reached this one.
+  const Duration silence = std::min(server.get_silence(now), now - server.admission_time);
   if (!server.is_available() || silence < failure_timeout_) return std::nullopt;
   const auto make_failure = [&](std::string_view witness) {
     return ServerFailure{server.info.id, ServerState::kEvicted,

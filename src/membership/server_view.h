@@ -33,6 +33,7 @@ struct ServerView {
   std::optional<ServerState> state;  // In the manager's map, if it is listed there.
   MapVersion listed_version = 0;     // The first map in which this manager saw it.
   std::string crash_reason;          // Not empty once its crash is confirmed.
+  TimePoint admission_time;          // When a map last made it available.
   TimePoint last_silent_time;        // When its silence last exceeded the failure timeout.
   std::map<ServerId, LinkHealth> links;
   std::map<ServerId, TimePoint> link_fault_times;  // By peer, for recent faults that either end reported.

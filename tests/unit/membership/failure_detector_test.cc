@@ -87,6 +87,16 @@ TEST_F(FailureDetectorTest, ServerWithoutNeighboursNeedsASecondManager) {
   EXPECT_THAT(run_for(50ms), ElementsAre(7));
 }
 
+TEST_F(FailureDetectorTest, ServerThatAnotherManagerReadmittedGetsAFullTimeout) {
+  unheard = {7};
+  peer_suspects = make_ids({7});
+  EXPECT_THAT(run_for(10s), ElementsAre(7));
+  set_state(7, ServerState::kEvicted);
+  set_state(7, ServerState::kSpare);
+  EXPECT_THAT(run_for(450ms), IsEmpty());
+  EXPECT_THAT(run_for(50ms), ElementsAre(7));
+}
+
 TEST_F(FailureDetectorTest, ServerThatItsNeighboursHearGetsALongerTimeout) {
   unheard = {2};
   peer_suspects = make_ids({2});
