@@ -51,6 +51,12 @@ void wait_for_shards(Client& client, const RunSpec& spec, Shard shard) {
   }
 }
 
-void release_shard_barrier(Client& client, const RunSpec& spec) { client.drop_table(get_barrier_name(spec)); }
+void release_shard_barrier(Client& client, const RunSpec& spec) {
+  try {
+    client.drop_table(get_barrier_name(spec));
+  } catch (const Error& error) {  // The history of a lost cluster is still needed, to check its checkpoint.
+    print_progress("Cannot drop table {:?}: {}", get_barrier_name(spec), error.what());
+  }
+}
 
 }  // namespace chainps::bench
