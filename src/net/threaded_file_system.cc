@@ -77,8 +77,9 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
   void append_bytes(Buffer bytes) override {
     batch_bytes_ += bytes.size();
+    if (bytes.size() <= Buffer::kBlockBytes / 2) bytes = copy_to_own_block(bytes);
     if (batch_.empty() || !batch_.back().try_append(bytes)) batch_.push_back(std::move(bytes));
-    if (batch_bytes_ >= kMaxBatchBytes || batch_.size() >= kMaxBatchBufferCount) submit_batch();
+    if (batch_bytes_ >= kMaxBatchBytes) submit_batch();
   }
 
   void sync_bytes(std::function<void(const Status&)> callback) override {
@@ -97,7 +98,6 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
  private:
   static constexpr size_t kMaxBatchBytes = 512 * kKiB;
-  static constexpr size_t kMaxBatchBufferCount = 128;  // Each may pin a receive block.
 
   struct State {
     void run_unless_failed(const std::function<void()>& operation) {
@@ -110,6 +110,15 @@ class ThreadedFileSystem::Output final : public OutputFile {
     std::optional<DirectFile> file;
     Status status;
   };
+
+  // A small slice would pin its whole receive block, with the frames of all other ranges, until the disk has taken it.
+  Buffer copy_to_own_block(const Buffer& bytes) {
+    if (free_space_.size() < bytes.size()) free_space_ = Buffer::allocate(Buffer::kBlockBytes);
+    Buffer copy = free_space_.slice(0, bytes.size());
+    free_space_.remove_prefix(bytes.size());
+    std::ranges::copy(bytes.get_bytes(), copy.data());
+    return copy;
+  }
 
   void submit_batch() {
     if (batch_.empty()) return;
@@ -125,6 +134,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
   std::shared_ptr<State> state_ = std::make_shared<State>();
   std::vector<Buffer> batch_;
   size_t batch_bytes_ = 0;
+  Buffer free_space_;
 };
 
 class ThreadedFileSystem::Input final : public InputFile {

@@ -17,7 +17,7 @@ class OutputFile {
  public:
   virtual ~OutputFile() = default;
 
-  /// Queues `bytes` without copying them. The caller must not modify them afterwards.
+  /// Queues `bytes`, and may keep a reference. The caller must not modify them afterwards.
   virtual void append_bytes(Buffer bytes) = 0;
   /// Calls back once the file's name and all bytes appended so far survive a power loss. After a failed write or
   /// sync, every later sync fails too.
