@@ -46,8 +46,12 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
 void Joiner::record_frame(const Buffer& frame) {
   if (config_.standbys.empty() || is_bug_seeded("no_joiner_log") || joiner_log_.try_append_to_memory(frame)) return;
   if (!log_file_) {
-    log_file_ = std::make_unique<LogWriter>(server_.transport, server_.directory, joiner_log_.add_file(config_),
-                                            [this](const LogWriter&) { echo_timer_.fire_within(0s); });
+    const auto handle_sync = [this](const LogWriter& writer) {
+      if (writer.get_synced_index()) joiner_log_.mark_file_synced(config_.epoch);
+      echo_timer_.fire_within(0s);
+    };
+    log_file_ =
+        std::make_unique<LogWriter>(server_.transport, server_.directory, joiner_log_.add_file(config_), handle_sync);
   }
   log_file_->append_frame(frame);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
 #include "base/test_hooks.h"
 
 namespace chainps {
@@ -27,6 +28,10 @@ DataFile JoinerLog::add_file(const RangeConfig& config) {
   return files_.back().file;
 }
 
+void JoinerLog::mark_file_synced(Epoch epoch) {
+  if (EpochFile* file = find_element(files_, epoch, &EpochFile::epoch)) file->is_synced = true;
+}
+
 void JoinerLog::discard_before(Epoch epoch) {
   for (; !segments_.empty() && segments_.front().last_epoch < epoch; segments_.pop_front()) {
     server_.joiner_log_bytes -= segments_.front().used_bytes;
@@ -42,7 +47,9 @@ JoinerLogReader::JoinerLogReader(const JoinerLog& log, const Arc& arc)
     if (name.kind == DataFileKind::kJoinerLog) parts_.push_back({directory.get_path(name)});
   }
   for (const auto& segment : log.segments_) parts_.push_back({.frames = segment.storage.slice(0, segment.used_bytes)});
-  for (const auto& [file, epoch] : log.files_) parts_.push_back({*file});
+  for (const auto& [file, epoch, is_synced] : log.files_) {
+    if (is_synced) parts_.push_back({*file});
+  }
 }
 
 void JoinerLogReader::read_frames(LogReader::Callback callback) {

@@ -22,6 +22,8 @@ class JoinerLog {
   bool try_append_to_memory(const Buffer& frame);
   /// Adds the file to which the joiner of `config` writes.
   DataFile add_file(const RangeConfig& config);
+  /// Only then is the file of `epoch` read. Before its first sync it may not exist, and nothing in it was echoed.
+  void mark_file_synced(Epoch epoch);
   /// Releases the segments and files that hold only frames received before `epoch`.
   void discard_before(Epoch epoch);
 
@@ -37,6 +39,7 @@ class JoinerLog {
   struct EpochFile {
     DataFile file;
     Epoch epoch = 0;
+    bool is_synced = false;
   };
 
   const ServerContext& server_;
