@@ -63,6 +63,10 @@ std::vector<DataFileName> DataDirectory::list_inherited_files(const Arc& arc) co
   return names;
 }
 
+bool DataDirectory::has_inherited_files(ClusterId cluster) const {
+  return find_element(inherited_files_, cluster, &DataFileName::cluster) != nullptr;
+}
+
 void DataDirectory::remove_released_files() {
   std::erase_if(own_files_, [this](const DataFile& file) {
     const bool is_released = file.use_count() == 1;

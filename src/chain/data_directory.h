@@ -13,7 +13,7 @@ namespace chainps {
 
 enum class DataFileKind : uint8_t {
   kSnapshot,      // A copy stream of a replica, and the entries after it.
-  kContinuation,  // The entries of one part of a split range. They continue the file of the whole.
+  kContinuation,  // The sorted entries of one part of a split range. They continue the file of the whole.
   kJoinerLog,
 };
 
@@ -50,9 +50,11 @@ class DataDirectory {
 
   [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
   DataFile allocate_file(const Arc& arc, DataFileKind kind);
+  [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] std::string get_path(const DataFileName& name) const;
   /// Returns this cluster's inherited files whose arcs contain `arc`, oldest first.
   [[nodiscard]] std::vector<DataFileName> list_inherited_files(const Arc& arc) const;
+  [[nodiscard]] bool has_inherited_files(ClusterId cluster) const;
 
   void remove_released_files();
   /// Removes the inherited files of the servers that their ranges no longer name. Another cluster's files stay.

@@ -11,6 +11,7 @@ namespace chainps {
 Member::Member(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog> log)
     : server_(server),
       messages_{config.id, config.epoch},
+      map_version_(server.map.version),
       log_(std::move(log)),
       admission_(server, *log_),
       acknowledge_timer_(server.transport, [this] { send_acknowledgement(); }),
@@ -179,6 +180,8 @@ void Member::propagate_entries() {
 }
 
 LogIndex Member::get_durable_index() const {
+  // A recovery from an older map could choose a replica that lacks the entries of this epoch.
+  if (server_.is_durable() && server_.stored_map_version < map_version_) return 0;
   const LogIndex index = log_->get_durable_index().value_or(0);
   if (is_head() || !server_.is_durable() || is_bug_seeded("only_tail_syncs")) return index;
   return std::min(index, upstream_durable_index_);

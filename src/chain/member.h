@@ -65,6 +65,7 @@ class Member final : public Role {
 
   const ServerContext& server_;
   RangeEpoch messages_;
+  MapVersion map_version_;  // Of the first map with this epoch that the thread adopted.
   std::unique_ptr<RangeLog> log_;
   Admission admission_;
   std::shared_ptr<Link> predecessor_;

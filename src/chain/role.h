@@ -21,6 +21,8 @@ struct ServerContext {
   ClientRegistry& clients;
   Timer& report_timer;  // Sends a heartbeat. Fire it when the managers wait for a new phase.
   DataDirectory& directory;
+  /// With durability = "disk", the latest map that is durable in `directory`.
+  MapVersion stored_map_version = 0;
   /// Of all joiner logs in memory.
   mutable size_t joiner_log_bytes = 0;
   /// A ReplicaStore holds a copy while it compacts its file, so that only one does at a time.

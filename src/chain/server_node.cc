@@ -17,7 +17,12 @@ Status make_malformed_status(const Buffer& frame) {
 ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& file_system, ServerNodeOptions options)
     : transport_(transport),
       options_(std::move(options)),
+      map_(std::move(options_.inherited_configuration.map)),
+      map_frame_(encode_message(MapUpdate{map_})),
+      is_map_inherited_(map_.version > 0),
+      registry_(std::move(options_.inherited_configuration.registry)),
       directory_(file_system, options_.data_directory, transport, map_, options_.info.id),
+      configuration_file_(directory_, options_.thread_index, std::bind_front(&ServerNode::handle_stored_map, this)),
       links_(transport, *this, options_.info.id, options_.thread_index),
       clients_(transport, options_.limits.client_queue_bytes),
       managers_(transport, options_.manager_addresses, std::bind_front(&ServerNode::handle_manager_frame, this)),
@@ -54,7 +59,7 @@ Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
   }
   const auto hello = decode_message<ClientHello>(frame);
   if (!hello) return make_malformed_status(frame);
-  if (map_.version == 0) return {StatusCode::kUnavailable, "the server has no cluster map yet"};
+  if (map_.version == 0 || is_map_inherited_) return {StatusCode::kUnavailable, "the server has no cluster map yet"};
   if (hello->cluster_id != map_.cluster_id) {
     return make_status(StatusCode::kWrongCluster, "server '{}' has cluster id {:x}, but the client has {:x}",
                        options_.info.name, to_underlying(map_.cluster_id), to_underlying(hello->cluster_id));
@@ -119,26 +124,38 @@ void ServerNode::handle_link_frame(Link& link, Buffer frame) {
   }
 }
 
+bool ServerNode::replaces_cluster(const ClusterMap& map) const {
+  return is_map_inherited_ && map.cluster_id != map_.cluster_id;
+}
+
 Status ServerNode::validate_map(const ClusterMap& map) const {
   if ((map.durability == Durability::kDisk) != (options_.info.disk_id != DiskId{})) {
     return make_status(StatusCode::kConflict,
                        "the cluster was created with durability '{}', but the cluster file differs",
                        kDurabilityNames.at(map.durability == Durability::kDisk));
   }
-  return validate_successor_map(map_, map);
+  if (!replaces_cluster(map)) return validate_successor_map(map_, map);
+  if (directory_.has_inherited_files(map.cluster_id)) {
+    return make_status(StatusCode::kWrongCluster,
+                       "etcd was rolled back to cluster {:x}, which {:x} has replaced in '{}'",
+                       to_underlying(map.cluster_id), to_underlying(map_.cluster_id), directory_.get_path());
+  }
+  return validate_successor_map({}, map);
 }
 
 void ServerNode::adopt_map(const Buffer& frame) {
   auto update = decode_message<MapUpdate>(frame);
-  if (!update || update->map.version <= map_.version) return;
+  if (!update || (update->map.version <= map_.version && !replaces_cluster(update->map))) return;
   if (const Status status = validate_map(update->map); !status.is_ok()) {
     if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
       write_log("refused cluster map version {}: {}", update->map.version, status.message);
     }
     return;
   }
+  if (replaces_cluster(update->map)) registry_ = {};
   map_ = std::move(update->map);
   map_frame_ = frame.compact();
+  is_map_inherited_ = false;
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
   links_.broadcast_frame(map_frame_);
   replicas_.adopt_map();
@@ -148,6 +165,11 @@ void ServerNode::adopt_map(const Buffer& frame) {
   tick_timer_.fire_within(0s);
 }
 
+void ServerNode::handle_stored_map(MapVersion version) {
+  context_.stored_map_version = version;
+  tick_timer_.fire_within(0s);  // Resumes the members that wait for it.
+}
+
 void ServerNode::handle_tick() {
   const TimePoint now = transport_.get_time();
   const Duration pause = now - std::exchange(last_tick_time_, now) - kHeartbeatInterval;
@@ -155,6 +177,7 @@ void ServerNode::handle_tick() {
   links_.handle_tick(std::max<Duration>(pause, 0s));
   replicas_.handle_tick();
   directory_.remove_released_files();
+  if (context_.is_durable() && !is_map_inherited_) configuration_file_.store_changes(map_, registry_);
 
   ServerHeartbeat heartbeat = build_heartbeat();
   if (now - last_sweep_time_ >= kSweepInterval) {
@@ -175,7 +198,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .replicas = replicas_.build_reports(),
           .links = links_.build_reports(),
           .registry = registry_.get_version(),
-          .write_error = directory_.get_write_error()};
+          .write_error = directory_.get_write_error(),
+          .is_map_inherited = is_map_inherited_};
 }
 
 }  // namespace chainps

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "chain/configuration_file.h"
 #include "chain/manager_connections.h"
 #include "chain/replica_set.h"
 
@@ -15,6 +16,7 @@ struct ServerNodeOptions {
   std::vector<std::string> manager_addresses;
   ServerLimits limits;
   DataDirectoryOptions data_directory;
+  StoredConfiguration inherited_configuration;
 };
 
 /// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,
@@ -42,18 +44,22 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   Status handle_client_frame(ConnectionId connection, Buffer frame);
   void handle_manager_frame(ConnectionId connection, const Buffer& frame);
   void answer_map_request(ConnectionId connection, const MapRequest& request);
+  [[nodiscard]] bool replaces_cluster(const ClusterMap& map) const;
   [[nodiscard]] Status validate_map(const ClusterMap& map) const;
   void adopt_map(const Buffer& frame);
+  void handle_stored_map(MapVersion version);
   void handle_tick();
 
   Transport& transport_;
   ServerNodeOptions options_;
   ClusterMap map_;
   Buffer map_frame_;
+  bool is_map_inherited_;  // An earlier process adopted `map_`, perhaps in a cluster that has been replaced since.
   std::set<ConnectionId> map_subscribers_;  // Clients that wait for the next map.
   MapVersion refused_map_version_ = 0;
   Registry registry_;
   DataDirectory directory_;
+  ConfigurationFile configuration_file_;
   LinkSet links_;
   ClientRegistry clients_;
   ManagerConnections managers_;

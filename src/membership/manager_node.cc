@@ -1,5 +1,7 @@
 #include "membership/manager_node.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "membership/cluster_status.h"
 #include "membership/move_budget.h"
@@ -56,8 +58,17 @@ void ManagerNode::handle_close(ConnectionId connection, CloseReason /*reason*/) 
 
 void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heartbeat) {
   if (!is_valid_heartbeat(heartbeat)) return;
+  if (heartbeat.is_map_inherited && heartbeat.cluster_id != get_map().cluster_id) {
+    if (!publisher_.has_read_store()) return;
+    // Unless the store has lost that cluster, another has replaced it, in which this is a new server.
+    if (!publisher_.is_store_empty()) {
+      heartbeat.map_version = 0;
+      heartbeat.registry = {};
+    }
+  }
   channels_.answer_heartbeat(connection, heartbeat);
   if (channels_.is_rejected(connection)) return;
+  publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version);
   registry_.highest_owner = std::max(registry_.highest_owner, heartbeat.registry.highest_owner);
   recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
   recoveries_.record_reports(heartbeat.abandoned_workers, RecoveryGoal::kResolvePushes, get_map());
@@ -233,7 +244,21 @@ bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)
     have_all_reported = have_all_reported && (server.has_reported() || !server.is_available());
     have_all_failed = have_all_failed && !server.is_available();
   }
-  return have_all_failed || (hears_any && (have_all_reported || now - start_time_ >= kStartupPeriod));
+  if (!hears_any) return have_all_failed || have_most_disks_returned();
+  return have_all_reported || now - start_time_ >= kStartupPeriod;
+}
+
+bool ManagerNode::have_most_disks_returned() const {
+  const TimePoint now = transport_.get_time();
+  std::set<DiskId> disks;
+  for (const auto& [id, server] : detector_.get_servers()) {
+    if (server.is_heard_within(settings_.failure_timeout, now) && now - server.last_silent_time >= kStartupPeriod)
+      disks.insert(server.info.disk_id);
+  }
+  const ClusterMap& map = get_map();
+  const auto has_returned = [&](ServerId server) { return disks.contains(map.find_server(server)->info.disk_id); };
+  return map.durability == Durability::kDisk &&
+         2 * std::ranges::count_if(map.ring, has_returned) > std::ssize(map.ring);
 }
 
 Status ManagerNode::check_readiness() const {

@@ -44,25 +44,44 @@ Status MapPublisher::adopt_map(ClusterMap map) {
   return {};
 }
 
+void MapPublisher::record_reported_version(ClusterId cluster, MapVersion version) {
+  MapVersion& highest_version = reported_versions_[cluster];
+  highest_version = std::max(highest_version, version);
+}
+
+MapVersion MapPublisher::get_reported_version() const {
+  MapVersion highest_version = 0;
+  for (const auto& [cluster, version] : reported_versions_) {
+    if (map_.version == 0 || cluster == map_.cluster_id) highest_version = std::max(highest_version, version);
+  }
+  return highest_version;
+}
+
 void MapPublisher::read_map() {
   is_busy_ = true;
-  store_.read_record(kMapKey, std::bind_front(&MapPublisher::handle_result, this));
+  store_.read_record(kMapKey, std::bind_front(&MapPublisher::handle_result, this, get_reported_version()));
 }
 
 void MapPublisher::write_map(const ClusterMap& map) {
   is_busy_ = true;
   read_timer_.cancel();
   store_.compare_and_swap(kMapKey, stored_record_, encode_record(map),
-                          std::bind_front(&MapPublisher::handle_result, this));
+                          std::bind_front(&MapPublisher::handle_result, this, get_reported_version()));
 }
 
-void MapPublisher::handle_result(const Status& status, const std::string& record) {
+void MapPublisher::handle_result(MapVersion reported_version, const Status& status, const std::string& record) {
   is_busy_ = false;
   ClusterMap stored;
   Status outcome = decode_record(kMapKey, status, record, stored);
   if (outcome.is_ok()) {
     stored_record_ = record;
+    has_read_store_ = true;
     if (stored.version >= map_.version && stored != map_) outcome = adopt_map(stored);
+  }
+  if (outcome.is_ok() && map_.version < reported_version) {
+    outcome = make_status(StatusCode::kDataLoss,
+                          "etcd was rolled back to map version {}; waiting for a server that has version {}",
+                          stored.version, reported_version);
   }
   set_store_status(std::move(outcome));
   if (store_status_.is_ok() && stored.version < map_.version) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,17 +22,26 @@ class MapPublisher {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   /// Returns the outcome of the latest access to the store.
   [[nodiscard]] const Status& get_store_status() const { return store_status_; }
-  [[nodiscard]] bool can_propose() const { return !is_busy_ && store_status_.is_ok(); }
+  [[nodiscard]] bool can_propose() const {
+    return !is_busy_ && store_status_.is_ok() && map_.version >= get_reported_version();
+  }
+  [[nodiscard]] bool has_read_store() const { return has_read_store_; }
+  /// Whether the store is new or was wiped. The restore of a checkpoint instead leaves a record of version 0.
+  [[nodiscard]] bool is_store_empty() const { return map_.version == 0 && stored_record_.empty(); }
 
+  /// Records that a server has this map. No older one gets a successor from now on, even if that server fails.
+  void record_reported_version(ClusterId cluster, MapVersion version);
   /// Tries to store a successor of get_map(). Requires can_propose().
   void propose_map(MapDecision decision);
   /// Adopts a map that has been stored, unless it is not a successor of get_map().
   Status adopt_map(ClusterMap map);
 
  private:
+  [[nodiscard]] MapVersion get_reported_version() const;
   void read_map();
   void write_map(const ClusterMap& map);
-  void handle_result(const Status& status, const std::string& record);
+  /// `reported_version` is that at the start of the call, which only a rolled-back store can lack.
+  void handle_result(MapVersion reported_version, const Status& status, const std::string& record);
   void set_store_status(Status status);
 
   Transport& transport_;
@@ -39,7 +49,9 @@ class MapPublisher {
   std::function<void(bool)> on_new_map_;
   Timer read_timer_;
   ClusterMap map_;
+  std::map<ClusterId, MapVersion> reported_versions_;
   std::string stored_record_;
+  bool has_read_store_ = false;
   Status store_status_{StatusCode::kUnavailable, "etcd has not answered yet"};
   bool is_busy_ = false;
   // The latest proposal. Its tag identifies it in a later map even if the swap timed out.

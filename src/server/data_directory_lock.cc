@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <charconv>
 #include <random>
 
@@ -36,6 +37,12 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
   if (!std::filesystem::exists(path)) return;
   for (const auto& entry : std::filesystem::directory_iterator(path))
     options_.file_names.push_back(entry.path().filename());
+  std::ranges::sort(options_.file_names);
+  if (durability != Durability::kDisk) return;
+  configuration_ = load_configuration(options_, [](const std::string& file_path) {
+    const std::string content = read_file(file_path);
+    return Buffer::copy_from(std::as_bytes(std::span(content)));
+  });
 }
 
 }  // namespace chainps

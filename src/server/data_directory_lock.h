@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "chain/data_directory.h"
+#include "chain/configuration_file.h"
 #include "net/file.h"
 
 namespace chainps {
@@ -15,11 +15,13 @@ class DataDirectoryLock {
 
   [[nodiscard]] DiskId get_disk_id() const { return disk_id_; }
   [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }
+  [[nodiscard]] const StoredConfiguration& get_configuration() const { return configuration_; }
 
  private:
   FileDescriptor lock_;
   DiskId disk_id_{};
   DataDirectoryOptions options_;
+  StoredConfiguration configuration_;
 };
 
 }  // namespace chainps

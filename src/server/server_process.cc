@@ -92,7 +92,8 @@ class ServerProcess::State {
     for (uint32_t index = 0; index < info.thread_count; ++index) {
       ServerThread& thread = threads_.emplace_back(
           credentials, memory_,
-          ServerNodeOptions{info, index, options.cluster.managers, {}, directory_->get_options()});
+          ServerNodeOptions{
+              info, index, options.cluster.managers, {}, directory_->get_options(), directory_->get_configuration()});
       targets.push_back({&thread.loop, &thread.checkpoints});
     }
     listener_.start(std::move(targets));

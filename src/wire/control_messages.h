@@ -112,6 +112,7 @@ struct ServerHeartbeat {
   std::vector<WorkerId> expired_workers;    // Anonymous and long disconnected: their records should be deleted.
   RegistryVersion registry;                 // Of the copy that thread 0 keeps.
   std::string write_error;                  // Not empty if a write to the data directory has just failed.
+  bool is_map_inherited = false;            // The map and the registry are those that an earlier process stored.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

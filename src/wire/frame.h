@@ -48,8 +48,9 @@ enum class FrameType : uint32_t {
   kJoinerLogBatch,
   kDurable,
 
-  // chain/log_writer.h
+  // chain/log_writer.h, chain/configuration_file.h
   kSyncMarker = 88,
+  kStoredConfiguration,
 
   // wire/manager_messages.h
   kOpenSessionRequest = 96,

@@ -21,6 +21,8 @@ struct RegistryVersion {
   [[nodiscard]] bool includes(const RegistryVersion& other) const {
     return highest_owner >= other.highest_owner && change_count >= other.change_count;
   }
+
+  bool operator==(const RegistryVersion&) const = default;
 };
 
 /// From a manager to a server, which answers with Registry::make_update(known).

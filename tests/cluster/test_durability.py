@@ -3,6 +3,7 @@
 import contextlib
 import json
 import resource
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -53,12 +54,15 @@ def test_all_servers_crash_twice_under_load(cluster):
     wait_until(lambda: len(list(cluster.data_directory.glob("servers/*/*.*"))), lambda file_count: file_count == 3 * 12)
 
 
-def test_up_continues_after_every_process_was_killed(cluster):
+@pytest.mark.parametrize("is_etcd_wiped", [False, True])
+def test_up_continues_after_every_process_was_killed(cluster, is_etcd_wiped):
     cluster.start("--durability", "disk")
     cluster_id = cluster.get_status()["cluster_id"]
     with run_training(cluster, duration_s=15):
         kill_all_processes(cluster)
         cluster.stop()  # Must not delete what the next start needs.
+        if is_etcd_wiped:
+            shutil.rmtree(cluster.data_directory / "etcd")
         cluster.start()
     assert cluster.get_status()["cluster_id"] == cluster_id
 

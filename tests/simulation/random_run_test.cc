@@ -71,8 +71,8 @@ INSTANTIATE_TEST_SUITE_P(Protocol, SeededBug,
                                          "no_duplicate_check", "no_ballot_check", "no_joiner_log",
                                          "rebuild_keeps_stale_entry", "recovery_drops_staged_push", "partial_resolve",
                                          "two_participants", "refusal_confirms_crash", "no_sync", "only_tail_syncs",
-                                         "no_preview", "fused_read_skips_push", "lose_update", "double_update",
-                                         "cut_from_first_range", "restore_beyond_cut"),
+                                         "no_stored_configuration", "no_preview", "fused_read_skips_push",
+                                         "lose_update", "double_update", "cut_from_first_range", "restore_beyond_cut"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

@@ -1,5 +1,6 @@
 #include "cluster/cluster.h"
 
+#include "base/test_hooks.h"
 #include "membership/stored_record.h"
 #include "ring/placement.h"
 
@@ -12,6 +13,10 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk
       data_disk(data_disk) {
   DataDirectoryOptions& directory = options.data_directory = {.path = "data"};
   for (const auto& [path, file] : data_disk.files) directory.file_names.push_back(path.substr(path.find('/') + 1));
+  if (!is_bug_seeded("no_stored_configuration")) {
+    options.inherited_configuration = load_configuration(
+        directory, [&](const std::string& path) { return Buffer::copy_from(data_disk.files.at(path)->content); });
+  }
   for (; options.thread_index < info.thread_count; ++options.thread_index) {
     VirtualLoop& loop = get_loop(options.thread_index);
     FileSystem& data_files = data_file_systems.emplace_back(data_disk, network.get_scheduler(), loop);

@@ -27,7 +27,6 @@ void time_out_store_calls(FaultContext& context) {
 
 /// The servers are the store's only backup, so a rollback is tolerated only while the managers can hear them.
 void roll_back_store(FaultContext& context) {
-  if (is_durable(context.cluster)) return;  // These seeds also erase the memory of all servers.
   Simulation& simulation = context.simulation;
   VirtualStore& store = context.cluster.get_store();
   simulation.end_faults();
@@ -38,7 +37,30 @@ void roll_back_store(FaultContext& context) {
   store.restore_snapshot(context.random.draw_element(context.store_snapshots));
   store.is_available = false;
   simulation.scheduler.run_for(4 * kHeartbeatInterval);
+  if (is_durable(context.cluster) && context.random.draw_boolean()) {
+    cut_power(context.cluster, context.random);
+    restore_power(context.cluster);
+  }
   store.is_available = true;
+}
+
+/// Ends no fault first, so the servers that know the latest map may be unreachable. Only the managers must know it.
+void roll_back_map(FaultContext& context) {
+  Cluster& cluster = context.cluster;
+  VirtualStore& store = cluster.get_store();
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
+    const SimulatedManager& manager = cluster.get_manager(index);
+    if (!manager.is_alive() || encode_record(manager.node.get_map()) != store.records[kMapKey]) return;
+  }
+  VirtualStore::Records snapshot = context.random.draw_element(context.store_snapshots);
+  VirtualStore::Records records = store.records;
+  records[kMapKey] = snapshot[kMapKey];
+  if (records == store.records) return;
+  write_trace("roll back the map");
+  store.restore_snapshot(records);
+  // The next fault may crash the managers, so it waits until one has written the map back.
+  const auto is_restored = [&] { return store.records[kMapKey] != snapshot[kMapKey]; };
+  context.simulation.wait_until("the map is written back", is_restored);
 }
 
 /// A manager must be able to describe any state without crashing.
@@ -54,6 +76,7 @@ std::vector<Fault> list_control_plane_faults() {
           {"stop_store", 2, stop_store},
           {"time_out_store_calls", 3, time_out_store_calls},
           {"roll_back_store", 3, roll_back_store},
+          {"roll_back_map", 3, roll_back_map},
           {"request_status", 4, request_status}};
 }
 

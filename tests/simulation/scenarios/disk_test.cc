@@ -87,6 +87,17 @@ TEST(DiskDurability, SurvivesASecondPowerLossInEachEpochOfTheRecovery) {
   }
 }
 
+TEST(DiskDurability, RecoversWithoutAMachineThatDoesNotReturn) {
+  run_scenario(make_durable_options(), [](Scenario& scenario) {
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
+      if (server != &scenario.get_member(kTail)) scenario.cluster.restart_server(*server);
+    }
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    scenario.wait_for_repair();
+  });
+}
+
 TEST(DiskDurability, SurvivesAPowerLossAfterASplit) {
   bool has_loaded_continuation = false;
   run_scenario(make_durable_options(), [&](Scenario& scenario) {
@@ -167,7 +178,9 @@ TEST(DiskDurability, KeepsOneFilePerReplicaAndThoseOfOtherClusters) {
     scenario.train_for(3s);
     wait_for_idle_disks(scenario);
     for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
-      EXPECT_EQ(server->data_disk.files.size(), scenario.cluster.get_map().ranges.size() + 1);
+      const auto is_data_file = [](const auto& entry) { return !entry.first.starts_with("data/configuration-"); };
+      EXPECT_EQ(std::ranges::count_if(server->data_disk.files, is_data_file),
+                scenario.cluster.get_map().ranges.size() + 1);
       EXPECT_TRUE(server->data_disk.files.contains(foreign_path));
     }
   });

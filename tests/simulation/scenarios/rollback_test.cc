@@ -1,0 +1,121 @@
+#include "cluster/power.h"
+#include "membership/stored_record.h"
+#include "scenarios/scenario.h"
+#include "workload/operations.h"
+
+namespace chainps::simulation {
+namespace {
+
+SimulationOptions make_rollback_options(uint32_t server_count) {
+  return {.cluster = {.server_count = server_count, .range_count = 1, .durability = Durability::kDisk},
+          .workload = {.operation_mask = kPushAndPullMask}};
+}
+
+/// Returns a server whose disk has an old map, and a replica that lacks acknowledged pushes.
+SimulatedServer& make_stale_server(Scenario& scenario) {
+  SimulatedServer& server = scenario.get_member(kTail);
+  server.crash();
+  scenario.wait_for_repair();
+  scenario.expect_progress();
+  return server;
+}
+
+TEST(Rollback, TheDisksRestoreTheMapAndTheRegistryAfterAPowerLoss) {
+  for (const bool is_wiped : {false, true}) {
+    run_scenario(make_rollback_options(5), [is_wiped](Scenario& scenario) {
+      VirtualStore& store = scenario.cluster.get_store();
+      const VirtualStore::Records snapshot = is_wiped ? VirtualStore::Records{} : store.records;
+      make_stale_server(scenario);
+      scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+      scenario.train_for(2 * kHeartbeatInterval);
+
+      cut_power(scenario.cluster, scenario.scheduler.get_random());
+      store.restore_snapshot(snapshot);
+      restore_power(scenario.cluster);
+      EXPECT_EQ(scenario.open_worker("writer").get_record().get_open_call().step, 1);
+    });
+  }
+}
+
+TEST(Rollback, AMapIsDurableBeforeItsFirstReply) {
+  run_scenario(make_rollback_options(3), [](Scenario& scenario) {
+    const VirtualStore::Records snapshot = scenario.cluster.get_store().records;
+    // The other members sync these requests now, so their replies in the next epoch wait only for the map.
+    scenario.get_member(kTail).pause();
+    scenario.train_for(0ms);
+    scenario.scheduler.run_for(20ms);
+    for (SimulatedServer* server : scenario.cluster.list_live_servers())
+      server->data_disk.min_latency = server->data_disk.max_latency = 20ms;
+    scenario.get_member(kTail).crash();
+    scenario.wait_for_frame([](const Buffer& frame) { return get_frame_type(frame) == FrameType::kReply; }, 1s);
+
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    scenario.cluster.get_store().restore_snapshot(snapshot);
+    restore_power(scenario.cluster);
+  });
+}
+
+TEST(Rollback, AStaleServerThatReturnsFirstChangesNothing) {
+  run_scenario(make_rollback_options(5), [](Scenario& scenario) {
+    VirtualStore& store = scenario.cluster.get_store();
+    const VirtualStore::Records snapshot = store.records;
+    SimulatedServer& stale_server = make_stale_server(scenario);
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    store.restore_snapshot(snapshot);
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    scenario.cluster.restart_server(stale_server);
+    scenario.scheduler.run_for(5s);
+    EXPECT_EQ(store.records.at(kMapKey), snapshot.at(kMapKey));
+  });
+}
+
+TEST(Rollback, ManagersWaitForAMapThatOnlyASilentServerHasReported) {
+  run_scenario(make_rollback_options(5), [](Scenario& scenario) {
+    VirtualStore& store = scenario.cluster.get_store();
+    const VirtualStore::Records snapshot = store.records;
+    SimulatedServer& stale_server = scenario.get_member(kTail);
+    const RuleId isolation = scenario.isolate_process(stale_server);
+    scenario.wait_for_eviction(stale_server);
+    scenario.wait_for_repair();
+
+    scenario.hold_frames([](const Buffer& frame) { return get_frame_type(frame) == FrameType::kMapUpdate; });
+    store.restore_snapshot(snapshot);
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    scenario.scheduler.run_for(3 * kHeartbeatInterval);
+    for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      if (server != &stale_server) server->pause();
+    }
+    scenario.network.remove_rule(isolation);
+    scenario.scheduler.run_for(5s);
+    EXPECT_EQ(store.records.at(kMapKey), snapshot.at(kMapKey));
+    EXPECT_EQ(scenario.cluster.get_manager(0).node.get_status().store_status.code, StatusCode::kDataLoss);
+  });
+}
+
+TEST(Rollback, ServersJoinARestoredClusterAndRefuseTheOneThatItReplaced) {
+  Scheduler scheduler(1);
+  const Tracer tracer(scheduler, false);
+  VirtualNetwork network(scheduler, {});
+  Cluster cluster(network, make_rollback_options(3).cluster);
+  const auto count_replicas_after_restart = [&](const VirtualStore::Records& records) {
+    cut_power(cluster, scheduler.get_random());
+    cluster.get_store().restore_snapshot(records);
+    restore_power(cluster);
+    scheduler.run_for(5s);
+    size_t replica_count = 0;
+    for (const SimulatedServer* server : cluster.list_live_servers()) {
+      for (const ServerNode& node : server->nodes) replica_count += node.build_heartbeat().replicas.size();
+    }
+    return replica_count;
+  };
+  EXPECT_EQ(count_replicas_after_restart({}), 3);
+  const VirtualStore::Records snapshot = cluster.get_store().records;
+  const ClusterId replaced_cluster = cluster.get_manager(0).node.get_map().cluster_id;
+
+  EXPECT_EQ(count_replicas_after_restart({{kMapKey, encode_record(ClusterMap{})}}), 3);
+  EXPECT_NE(cluster.get_manager(0).node.get_map().cluster_id, replaced_cluster);
+  EXPECT_EQ(count_replicas_after_restart(snapshot), 0);
+}
+
+}  // namespace
+}  // namespace chainps::simulation
