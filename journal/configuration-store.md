@@ -39,3 +39,25 @@ manager now sends each new highest number to the servers before it answers the c
 Maps have no such remedy. If etcd is rolled back while every manager and server that knows a newer map is unreachable, the
 others can issue a second map of that version. Servers refuse a map whose lineage lacks their own, and managers ignore a
 server with such a map, so the fork is logged, but it is not repaired.
+
+No rule closes this case for free. Let A and B evict C and continue, then cut them off and roll etcd back. C and a restarted
+manager have exactly the state and the messages of a run in which A and B crashed before the eviction, and there C must take
+over. Requiring a majority of the servers for each map would tell the runs apart, but three servers would then no longer survive
+two crashes. One neighbouring case was closable: a manager forgot a newer version as soon as the server that reported it fell
+silent. It now remembers the highest version, proposes nothing below it, and says so in `status`. Managers do not exchange
+versions directly, because any server that both reach relays them.
+
+## A rollback together with a power loss
+
+With disk durability the servers' memory can be lost too, and managers then recovered stale replicas from an old map.
+
+- **Refuse service if a file name has a newer map version.** A member keeps its file across epochs, so the names miss most maps.
+- **Store each map before adopting it.** Neighbours would have to buffer the new epoch's messages meanwhile.
+- **Adopt at once, store concurrently, and acknowledge nothing in the epoch until then** (chosen). A restarted server starts
+  with the stored map and registry, so the existing exchange restores etcd. The write's cost per failover was not measured.
+
+The restore of a checkpoint must not revive the stored cluster. It leaves a map record of version 0, whereas a wiped etcd has
+none, and only then do managers accept a stored map of an unknown cluster.
+
+A new scenario showed that, after a power loss, managers waited forever for one machine that did not return. They now proceed
+once more than half of the ring's disks have been back for a second. Fewer might all have missed the latest map.

@@ -33,7 +33,9 @@ the servers' `write_bytes` in `/proc`. No run had a violation or an eviction.
 Disk mode saturates at about 3,800 pairs/s per server, with 172 us of server CPU per pair; memory mode carries 8,000 with
 74 us and is not saturated. Pulls take as long as pushes. The servers write 1.4 to 1.7 times the three copies of the
 gradients. The 20 s run fell behind at a load far below that saturation; whether other users of the disk or the longer run
-caused it was not established.
+caused it was not established. One untested suspect is compaction: at about 2 MB/s per file, the 5 s runs of that load ended
+before the first one. Each removes a file of over 16 MiB on an I/O thread that also syncs other files. Against that, the run with
+128 workers wrote enough to compact, and kept up.
 
 An append of 8 KiB plus `fdatasync`, by 32 threads with one file each, took these medians on the same disk:
 
@@ -57,6 +59,5 @@ So most of a push's latency is not one sync. It waits for the slowest of 48 file
 
 A fifth of the simulator's seeds use disk mode, with power losses of any subset that drop or tear unsynced bytes, and a
 compaction every few entries. The seeded bugs `no_sync` and `only_tail_syncs` are caught within 50 seeds. Four of the first
-2,000 seeds failed because an etcd rollback preceded the loss of every server's memory, which is etcd's only backup. That
-combination is now a stated limit, and those seeds do not roll etcd back. Storing the map and the registry in the data
-directory would remove it.
+2,000 seeds failed because an etcd rollback preceded the loss of every server's memory, which was etcd's only backup.
+The servers now store the map and the registry (configuration-store.md).

@@ -35,5 +35,5 @@ other members meanwhile.
 ## What remains
 
 A directory that is rolled back while no quorum exists is trusted after 3 s, since no member can tell. etcd may then
-forget its latest records, which the managers restore from the running servers (configuration-store.md). Two empty
+forget its latest records, which the managers restore from the servers' memory or disks (configuration-store.md). Two empty
 members wait for the operator.

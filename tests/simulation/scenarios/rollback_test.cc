@@ -115,6 +115,7 @@ TEST(Rollback, ServersJoinARestoredClusterAndRefuseTheOneThatItReplaced) {
   EXPECT_EQ(count_replicas_after_restart({{kMapKey, encode_record(ClusterMap{})}}), 3);
   EXPECT_NE(cluster.get_manager(0).node.get_map().cluster_id, replaced_cluster);
   EXPECT_EQ(count_replicas_after_restart(snapshot), 0);
+  network.release_all_sockets();
 }
 
 }  // namespace
