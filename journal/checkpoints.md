@@ -49,5 +49,6 @@ been found; page faults on the receive blocks that queued entries pin are one ca
 - The final checkpoint first recognized a worker's connection by the client id in its frames. Forwarded entries carry that
   id too, so it closed the chain links and never finished. It now asks who opened the connection.
 - The simulator found that a catalog response could reach a coordinator whose attempt had already failed.
-- The cut checker first required of `atomicity = "range"` that no push follows the recorded step. The live cluster does not
-  provide that: if a dead worker's push never arrived but a later pipelined one did, its successor resumes before both.
+- The cut checker first required of `atomicity = "range"` that no push follows the recorded step. The live cluster did not
+  provide that: if a dead worker's push never arrived but a later pipelined one did, its successor resumed before both.
+  Recovery now skips to the last push applied on arrival, and the checker is strict again.
