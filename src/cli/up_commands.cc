@@ -39,6 +39,7 @@ LocalCluster start_cluster(const UpArguments& arguments) {
 void save_and_stop(LocalCluster& cluster, const std::string& output_directory = "") {
   if (const auto directory = cluster.save_model(output_directory)) fmt::print("Saved {}\n", directory->native());
   cluster.stop();
+  if (const auto outcome = cluster.describe_unsaved_model()) fmt::print(stderr, "chainps: {}\n", *outcome);
 }
 
 /// The nodes may end with this process, so it does not exit before the model is saved or discarded.
@@ -129,7 +130,11 @@ void add_up_commands(CLI::App& app) {
         "--stop-with-parent", [] { prctl(PR_SET_PDEATHSIG, SIGTERM); },
         "Stop the cluster when the thread that started this command exits")
       ->excludes("--detach");
-  up.callback([arguments] { run_up(*arguments); });
+  up.callback([arguments, &up] {
+    if (up.count("--durability") == 0)
+      arguments->options.durability = LocalModel(arguments->data_directory).get_durability();
+    run_up(*arguments);
+  });
   add_down_command(app);
 }
 

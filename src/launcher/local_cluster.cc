@@ -27,6 +27,13 @@ LocalNode& get_recorded_node(ClusterRecord& record, std::string_view name) {
   return *node;
 }
 
+/// The owner of a cluster whose nodes have all been killed has nothing left to save, but still holds their ports.
+void kill_orphaned_owner(const ClusterRecord& record) {
+  if (!record.options.is_owner_dedicated || std::ranges::any_of(record.nodes, is_running, &LocalNode::process)) return;
+  send_signal(record.owner, SIGKILL);
+  wait_for_exit(record.owner);
+}
+
 /// Refuses a directory in which a new cluster would overwrite a live cluster's files or the user's own.
 void check_unused(const fs::path& data_directory) {
   if (const auto record = ClusterRecord::read(data_directory)) {
@@ -85,13 +92,14 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
                                             .replica_count = options.replica_count}));
   std::ignore = find_etcd_executable();  // Fails before any file is written.
   LocalCluster cluster(data_directory);
-  const bool is_resumed = options.restore_directory.empty() && cluster.try_resume_nodes(options);
+  const bool is_resumed = cluster.try_resume_nodes(options);
   const std::optional<CheckpointDirectory> checkpoint = is_resumed ? std::nullopt : cluster.start_nodes(options);
   cluster.is_owner_ = true;
   const ClusterFile cluster_file = ClusterFile::read(cluster.get_cluster_file_path());
   wait_until_serving(cluster_file, cluster.list_nodes());
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
-  if (!options.is_temporary && !is_resumed) LocalModel(cluster.data_directory_).mark_serving(checkpoint);
+  if (!options.is_temporary && !is_resumed)
+    LocalModel(cluster.data_directory_).mark_serving(checkpoint, options.durability);
   if (checkpoint) finish_restore(cluster_file, kCheckpointTimeout);
   cluster.is_owner_ = !options.is_detached;
   return cluster;
@@ -100,9 +108,14 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
 bool LocalCluster::try_resume_nodes(const LocalClusterOptions& options) {
   if (!exists(data_directory_)) return false;
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  check_unused(data_directory_);
   ClusterRecord record = read_record(data_directory_);
+  kill_orphaned_owner(record);
+  check_unused(data_directory_);
   if (!is_resumable(data_directory_, record)) return false;
+  if (!options.restore_directory.empty()) {
+    CheckpointDirectory(options.restore_directory).verify_ranges();  // Before the servers' files are deleted.
+    return false;
+  }
   // The nodes' commands hold absolute paths.
   const fs::path original_directory = record.nodes.front().spec.log_file.parent_path().parent_path();
   if (std::error_code error; !fs::equivalent(original_directory, data_directory_, error)) {
@@ -202,21 +215,40 @@ LocalNode LocalCluster::add_server(bool is_spare) {
 
 std::optional<fs::path> LocalCluster::save_model(const fs::path& output_directory) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  const std::vector<LocalNode> nodes = list_nodes();
+  ClusterRecord record = read_record(data_directory_);
   const auto is_running_server = [](const LocalNode& node) {
     return node.role == NodeRole::kServer && is_running(node.process);
   };
   LocalModel model(data_directory_);
-  if (!model.is_serving() || std::ranges::none_of(nodes, is_running_server)) return std::nullopt;
-  for (const LocalNode& node : nodes) send_signal(node.process, SIGCONT);
+  if (!model.is_serving() || std::ranges::none_of(record.nodes, is_running_server)) return std::nullopt;
   try {
+    restart_required_nodes(record);
     return model.save_model(output_directory);
   } catch (const Error& error) {
+    if (error.get_code() == StatusCode::kDataLoss) return std::nullopt;
     throw_error(error.get_code(),
                 "the final checkpoint failed, so the cluster keeps running: {}. Try again, or pass "
                 "--output or --discard to 'chainps down'",
                 error.what());
   }
+}
+
+void LocalCluster::restart_required_nodes(ClusterRecord& record) const {
+  for (LocalNode& node : record.nodes) {
+    if (is_running(node.process)) {
+      send_signal(node.process, SIGCONT);
+    } else if (node.role != NodeRole::kServer || record.options.durability == Durability::kDisk) {
+      spawn_node(node, !is_owner_);
+      record.write(data_directory_);
+    }
+  }
+}
+
+std::optional<std::string> LocalCluster::describe_unsaved_model() const {
+  const LocalModel model(data_directory_);
+  if (!model.is_serving()) return std::nullopt;
+  if (!is_resumable(data_directory_, read_record(data_directory_))) return model.describe_loss();
+  return "no server ran to take a final checkpoint; the next 'chainps up' recovers the model from their files";
 }
 
 void LocalCluster::discard_model() {

@@ -45,8 +45,11 @@ class LocalCluster {
   LocalNode add_server(bool is_spare);
 
   /// Takes the final checkpoint, from which the next start continues, and returns its directory. Workers are no longer
-  /// served afterwards. Does nothing if the cluster is temporary, is already saved or has no running server.
+  /// served afterwards. Does nothing if the cluster is temporary, is already saved, has no running server or has lost a
+  /// range.
   std::optional<std::filesystem::path> save_model(const std::filesystem::path& output_directory = {});
+  /// After stop(), says what became of a model that has no final checkpoint.
+  [[nodiscard]] std::optional<std::string> describe_unsaved_model() const;
   /// Makes the next start begin with an empty model, unless the final checkpoint has been taken.
   void discard_model();
   /// Ends every process, paused ones included, and returns when all have exited.
@@ -55,10 +58,13 @@ class LocalCluster {
  private:
   explicit LocalCluster(const std::filesystem::path& data_directory);
 
-  /// Restarts the nodes of a resumable cluster, with the options that they had. Returns false if there is none.
+  /// Restarts the nodes of a resumable cluster, with the options that they had. Returns false if there is none, or if a
+  /// checkpoint is to replace it.
   bool try_resume_nodes(const LocalClusterOptions& options);
   /// Returns the checkpoint that the nodes wait for.
   std::optional<CheckpointDirectory> start_nodes(const LocalClusterOptions& options);
+  /// Resumes paused nodes, and restarts the dead ones that a checkpoint may need.
+  void restart_required_nodes(ClusterRecord& record) const;
 
   std::filesystem::path data_directory_;
   std::unique_ptr<NodePlanner> planner_;  // Null once moved from.

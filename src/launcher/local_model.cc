@@ -16,7 +16,7 @@ constexpr const char* kModelFileName = "model.json";
 NLOHMANN_JSON_SERIALIZE_ENUM(ModelState, {{ModelState::kLost, "lost"},
                                           {ModelState::kServing, "serving"},
                                           {ModelState::kSaved, "saved"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ModelRecord, format_version, state, checkpoint, start_unix_time_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ModelRecord, format_version, state, checkpoint, start_unix_time_s, durability)
 
 LocalModel::LocalModel(std::filesystem::path data_directory) : data_directory_(std::move(data_directory)) {
   const std::filesystem::path path = data_directory_ / kModelFileName;
@@ -34,7 +34,8 @@ void LocalModel::write_record(ModelRecord record) {
 }
 
 std::optional<CheckpointDirectory> LocalModel::select_checkpoint(const LocalClusterOptions& options) {
-  if (is_serving()) write_record({ModelState::kLost, record_.checkpoint, record_.start_unix_time_s});
+  if (is_serving())
+    write_record({ModelState::kLost, record_.checkpoint, record_.start_unix_time_s, record_.durability});
   if (!options.restore_directory.empty()) return CheckpointDirectory(options.restore_directory);
   if (options.is_temporary) return std::nullopt;
   if (record_.state == ModelState::kLost) throw Error(StatusCode::kDataLoss, describe_loss());
@@ -42,8 +43,9 @@ std::optional<CheckpointDirectory> LocalModel::select_checkpoint(const LocalClus
   return std::nullopt;
 }
 
-void LocalModel::mark_serving(const std::optional<CheckpointDirectory>& restored_checkpoint) {
-  write_record({ModelState::kServing, restored_checkpoint ? restored_checkpoint->get_path() : "", get_unix_time_s()});
+void LocalModel::mark_serving(const std::optional<CheckpointDirectory>& restored_checkpoint, Durability durability) {
+  write_record({ModelState::kServing, restored_checkpoint ? restored_checkpoint->get_path() : "", get_unix_time_s(),
+                durability});
 }
 
 std::filesystem::path LocalModel::save_model(const std::filesystem::path& output_directory) {
@@ -54,7 +56,7 @@ std::filesystem::path LocalModel::save_model(const std::filesystem::path& output
                                : std::filesystem::absolute(output_directory);
   std::filesystem::path directory = data_directory_ / checkpoint;
   save_checkpoint(cluster, directory, CheckpointKind::kFinal);
-  write_record({ModelState::kSaved, checkpoint});
+  write_record({.state = ModelState::kSaved, .checkpoint = checkpoint, .durability = record_.durability});
   return directory;
 }
 

@@ -15,6 +15,7 @@ struct ModelRecord {
   ModelState state = ModelState::kNone;
   std::string checkpoint;  // kSaved: the final one. Otherwise the one that the cluster started from, if any.
   int64_t start_unix_time_s = 0;
+  Durability durability = Durability::kMemory;
   int format_version = 1;
 };
 
@@ -28,7 +29,8 @@ class LocalModel {
   /// the final checkpoint of the previous cluster. Throws kDataLoss if that cluster stopped without one.
   std::optional<CheckpointDirectory> select_checkpoint(const LocalClusterOptions& options);
   /// Call it before the cluster can acknowledge a push.
-  void mark_serving(const std::optional<CheckpointDirectory>& restored_checkpoint);
+  void mark_serving(const std::optional<CheckpointDirectory>& restored_checkpoint, Durability durability);
+  [[nodiscard]] Durability get_durability() const { return record_.durability; }
   [[nodiscard]] bool is_serving() const { return record_.state == ModelState::kServing; }
   /// Takes the final checkpoint; an empty `output_directory` selects an automatic one. Returns the directory.
   std::filesystem::path save_model(const std::filesystem::path& output_directory);
@@ -36,11 +38,12 @@ class LocalModel {
   void remove_old_checkpoints() const;
   /// Lets the next cluster start empty, unless the model is saved. Checkpoints remain.
   void discard_model() const;
+  /// Says what is lost without a final checkpoint, and how to continue.
+  [[nodiscard]] std::string describe_loss() const;
 
  private:
   void write_record(ModelRecord record);
   [[nodiscard]] std::optional<CheckpointDirectory> find_latest_checkpoint() const;
-  [[nodiscard]] std::string describe_loss() const;
   /// Newest first.
   [[nodiscard]] std::vector<std::filesystem::path> list_automatic_checkpoints() const;
 

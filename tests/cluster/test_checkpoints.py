@@ -21,6 +21,12 @@ def train_briefly(cluster):
     return check_counts(cluster)
 
 
+def kill_nodes(cluster, names):
+    remaining_count = len(list_pids(cluster.data_directory)) - len(names)
+    cluster.control_nodes("kill", *names)
+    wait_until(lambda: len(list_pids(cluster.data_directory)) == remaining_count)
+
+
 def list_automatic_checkpoints(cluster):
     return sorted(path.parent for path in cluster.data_directory.glob("checkpoints/auto-*/manifest.chainps"))
 
@@ -62,6 +68,27 @@ def test_down_under_load_keeps_every_acknowledged_push(cluster):
         cluster.start()
         assert (check_counts(cluster) >= steps).all()
     assert len(list_automatic_checkpoints(cluster)) == 2
+
+
+@pytest.mark.parametrize(("role", "durability"), [("manager", "memory"), ("etcd", "memory"), ("server", "disk")])
+def test_down_restarts_the_nodes_that_the_checkpoint_needs(cluster, role, durability):
+    cluster.start("--durability", durability, servers=4)
+    steps = train_briefly(cluster)
+    kill_nodes(cluster, [f"{role}-{index}" for index in range(3)])
+    cluster.stop()
+    assert not list_pids(cluster.data_directory)
+    assert list_automatic_checkpoints(cluster)
+    cluster.start()
+    assert (check_counts(cluster) == steps).all()
+
+
+def test_down_after_a_lost_range_stops_the_cluster_and_reports_the_loss(cluster):
+    cluster.start(spares=1)
+    cluster.control_nodes("pause", "server-0", "server-1", "server-2")
+    kill_nodes(cluster, ["server-0", "server-1", "server-2"])
+    assert "model is lost" in run_chainps("down", "--data-dir", cluster.data_directory).stderr
+    assert not list_pids(cluster.data_directory)
+    assert "model is lost" in run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
 
 
 def test_interrupt_of_up_saves_the_model(cluster):
@@ -166,3 +193,16 @@ def test_damaged_file_is_named_and_nothing_is_served(cluster, tmp_path, pattern,
     assert not list_pids(cluster.data_directory)
     assert str(path) in get_error("export", checkpoint, "--output", tmp_path / "export")
     assert not list(tmp_path.glob("export/*"))
+
+
+@pytest.mark.parametrize("pattern", ["manifest.chainps", "range-*"])
+def test_failed_restore_keeps_the_files_of_a_crashed_cluster(cluster, tmp_path, pattern):
+    checkpoint = shutil.copytree(FORMAT_1_CHECKPOINT, tmp_path / "checkpoint")
+    flip_bit(max(checkpoint.glob(pattern)))
+    cluster.start("--durability", "disk")
+    steps = train_briefly(cluster)
+    kill_nodes(cluster, [f"{role}-{index}" for role in ["manager", "etcd", "server"] for index in range(3)])
+    error = get_error("up", "--detach", "--data-dir", cluster.data_directory, "--restore", checkpoint)
+    assert str(checkpoint) in error
+    cluster.start()
+    assert (check_counts(cluster) == steps).all()

@@ -73,7 +73,7 @@ def test_clean_stop_replaces_the_files_with_a_checkpoint(cluster):
     row_count = count_rows(cluster.get_status())
     cluster.stop()
     assert not (cluster.data_directory / "servers").exists()
-    cluster.start("--durability", "disk")
+    cluster.start()  # Keeps the durability.
     kill_all_processes(cluster)
     cluster.start()
     cluster.wait_for_status(lambda status: count_rows(status) == row_count)
