@@ -8,20 +8,18 @@
 namespace chainps {
 namespace {
 
-constexpr size_t kMaxChunkBytes = 32 * kKiB;
+size_t count_streams(const ClusterMap& map, ServerId joiner) {
+  return std::ranges::count_if(map.ranges, [&](const RangeConfig& range) { return range.has_joiner(joiner); });
+}
 
 }  // namespace
 
 CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, const RangeLog& log, ServerId joiner)
-    : messages_{config.id, config.epoch},
+    : transport_(server.transport),
+      messages_{config.id, config.epoch},
       log_(log),
-      link_(server.acquire_link(config, joiner, LinkDirection::kDownstream)) {
-  const auto stream_count = static_cast<size_t>(
-      std::ranges::count_if(server.map.ranges, [&](const RangeConfig& range) { return range.has_joiner(joiner); }));
-  const size_t window_bytes = server.limits.copy_window_bytes / stream_count + 1;
-  chunk_bytes_ = std::min(window_bytes, kMaxChunkBytes);
-  window_chunk_count_ = window_bytes / chunk_bytes_;
-}
+      link_(server.acquire_link(config, joiner, LinkDirection::kDownstream)),
+      window_(server.limits.copy_window_bytes / count_streams(server.map, joiner)) {}
 
 void CopyStream::advance_stream() {
   if (is_broken_ || !link_->is_open()) return;
@@ -49,30 +47,33 @@ void CopyStream::send_rows() {
   const uint64_t created_bytes = log_.get_state().tables.get_created_bytes();
   while (compensated_bytes_ < created_bytes) {
     record_probe("row_created_during_copy");
-    const size_t byte_count = send_chunk(std::min(chunk_bytes_, created_bytes - compensated_bytes_));
+    const size_t byte_count = send_chunk(std::min(window_.get_chunk_bytes(), created_bytes - compensated_bytes_),
+                                         window_.get_sent_chunk_number());
     compensated_bytes_ = byte_count == 0 ? created_bytes : compensated_bytes_ + byte_count;
   }
-  while (sent_chunk_number_ - echoed_chunk_number_ < window_chunk_count_) {
-    ++sent_chunk_number_;
-    if (send_chunk(chunk_bytes_) > 0) continue;
-    --sent_chunk_number_;
-    is_ended_ = true;
-    link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
-    return;
+  while (!window_.is_full()) {
+    if (send_chunk(window_.get_chunk_bytes(), window_.get_sent_chunk_number() + 1) == 0) {
+      is_ended_ = true;
+      link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
+      return;
+    }
+    window_.record_chunk(transport_.get_time());
   }
 }
 
-size_t CopyStream::send_chunk(size_t byte_limit) {
+size_t CopyStream::send_chunk(size_t byte_limit, uint64_t chunk_number) {
   const auto chunk = scan_.take_chunk(log_.get_state().tables, byte_limit);
   if (!chunk) return 0;
-  link_->send_frame(build_chunk_message(messages_, *chunk, sent_chunk_number_));
+  link_->send_frame(build_chunk_message(messages_, *chunk, chunk_number));
   return chunk->get_byte_count();
 }
 
 void CopyStream::handle_echo(const Buffer& echo) {
   const auto& header = get_header<ChainHeader>(echo);
   echoed_index_ = std::clamp(header.index, echoed_index_, sent_index_);
-  echoed_chunk_number_ = decode_value<uint64_t>(get_chain_body(echo).get_bytes()).value_or(echoed_chunk_number_);
+  if (const auto chunk_number = decode_value<uint64_t>(get_chain_body(echo).get_bytes())) {
+    window_.record_echo(*chunk_number, transport_.get_time());
+  }
   is_joiner_full_ = header.is_memory_full != 0;
 }
 

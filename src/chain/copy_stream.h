@@ -1,5 +1,6 @@
 #pragma once
 
+#include "chain/copy_window.h"
 #include "chain/role.h"
 #include "range/row_scan.h"
 
@@ -28,13 +29,13 @@ class CopyStream {
   void send_entries();
   void send_rows();
   /// Returns the record bytes sent, or 0 if the joiner has every row.
-  size_t send_chunk(size_t byte_limit);
+  size_t send_chunk(size_t byte_limit, uint64_t chunk_number);
 
+  Transport& transport_;
   RangeEpoch messages_;
   const RangeLog& log_;
   std::shared_ptr<Link> link_;
-  size_t chunk_bytes_;
-  uint64_t window_chunk_count_;
+  CopyWindow window_;
 
   bool is_started_ = false;
   bool is_ended_ = false;
@@ -46,8 +47,6 @@ class CopyStream {
   LogIndex announced_applied_index_ = 0;
 
   RowScan scan_;
-  uint64_t sent_chunk_number_ = 0;
-  uint64_t echoed_chunk_number_ = 0;
   uint64_t compensated_bytes_ = 0;  // Follows TableSet::get_created_bytes().
 };
 

@@ -1,0 +1,56 @@
+#include "chain/copy_window.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/units.h"
+
+namespace chainps {
+namespace {
+
+struct CopyOutcome {
+  Duration duration{};
+  Duration max_queueing_delay{};
+};
+
+/// Copies 64 MiB over a link that sends `bytes_per_us`, and echoes each chunk `round_trip` after it has been sent.
+CopyOutcome simulate_copy(int64_t bytes_per_us, Duration round_trip) {
+  CopyWindow window(3 * kMiB);
+  CopyOutcome outcome;
+  std::deque<TimePoint> echo_times;
+  TimePoint now;
+  TimePoint link_idle_time;
+  for (size_t sent_bytes = 0, echo_count = 0; sent_bytes < 64 * kMiB; echo_times.pop_front()) {
+    while (!window.is_full()) {
+      const auto chunk_bytes = static_cast<int64_t>(window.get_chunk_bytes());
+      link_idle_time = std::max(link_idle_time, now) + chunk_bytes * Duration(1us) / bytes_per_us;
+      outcome.max_queueing_delay = std::max(outcome.max_queueing_delay, link_idle_time - now);
+      echo_times.push_back(link_idle_time + round_trip);
+      sent_bytes += chunk_bytes;
+      window.record_chunk(now);
+    }
+    now = echo_times.front();
+    window.record_echo(++echo_count, now);
+  }
+  outcome.duration = link_idle_time.time_since_epoch();
+  return outcome;
+}
+
+TEST(CopyWindow, FillsLinksOfAnySpeedWithoutALongQueue) {
+  for (const int64_t bytes_per_us : {12, 25, 125, 1250}) {
+    SCOPED_TRACE(bytes_per_us);
+    const CopyOutcome outcome = simulate_copy(bytes_per_us, 2ms);
+    EXPECT_LT(outcome.max_queueing_delay, 40ms);
+    EXPECT_LT(outcome.duration, 64 * kMiB / bytes_per_us * 1us + 20ms);
+  }
+}
+
+TEST(CopyWindow, GrowsToItsMaximumOnALongRoundTrip) {
+  const CopyOutcome outcome = simulate_copy(1250, 100ms);
+  EXPECT_GT(outcome.duration, 2100ms);
+  EXPECT_LT(outcome.duration, 2700ms);
+}
+
+}  // namespace
+}  // namespace chainps
