@@ -62,7 +62,10 @@ def test_up_continues_after_every_process_was_killed(cluster, is_etcd_wiped):
         kill_all_processes(cluster)
         cluster.stop()  # Must not delete what the next start needs.
         if is_etcd_wiped:
-            shutil.rmtree(cluster.data_directory / "etcd")
+            member_directories = list(cluster.data_directory.glob("etcd/**/member"))
+            assert len(member_directories) == 3
+            for member_directory in member_directories:
+                shutil.rmtree(member_directory)
         cluster.start()
     assert cluster.get_status()["cluster_id"] == cluster_id
 
