@@ -129,7 +129,8 @@ void add_manager_command(CLI::App& app) {
                      "Address to listen on (default: derived from its address in the cluster file)");
   command.add_option("--metrics-port", options->metrics_port, "Port of /metrics (default: its own port plus 1)")
       ->type_name("PORT");
-  const CLI::Option* no_etcd = command.add_flag("--no-etcd", "Leave the etcd member to a separate 'chainps etcd'");
+  const CLI::Option* no_etcd =
+      command.add_flag("--no-etcd")->description("Leave the etcd member to a separate 'chainps etcd'");
   command.callback([=] { run_manager(*arguments, *options, no_etcd->empty()); });
 }
 
