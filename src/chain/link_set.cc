@@ -6,6 +6,8 @@
 
 namespace chainps {
 namespace {
+constexpr Duration kThroughputTimeConstant = 2s;
+
 bool is_acquired(const std::shared_ptr<Link>& link) { return link.use_count() > 1; }
 }  // namespace
 
@@ -59,6 +61,7 @@ void LinkSet::handle_open(ConnectionId connection) {
 void LinkSet::handle_frame(ConnectionId connection, Buffer frame) {
   Link& link = *connections_.at(connection);
   link.last_frame_time_ = transport_.get_time();
+  link.recent_bytes_ += frame.size();
   const auto ping = decode_message<LinkPing>(frame);
   if (!ping) {
     observer_.handle_link_frame(link, std::move(frame));
@@ -83,7 +86,9 @@ void LinkSet::broadcast_frame(const Buffer& frame) {
 
 void LinkSet::handle_tick(Duration pause) {
   const TimePoint now = transport_.get_time();
+  const Duration elapsed = std::min(now - std::exchange(tick_time_, now), kThroughputTimeConstant);
   for (const auto& [key, link] : links_) {
+    link->recent_bytes_ -= link->recent_bytes_ * (elapsed / 1us) / (kThroughputTimeConstant / 1us);
     if (!is_acquired(link)) {
       if (key.direction == LinkDirection::kDownstream) disconnect_link(*link);
       continue;
@@ -107,7 +112,8 @@ std::vector<LinkReport> LinkSet::build_reports() const {
   for (const auto& [key, link] : links_) {
     if (!is_acquired(link)) continue;
     const Duration lag = std::max(link->round_trip_, now - link->unanswered_ping_time_.value_or(now));
-    reports.push_back({key.peer, now - link->last_frame_time_, lag});
+    reports.push_back(
+        {key.peer, now - link->last_frame_time_, lag, link->recent_bytes_ / (kThroughputTimeConstant / 1s)});
   }
   return reports;
 }

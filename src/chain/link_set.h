@@ -24,7 +24,9 @@ class Link {
   [[nodiscard]] size_t get_queued_bytes() const { return transport_.get_queued_bytes(connection_); }
   /// Drops `frame` unless the link is open.
   void send_frame(Buffer frame) {
-    if (is_open_) transport_.send_frame(connection_, std::move(frame));
+    if (!is_open_) return;
+    recent_bytes_ += frame.size();
+    transport_.send_frame(connection_, std::move(frame));
   }
 
  private:
@@ -38,6 +40,7 @@ class Link {
   TimePoint last_frame_time_;
   std::optional<TimePoint> unanswered_ping_time_;
   Duration round_trip_{};
+  uint64_t recent_bytes_ = 0;  // Sent and received. Decays exponentially.
 };
 
 class LinkObserver {
@@ -89,6 +92,7 @@ class LinkSet final : public ConnectionHandler {
   ServerId server_;
   uint32_t thread_index_;
   uint64_t last_generation_ = 0;
+  TimePoint tick_time_;
   std::map<Key, std::shared_ptr<Link>> links_;
   boost::unordered_flat_map<ConnectionId, Link*> connections_;
 };

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/log.h"
+#include "base/units.h"
 
 namespace chainps {
 namespace {
@@ -11,8 +13,18 @@ namespace {
 /// The time constant of LinkHealth::smoothed_lag. One stall of under two seconds does not make a link slow.
 constexpr Duration kLagTimeConstant = 4s;
 constexpr Duration kLinkFaultRetention = 15s;
+/// A lower throughput does not explain any lag.
+constexpr uint64_t kMinSaturatedBytesPerSecond = 4 * kMiB;
 
 Duration get_lag_limit(Duration failure_timeout) { return failure_timeout * 2 / 5; }
+
+bool is_fast(const LinkHealth& health, Duration lag_limit) { return health.smoothed_lag < lag_limit / 8; }
+
+/// Under overload, all requests queue at the slowest link, however small its deficit, and an eviction only moves the
+/// queue. A faulty link differs in that it also loses throughput.
+bool is_saturated(const LinkHealth& health) {
+  return health.bytes_per_second >= std::max(kMinSaturatedBytesPerSecond, health.baseline_bytes_per_second / 2);
+}
 
 /// One direction of a link, as `reporter` sees it.
 struct Link {
@@ -76,7 +88,7 @@ bool can_replace_slow_server(const ClusterMap& map, std::vector<Link> links, con
                              Duration lag_limit) {
   std::erase_if(links, [&](const Link& link) { return link.has_end(server); });
   const size_t fast_count =
-      std::ranges::count_if(links, [&](const Link& link) { return link.health.smoothed_lag < lag_limit / 8; });
+      std::ranges::count_if(links, [&](const Link& link) { return is_fast(link.health, lag_limit); });
   const auto is_replicated = [&](const RangeConfig& range) { return range.members.size() == map.replica_count; };
   return 2 * fast_count > links.size() && std::ranges::all_of(map.ranges, is_replicated) &&
          std::ranges::count_if(map.servers, &ServerRecord::is_available) > map.replica_count;
@@ -86,7 +98,11 @@ void merge_link_reports(ServerView& server, TimePoint now) {
   for (const ThreadView& thread : server.threads) {
     for (const LinkReport& report : thread.heartbeat.links) {
       LinkHealth& health = server.links[report.peer];
-      if (health.update_time != now) health = {.smoothed_lag = health.smoothed_lag, .update_time = now};
+      if (std::exchange(health.update_time, now) != now) {
+        health.silence = health.lag = {};
+        health.bytes_per_second = 0;
+      }
+      health.bytes_per_second += report.bytes_per_second;
       health.silence = std::max(health.silence, report.silence);
       health.lag = std::max(health.lag, report.lag);
     }
@@ -103,6 +119,7 @@ void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoin
     for (auto& [peer_id, health] : server.links) {
       health.smoothed_lag +=
           (std::min(health.lag, failure_timeout) - health.smoothed_lag) / (kLagTimeConstant / kHeartbeatInterval);
+      if (is_fast(health, get_lag_limit(failure_timeout))) health.baseline_bytes_per_second = health.bytes_per_second;
       if (std::max(health.silence, health.lag) < get_lag_limit(failure_timeout)) continue;
       server.link_fault_times[peer_id] = now;
       if (const auto peer = servers.find(peer_id); peer != servers.end()) peer->second.link_fault_times[id] = now;
@@ -129,7 +146,9 @@ std::optional<ServerFailure> find_link_failure(const ClusterMap& map, const Serv
     return make_failure(*link, "broken");
 
   const Duration lag_limit = get_lag_limit(failure_timeout);
-  const auto is_slow = [&](const LinkHealth& health) { return std::min(health.smoothed_lag, health.lag) >= lag_limit; };
+  const auto is_slow = [&](const LinkHealth& health) {
+    return std::min(health.smoothed_lag, health.lag) >= lag_limit && !is_saturated(health);
+  };
   const auto link = find_witnessed_fault(map, links, is_slow, is_slow);
   if (link && can_replace_slow_server(map, links, link->peer, lag_limit))
     return make_failure(*link, "persistently slow");

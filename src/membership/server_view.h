@@ -16,6 +16,8 @@ struct LinkHealth {
   Duration silence{};
   Duration lag{};
   Duration smoothed_lag{};
+  uint64_t bytes_per_second = 0;           // The sum over the threads.
+  uint64_t baseline_bytes_per_second = 0;  // When the link last had no lag.
   TimePoint update_time;
 };
 

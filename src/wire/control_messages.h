@@ -90,8 +90,9 @@ struct ReplicaReport {
 /// The health of the link to one chain neighbour. Time in which the reporter itself was paused does not count.
 struct LinkReport {
   ServerId peer{};
-  Duration silence{};  // Since the last frame from the peer, or since the link was first needed.
-  Duration lag{};      // The latest ping's round trip, or the age of the unanswered ping if that is greater.
+  Duration silence{};             // Since the last frame from the peer, or since the link was first needed.
+  Duration lag{};                 // The latest ping's round trip, or the age of the unanswered ping if that is greater.
+  uint64_t bytes_per_second = 0;  // Sent and received, smoothed over about two seconds.
 };
 
 inline constexpr Duration kHeartbeatInterval = 50ms;

@@ -43,7 +43,8 @@ class FailureDetectorTest : public testing::Test {
     for (const uint64_t peer : list_neighbours(server)) {
       const Duration silence = get_cut_duration(peer, server);
       const Duration delay = slow.contains(server) || slow.contains(peer) ? 400ms : 1ms;
-      heartbeat.links.push_back({ServerId{peer}, silence, std::max({silence, get_cut_duration(server, peer), delay})});
+      heartbeat.links.push_back(
+          {ServerId{peer}, silence, std::max({silence, get_cut_duration(server, peer), delay}), link_bytes_per_second});
     }
     return heartbeat;
   }
@@ -68,6 +69,7 @@ class FailureDetectorTest : public testing::Test {
   FailureDetector detector{500ms, now};
   Numbers unheard;
   Numbers slow;
+  uint64_t link_bytes_per_second = 0;
   std::map<std::pair<uint64_t, uint64_t>, TimePoint> cut_times;
   std::vector<ServerId> peer_suspects;
 };
@@ -139,6 +141,15 @@ TEST_F(FailureDetectorTest, EvictsAPersistentlySlowServer) {
   slow = {4};
   EXPECT_THAT(run_for(2s), IsEmpty());
   EXPECT_THAT(run_for(2s), ElementsAre(4));
+}
+
+TEST_F(FailureDetectorTest, KeepsALaggingServerUntilItsThroughputHalves) {
+  link_bytes_per_second = 100'000'000;
+  EXPECT_THAT(run_for(1s), IsEmpty());
+  slow = {4};
+  EXPECT_THAT(run_for(20s), IsEmpty());
+  link_bytes_per_second = 40'000'000;
+  EXPECT_THAT(run_for(50ms), ElementsAre(4));
 }
 
 TEST_F(FailureDetectorTest, EvictsASlowJoinerUnlessARangeIsUnderRepair) {
