@@ -1,6 +1,7 @@
 #include "checkpoint/coordinator.h"
 
-#include "base/containers.h"
+#include <set>
+
 #include "base/log.h"
 
 namespace chainps {
@@ -27,6 +28,23 @@ std::vector<Peer> assign_ranges(const ClusterMap& map, CheckpointId id, const Ch
     }
   }
   return peers;
+}
+
+/// Adds the replicas' tables to those of the catalog, which may have lost some in a rollback of etcd.
+std::vector<TableRecord> list_saved_tables(std::vector<TableRecord> tables, std::span<const Peer> peers) {
+  // A drop releases the name last, so the catalog may still list a table that has lost some of its rows.
+  std::set<TableId> dropped_ids;
+  for (const Peer& peer : peers)
+    dropped_ids.insert(peer.response.dropped_tables.begin(), peer.response.dropped_tables.end());
+  std::erase_if(tables, [&](const TableRecord& table) { return dropped_ids.contains(table.id); });
+  std::set<std::string> names;
+  for (const TableRecord& table : tables) names.insert(table.spec.name);
+  for (const Peer& peer : peers) {
+    for (const TableRecord& table : peer.response.tables) {
+      if (!dropped_ids.contains(table.id) && names.insert(table.spec.name).second) tables.push_back(table);
+    }
+  }
+  return tables;
 }
 
 }  // namespace
@@ -117,13 +135,12 @@ Completion CheckpointCoordinator::continue_with_phase(CheckpointPhase phase) {
 }
 
 void CheckpointCoordinator::publish_manifest(const TableResponse& catalog) {
-  if (!catalog.status.is_ok()) return finish_attempt(catalog.status);
-  manifest_.tables = catalog.tables;
+  for (const Status& status : {catalog.status, participants_->get_status()}) {
+    if (!status.is_ok()) return finish_attempt(status);
+  }
+  manifest_.tables = list_saved_tables(catalog.tables, participants_->get_peers());
   manifest_.ranges.resize(initial_map_.ranges.size());
   for (const Peer& peer : participants_->get_peers()) {
-    // A drop releases the name last, so the catalog may still list a table that has lost some of its rows.
-    std::erase_if(manifest_.tables,
-                  [&](const auto& table) { return contains_value(peer.response.dropped_tables, table.id); });
     for (size_t index = 0; index < peer.request.ranges.size(); ++index) {
       const size_t range_index = initial_map_.find_range_index(peer.request.ranges[index].arc.first);
       manifest_.ranges[range_index].push_back(peer.response.files.at(index));

@@ -42,6 +42,7 @@ struct CheckpointResponse {
   uint64_t written_bytes = 0;
   std::vector<WorkerCommit> commits;    // kStop
   std::vector<RangeFile> files;         // kSync
+  std::vector<TableRecord> tables;      // kSync
   std::vector<TableId> dropped_tables;  // kSync
 };
 

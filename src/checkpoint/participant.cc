@@ -1,6 +1,7 @@
 #include "checkpoint/participant.h"
 
 #include <numeric>
+#include <set>
 
 #include "base/log.h"
 
@@ -94,11 +95,16 @@ CheckpointResponse Participant::answer_request(CheckpointRequest request) {
 void Participant::add_results(CheckpointResponse& response) const {
   if (request_.phase == CheckpointPhase::kStop) response.commits = cut_.list_commits();
   if (request_.phase != CheckpointPhase::kSync) return;
+  std::set<TableId> table_ids;
   for (const auto& writer : writers_) {
     RangeFile& file = response.files.emplace_back(describe_file(response.files.size()));
     file.byte_count = writer->get_records().get_byte_count();
     file.checksum = writer->get_records().get_checksum();
-    std::ranges::copy(writer->get_dropped_tables(), std::back_inserter(response.dropped_tables));
+    const RangeSnapshot& snapshot = writer->get_final_snapshot();
+    for (const TableRecord& table : snapshot.tables) {
+      if (table_ids.insert(table.id).second) response.tables.push_back(table);
+    }
+    std::ranges::copy(snapshot.dropped_tables, std::back_inserter(response.dropped_tables));
   }
 }
 

@@ -57,8 +57,7 @@ bool RangeWriter::try_sync(LogIndex barrier_index) {
   if (is_stopped_ && !is_closed_ && log_->get_applied_index() >= barrier_index) {
     is_closed_ = true;
     records_.append_frame(messages_.build_message(FrameType::kCheckpointStop, barrier_index));
-    const auto& dropped_tables = log_->get_state().tables.get_dropped_tables();
-    dropped_tables_.assign(dropped_tables.begin(), dropped_tables.end());
+    final_snapshot_ = log_->get_state().take_snapshot();
     detach_log();
     records_.get_file().sync_bytes([this](const Status& status) { sync_status_ = status; });
   }

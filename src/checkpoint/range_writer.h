@@ -23,7 +23,7 @@ class RangeWriter final : private LogFollower {
   /// Whether `log` is the replica being written, or the file needs no further entries. Check it before each step.
   [[nodiscard]] bool can_continue(const RangeLog* log) const { return is_closed_ || (log != nullptr && log == log_); }
   /// As of the end of the file.
-  [[nodiscard]] const std::vector<TableId>& get_dropped_tables() const { return dropped_tables_; }
+  [[nodiscard]] const RangeSnapshot& get_final_snapshot() const { return final_snapshot_; }
   [[nodiscard]] const RecordWriter& get_records() const { return records_; }
   [[nodiscard]] Status get_status() const { return sync_status_.value_or(Status{}); }
 
@@ -37,7 +37,7 @@ class RangeWriter final : private LogFollower {
   RecordWriter records_;
   RowScan scan_;
   Cut& cut_;
-  std::vector<TableId> dropped_tables_;
+  RangeSnapshot final_snapshot_;
   bool is_scanned_ = false;
   bool is_stopped_ = false;
   bool is_closed_ = false;

@@ -1,4 +1,6 @@
+#include "membership/stored_record.h"
 #include "scenarios/scenario.h"
+#include "wire/codec.h"
 
 // Simulation::finish() checks the cut of every checkpoint that was confirmed.
 namespace chainps::simulation {
@@ -46,6 +48,41 @@ TEST(Checkpoint, FailsOnAFullDiskOrACrashWithoutHarmingTrainingOrThePreviousOne)
     scenario.wait_for_repair();
     EXPECT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({})), StatusCode::kOk);
   });
+}
+
+TEST(Checkpoint, HoldsATableThatTheCatalogHasLost) {
+  run_scenario(
+      {},
+      [](Scenario& scenario) {
+        // In some seeds, no heartbeat has passed the new table to a server's registry yet.
+        VirtualStore& store = scenario.cluster.get_store();
+        VirtualStore::Records snapshot = store.records;
+        snapshot.erase(get_catalog_page_key(0));
+        store.restore_snapshot(snapshot);
+        for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+        EXPECT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({})), StatusCode::kOk);
+      },
+      30);
+}
+
+TEST(Checkpoint, FailsIfAServerAbandonsItDuringTheCatalogRequest) {
+  run_scenario(
+      {},
+      [](Scenario& scenario) {
+        const Checkpointer& checkpointer = scenario.start_checkpoint({});
+        for (uint32_t index = 0; index < Cluster::kManagerCount; ++index)
+          scenario.hold_frames(scenario.cluster.get_manager(index), checkpointer,
+                               match_frames(FrameType::kTableResponse));
+        scenario.train_for(500ms);
+        scenario.get_member(kHead).step_clock(2 * kCheckpointSilenceTimeout);
+        scenario.wait_for_delivery([](const Buffer& frame) {
+          const auto response = decode_message<CheckpointResponse>(frame);
+          return response && !response->status.is_ok();
+        });
+        scenario.network.remove_all_rules();
+        EXPECT_EQ(wait_for_checkpoint(scenario, checkpointer), StatusCode::kUnavailable);
+      },
+      30);
 }
 
 TEST(Checkpoint, ToASlowDiskDelaysNoCall) {
