@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kMinQuarantine = 1s;
 constexpr Duration kMaxQuarantine = 10min;
+/// Applies while a range lacks a replica and no other server can provide it.
+constexpr Duration kMaxDegradedQuarantine = 30s;
 /// An eviction this soon after the end of a quarantine doubles it.
 constexpr Duration kQuarantineResetPeriod = 15s;
 /// How long a silent server that the map does not list is remembered.
@@ -36,6 +38,19 @@ std::optional<ServerFailure> find_write_failure(const ServerView& server) {
     return ServerFailure{server.info.id, ServerState::kEvicted, thread.heartbeat.write_error};
   }
   return std::nullopt;
+}
+
+Duration compute_quarantine_limit(const ClusterMap& map, const ServerViews& servers) {
+  const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
+  Duration limit = kMaxQuarantine;
+  for (const RangeConfig& range : map.ranges) {
+    if (range.is_lost) continue;
+    const std::vector<ServerId> participants = range.list_participants();
+    // A range that waits for a server has nothing to lose from an unreliable one.
+    if (range.members.empty() || !std::ranges::all_of(participants, is_available)) return kMinQuarantine;
+    if (participants.size() < map.replica_count) limit = kMaxDegradedQuarantine;
+  }
+  return limit;
 }
 
 }  // namespace
@@ -101,10 +116,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     if (was_available && !server.is_available()) start_quarantine(server, now);
     if (!was_available && server.is_available()) server.admission_time = now;
   }
-  has_stalled_range_ = std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
-    const auto is_available = [&](ServerId server) { return servers_.at(server).is_available(); };
-    return !range.is_lost && (range.members.empty() || !std::ranges::all_of(range.list_participants(), is_available));
-  });
+  quarantine_limit_ = compute_quarantine_limit(map, servers_);
 }
 
 void FailureDetector::start_quarantine(ServerView& server, TimePoint now) const {
@@ -179,8 +191,7 @@ std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerVi
 }
 
 bool FailureDetector::is_candidate(const ServerView& server, TimePoint now) const {
-  // A range that waits for a server has nothing to lose from an unreliable one.
-  const Duration quarantine = has_stalled_range_ ? std::min(server.quarantine, kMinQuarantine) : server.quarantine;
+  const Duration quarantine = std::min(server.quarantine, quarantine_limit_);
   return !server.is_available() && server.is_heard_within(report_lifetime_, now) &&
          now >= server.quarantine_start + quarantine && count_suspecting_peers(server.info.id, now) < 2;
 }

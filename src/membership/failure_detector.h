@@ -54,7 +54,7 @@ class FailureDetector {
   TimePoint cut_off_time_;  // When this manager last heard fewer than half of the available servers.
   TimePoint map_time_;
   TimePoint registration_time_;  // When a map last listed a new server.
-  bool has_stalled_range_ = false;
+  Duration quarantine_limit_{};  // Lower while a range needs a server.
   ServerViews servers_;
   std::map<uint32_t, PeerSuspects> peer_suspects_;
 };

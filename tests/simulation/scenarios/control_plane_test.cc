@@ -54,6 +54,20 @@ TEST(ControlPlane, RestartedManagersReissueNothingAfterTheStoreIsRolledBackOrWip
   }
 }
 
+TEST(ControlPlane, ALongQuarantineEndsEarlyIfARangeLacksAReplica) {
+  run_scenario(
+      {.cluster = {.server_count = 4, .spare_count = 0}},
+      [](Scenario& scenario) {
+        scenario.hold_frames(scenario.get_member(kHead), scenario.get_member(kMiddle));
+        scenario.train_for(150s);  // Repeated evictions double the quarantine to 128 s.
+        scenario.network.remove_all_rules();
+        scenario.get_member(kTail).crash();
+        scenario.train_for(31s);
+        EXPECT_TRUE(scenario.cluster.is_repaired());
+      },
+      2);
+}
+
 TEST(ControlPlane, APausedOrIsolatedManagerEvictsNobody) {
   run_scenario({.checks_latency = true}, [](Scenario& scenario) {
     const MapVersion version = scenario.cluster.get_map().version;
