@@ -3,6 +3,7 @@
 #include <boost/beast/core/detail/base64.hpp>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/log.h"
 
@@ -16,6 +17,7 @@ using nlohmann::json;
 /// while most members time out, so that an etcd on a slow disk remains usable.
 constexpr Duration kMinTimeout = 300ms;
 constexpr Duration kMaxTimeout = 3s;
+constexpr Duration kEtcdRetryInterval = 20ms;
 constexpr uint32_t kSwapsPerCompaction = 32;
 
 std::string encode_base64(const std::string& bytes) {
@@ -37,15 +39,16 @@ std::string parse_range_response(const json& response) {
 
 }  // namespace
 
-EtcdClient::EtcdClient(const ClusterFile& cluster) : key_prefix_(cluster.etcd_prefix), timeout_(kMinTimeout) {
+EtcdClient::EtcdClient(const ClusterFile& cluster, Duration retry_duration)
+    : key_prefix_(cluster.etcd_prefix), retry_duration_(retry_duration), timeout_(kMinTimeout) {
   if (cluster.etcd_endpoints.empty())
     throw Error(StatusCode::kInvalidArgument, "the cluster file lists no etcd endpoint");
   for (const std::string& endpoint : cluster.etcd_endpoints) members_.emplace_back(cluster, endpoint);
 }
 
 StoreResult EtcdClient::read_record(const std::string& key) {
-  return call_any_member("/v3/kv/range", {{"key", encode_base64(key_prefix_ + key)}},
-                         [](const json& response) { return StoreResult{.value = parse_range_response(response)}; });
+  return call_with_retries("/v3/kv/range", {{"key", encode_base64(key_prefix_ + key)}},
+                           [](const json& response) { return StoreResult{.value = parse_range_response(response)}; });
 }
 
 StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::string& expected_value,
@@ -58,7 +61,7 @@ StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::stri
   request["compare"][0]["key"] = encoded_key;
   request["success"][0]["request_put"] = {{"key", encoded_key}, {"value", encode_base64(new_value)}};
   request["failure"][0]["request_range"]["key"] = encoded_key;
-  return call_any_member("/v3/kv/txn", request, [&](const json& response) -> StoreResult {
+  return call_with_retries("/v3/kv/txn", request, [&](const json& response) -> StoreResult {
     if (!response.value("succeeded", false)) {
       return {make_status(StatusCode::kConflict, "etcd record '{}' has changed", key),
               parse_range_response(response.at("responses").at(0).at("response_range"))};
@@ -76,6 +79,15 @@ void EtcdClient::compact_history() {
   if (revision.empty()) return;
   // This fails if another manager has compacted further, which is as good.
   call_any_member("/v3/kv/compaction", {{"revision", revision}}, [](const json&) { return StoreResult{}; });
+}
+
+StoreResult EtcdClient::call_with_retries(const std::string& path, const json& request, const ResponseParser& parse) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + retry_duration_;
+  while (true) {
+    StoreResult result = call_any_member(path, request, parse);
+    if (result.status.code != StatusCode::kUnavailable || std::chrono::steady_clock::now() >= deadline) return result;
+    std::this_thread::sleep_for(kEtcdRetryInterval);
+  }
 }
 
 StoreResult EtcdClient::call_any_member(const std::string& path, const json& request, const ResponseParser& parse) {

@@ -16,8 +16,9 @@ struct StoreResult {
 /// The operations of ConfigStore as blocking calls to any member of an etcd cluster. Not thread-safe.
 class EtcdClient {
  public:
-  /// Throws kInvalidArgument if the etcd settings of `cluster` are invalid.
-  explicit EtcdClient(const ClusterFile& cluster);
+  /// Throws kInvalidArgument if the etcd settings of `cluster` are invalid. A call tries every member, and
+  /// repeats that until one answers or `retry_duration` has elapsed.
+  explicit EtcdClient(const ClusterFile& cluster, Duration retry_duration = {});
 
   StoreResult read_record(const std::string& key);
   StoreResult compare_and_swap(const std::string& key, const std::string& expected_value, const std::string& new_value);
@@ -27,10 +28,12 @@ class EtcdClient {
  private:
   using ResponseParser = std::function<StoreResult(const nlohmann::json&)>;
 
+  StoreResult call_with_retries(const std::string& path, const nlohmann::json& request, const ResponseParser& parse);
   /// Tries each member once, starting with the one that answered last.
   StoreResult call_any_member(const std::string& path, const nlohmann::json& request, const ResponseParser& parse);
 
   std::string key_prefix_;
+  Duration retry_duration_;
   std::deque<EtcdConnection> members_;
   size_t member_index_ = 0;
   Duration timeout_;

@@ -38,13 +38,6 @@ void suspend_managers(const ClusterFile& cluster, EtcdClient& etcd, Duration tim
   }
 }
 
-void wait_for_etcd(EtcdClient& etcd, Duration timeout) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-  while (!etcd.read_record(kMapKey).status.is_ok() && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kRestorePollInterval);
-  }
-}
-
 void replace_catalog(EtcdClient& etcd, std::span<const TableRecord> tables) {
   for (size_t page_index = 0;; ++page_index) {
     const std::string key = get_catalog_page_key(page_index);
@@ -75,8 +68,7 @@ void check_new_cluster(const RestoreRecord& record, const StatusResponse& status
 
 void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
   const Manifest& manifest = checkpoint.get_manifest();
-  EtcdClient etcd(cluster);
-  wait_for_etcd(etcd, timeout);
+  EtcdClient etcd(cluster, timeout);
   const auto map = read_record<ClusterMap>(etcd, kMapKey);
   std::vector<std::string> addresses;
   addresses.reserve(map.servers.size());
@@ -105,7 +97,7 @@ void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& che
   while ((status = call_manager<StatusResponse>(cluster, StatusRequest{}, 24h)).map.ranges.empty()) {
     std::this_thread::sleep_for(kRestorePollInterval);
   }
-  EtcdClient etcd(cluster);
+  EtcdClient etcd(cluster, timeout);
   update_record<RestoreRecord>(etcd, RestoreRecord::kKey, [&](RestoreRecord& record) {
     if (record.checkpoint != checkpoint.get_manifest().id)
       throw_error(StatusCode::kConflict, "another restore has replaced this one");
@@ -116,8 +108,7 @@ void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& che
 }
 
 void finish_restore(const ClusterFile& cluster, Duration timeout) {
-  EtcdClient etcd(cluster);
-  wait_for_etcd(etcd, timeout);
+  EtcdClient etcd(cluster, timeout);
   update_record<OwnerNumber>(etcd, kOwnersKey, [](OwnerNumber& owner) {
     if (owner == kOwnerDuringRestore) owner = kRestoreOwner;
   });
