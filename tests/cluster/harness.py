@@ -53,10 +53,19 @@ def list_pids(data_directory):
     return pids
 
 
+def has_exited(pid):
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
 def kill_processes(pids):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):  # A child may already have ended with its parent.
             os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: all(map(has_exited, pids)))
 
 
 def fetch_page(address, path, tls_context=None, body=None):

@@ -138,7 +138,6 @@ def test_periodic_checkpoints_expire_and_an_unclean_stop_needs_an_explicit_resto
         lambda: cluster.run_command("status").stdout, lambda text: "12 ranges are lost" in text and "--restore" in text
     )
     kill_processes(list_pids(cluster.data_directory))
-    wait_until(lambda: not list_pids(cluster.data_directory))
 
     error = run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
     assert "are lost" in error

@@ -7,7 +7,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import TABLES, get_error, is_in_ring_order, kill_processes, list_pids, list_servers, wait_until
+from harness import TABLES, get_error, is_in_ring_order, kill_processes, list_servers, wait_until
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
 SERVERS = ["server-0", "server-1", "server-2"]
@@ -34,7 +34,6 @@ def kill_all_processes(cluster):
     record = json.loads((cluster.data_directory / "processes.json").read_text())
     pids = [record["owner"]["pid"], *(node["process"]["pid"] for node in record["nodes"])]
     kill_processes(pids)
-    wait_until(lambda: set(pids).isdisjoint(list_pids(cluster.data_directory)))
 
 
 def list_snapshots(cluster, server):

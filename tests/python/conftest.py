@@ -1,13 +1,11 @@
-import itertools
 import subprocess
 import sys
 import textwrap
+import zlib
 
 import pytest
 
 import chainps
-
-_name_counter = itertools.count()
 
 
 @pytest.fixture(scope="module")
@@ -23,9 +21,9 @@ def client(cluster):
 
 
 @pytest.fixture
-def name():
-    """A table name or worker id that no other test uses."""
-    return f"name_{next(_name_counter)}"
+def name(request):
+    """A table name or worker id that no other test uses. It determines initial rows, so it is equal in every run."""
+    return f"name_{zlib.crc32(request.node.name.encode())}"
 
 
 @pytest.fixture
