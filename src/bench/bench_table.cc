@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "bench/parallel.h"
 #include "bench/waiting.h"
+#include "os/parallel.h"
 
 namespace chainps::bench {
 namespace {

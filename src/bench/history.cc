@@ -6,7 +6,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
-#include "net/file.h"
+#include "os/file.h"
 #include "wire/codec.h"
 
 namespace chainps::bench {

@@ -12,7 +12,7 @@
 #include <future>
 
 #include "base/time.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps::bench {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "base/time.h"
 #include "bench/history.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps::bench {
 

@@ -4,8 +4,8 @@
 #include <cstdlib>
 
 #include "bench/progress.h"
-#include "net/file.h"
-#include "server/default_resources.h"
+#include "os/file.h"
+#include "os/resources.h"
 
 namespace chainps::bench {
 

@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/log.h"
-#include "bench/parallel.h"
 #include "bench/waiting.h"
+#include "os/parallel.h"
 
 namespace chainps::bench {
 namespace {

@@ -9,7 +9,7 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "bench/random_faults.h"
-#include "net/toml_reader.h"
+#include "os/toml_reader.h"
 
 namespace chainps::bench {
 namespace {

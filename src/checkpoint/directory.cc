@@ -8,7 +8,7 @@
 #include <future>
 #include <thread>
 
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 

@@ -5,7 +5,7 @@
 #include "checkpoint/directory.h"
 #include "checkpoint/messages.h"
 #include "client/blocking_calls.h"
-#include "net/direct_file.h"
+#include "os/direct_file.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {

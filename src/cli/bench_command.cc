@@ -14,7 +14,7 @@
 #include "bench/waiting.h"
 #include "bench/worker_process.h"
 #include "cli/commands.h"
-#include "server/default_resources.h"
+#include "os/resources.h"
 
 namespace chainps {
 namespace {

@@ -8,7 +8,7 @@
 #include "manager/etcd_client.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 namespace {

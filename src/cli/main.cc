@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 namespace {

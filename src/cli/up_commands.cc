@@ -9,7 +9,7 @@
 #include "cli/options.h"
 #include "cli/termination.h"
 #include "launcher/local_cluster.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "launcher/process.h"
 #include "net/cluster_file.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 

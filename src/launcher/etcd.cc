@@ -9,7 +9,7 @@
 #include "launcher/certificates.h"
 #include "manager/etcd_connection.h"
 #include "net/address.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 namespace {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "checkpoint/save.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 namespace {

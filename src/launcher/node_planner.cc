@@ -2,7 +2,7 @@
 
 #include "launcher/etcd.h"
 #include "net/address.h"
-#include "server/default_resources.h"
+#include "os/resources.h"
 
 namespace chainps {
 namespace {

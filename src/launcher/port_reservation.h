@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 

@@ -19,7 +19,7 @@
 #include "base/log.h"
 #include "base/time.h"
 #include "base/units.h"
-#include "net/file.h"
+#include "os/file.h"
 
 // glibc's alias of clone. ThreadSanitizer intercepts clone as if it were fork, and so aborts with CLONE_VM.
 extern "C" decltype(clone) __clone;  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming)

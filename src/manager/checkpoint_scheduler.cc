@@ -2,7 +2,7 @@
 
 #include "base/containers.h"
 #include "checkpoint/remote_files.h"
-#include "manager/polling_thread.h"
+#include "os/polling.h"
 
 namespace chainps {
 namespace {

@@ -4,12 +4,12 @@
 #include "manager/checkpoint_scheduler.h"
 #include "manager/etcd_store.h"
 #include "manager/manager_metrics.h"
-#include "manager/polling_thread.h"
 #include "membership/manager_node.h"
 #include "metrics/http_server.h"
 #include "metrics/loop_query.h"
 #include "metrics/metric_writer.h"
 #include "net/listener.h"
+#include "os/polling.h"
 
 namespace chainps {
 namespace {

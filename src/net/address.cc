@@ -11,7 +11,7 @@
 #include <memory>
 
 #include "base/containers.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 namespace {

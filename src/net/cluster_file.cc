@@ -7,8 +7,8 @@
 #include <sstream>
 
 #include "net/address.h"
-#include "net/file.h"
-#include "net/toml_reader.h"
+#include "os/file.h"
+#include "os/toml_reader.h"
 
 namespace chainps {
 namespace {

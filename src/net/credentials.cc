@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <iterator>
 
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 

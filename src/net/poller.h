@@ -7,7 +7,7 @@
 #include <span>
 
 #include "base/time.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 

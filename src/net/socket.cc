@@ -10,7 +10,7 @@
 #include <climits>
 
 #include "net/close_on_fork.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 namespace {

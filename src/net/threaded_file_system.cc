@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "base/hash.h"
-#include "net/direct_file.h"
+#include "os/direct_file.h"
 
 namespace chainps {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "chainps/table_spec.h"
-#include "net/file.h"
+#include "os/file.h"
 
 // A safetensors file is a 64-bit length, a JSON header of that length, then the tensors' little-endian elements.
 namespace chainps {

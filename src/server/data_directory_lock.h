@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "chain/configuration_file.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 

@@ -14,8 +14,8 @@
 #include "net/address.h"
 #include "net/listener.h"
 #include "net/threaded_file_system.h"
+#include "os/resources.h"
 #include "server/data_directory_lock.h"
-#include "server/default_resources.h"
 #include "server/page_pool.h"
 #include "server/server_metrics.h"
 

@@ -9,4 +9,3 @@ endforeach()
 
 # It starts a real etcd.
 target_link_libraries(manager_test PRIVATE chainps_launcher)
-target_link_libraries(bench_test PRIVATE chainps_store)

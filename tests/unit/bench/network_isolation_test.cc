@@ -8,7 +8,7 @@
 #include <csignal>
 
 #include "base/time.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps::bench {
 namespace {

@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include "catch_error.h"
-#include "net/file.h"
-#include "net/toml_reader.h"
+#include "os/file.h"
+#include "os/toml_reader.h"
 
 namespace chainps {
 namespace {

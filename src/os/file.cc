@@ -1,4 +1,4 @@
-#include "net/file.h"
+#include "os/file.h"
 
 #include <fcntl.h>
 #include <sys/resource.h>

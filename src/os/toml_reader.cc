@@ -1,4 +1,4 @@
-#include "net/toml_reader.h"
+#include "os/toml_reader.h"
 
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 

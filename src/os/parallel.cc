@@ -1,11 +1,11 @@
-#include "bench/parallel.h"
+#include "os/parallel.h"
 
 #include <algorithm>
 #include <future>
 
-#include "server/default_resources.h"
+#include "os/resources.h"
 
-namespace chainps::bench {
+namespace chainps {
 
 void run_in_parallel(size_t max_thread_count, const std::function<void(size_t, size_t)>& task) {
   const size_t thread_count = std::min(max_thread_count, list_allowed_cpus().size());
@@ -15,4 +15,4 @@ void run_in_parallel(size_t max_thread_count, const std::function<void(size_t, s
   for (std::future<void>& result : results) result.get();
 }
 
-}  // namespace chainps::bench
+}  // namespace chainps

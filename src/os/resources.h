@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "net/cgroup.h"
+#include "os/cgroup.h"
 
 namespace chainps {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/buffer.h"
-#include "net/file.h"
+#include "os/file.h"
 
 namespace chainps {
 

@@ -1,4 +1,4 @@
-#include "net/cgroup.h"
+#include "os/cgroup.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

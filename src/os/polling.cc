@@ -1,4 +1,4 @@
-#include "manager/polling_thread.h"
+#include "os/polling.h"
 
 #include <condition_variable>
 #include <mutex>

@@ -1,4 +1,4 @@
-#include "net/direct_file.h"
+#include "os/direct_file.h"
 
 #include <fcntl.h>
 #include <unistd.h>
