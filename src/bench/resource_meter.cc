@@ -1,24 +1,12 @@
 #include "bench/resource_meter.h"
 
-#include <unistd.h>
-
 #include <cmath>
 #include <ctime>
-#include <fstream>
 
 #include "bench/waiting.h"
+#include "os/resources.h"
 
 namespace chainps::bench {
-namespace {
-
-uint64_t read_rss_bytes(ProcessId process) {
-  uint64_t total_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", process.pid)) >> total_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
-
-}  // namespace
 
 ResourceMeter::ResourceMeter(const SharedRunState& run, const WorkerPool& workers, const LocalCluster* cluster)
     : run_(run), workers_(workers), cluster_(cluster) {
@@ -38,7 +26,7 @@ void ResourceMeter::take_sample(double time_s) {
   for (const LocalNode& node : cluster_->list_nodes()) {
     if (node.role != NodeRole::kServer) continue;
     usage_.server_cpu_s = usage_.server_cpu_s.value_or(0) + take_cpu_s(node.process);
-    if (is_rss_due) usage_.server_rss.back().bytes += read_rss_bytes(node.process);
+    if (is_rss_due) usage_.server_rss.back().bytes += read_resident_bytes(node.process.pid);
   }
 }
 

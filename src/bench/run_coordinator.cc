@@ -1,11 +1,10 @@
 #include "bench/run_coordinator.h"
 
-#include <random>
-
 #include "base/hash.h"
 #include "bench/bench_table.h"
 #include "bench/progress.h"
 #include "bench/waiting.h"
+#include "os/random_id.h"
 
 namespace chainps::bench {
 namespace {
@@ -25,7 +24,7 @@ std::string get_barrier_name(const RunSpec& spec) { return "barrier_of_" + spec.
 
 std::string choose_run_prefix(const std::filesystem::path& cluster_file, const Workload& workload, Shard shard,
                               const std::string& run_id) {
-  uint32_t run_hash = std::random_device()();
+  uint32_t run_hash = generate_random_id();
   if (shard.count > 1) {
     const std::string series = fmt::format("bench_{:x}_{}", hash_string(workload.text + run_id), shard.count);
     run_hash = mix_bits(hash_string(series) + take_run_number(cluster_file, fmt::format("{}_{}", series, shard.index)));

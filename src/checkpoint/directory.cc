@@ -3,12 +3,10 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 
-#include <algorithm>
 #include <atomic>
-#include <future>
-#include <thread>
 
 #include "os/file.h"
+#include "os/parallel.h"
 
 namespace chainps {
 
@@ -49,10 +47,10 @@ void CheckpointDirectory::verify_ranges() const {
 }
 
 void CheckpointDirectory::process_ranges(const std::function<void(const IndexSource&)>& task) const {
-  constexpr unsigned kMaxThreadCount = 8;
+  constexpr size_t kMaxThreadCount = 8;
   const size_t range_count = manifest_.ranges.size();
   std::atomic<size_t> next_index = 0;
-  const auto run_task = [&] {
+  run_in_parallel(kMaxThreadCount, [&](size_t /*thread_index*/, size_t /*thread_count*/) {
     try {
       task([&] {
         const size_t index = next_index++;
@@ -62,16 +60,7 @@ void CheckpointDirectory::process_ranges(const std::function<void(const IndexSou
       next_index = range_count;
       throw;
     }
-  };
-  std::vector<std::future<void>> results(std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount));
-  for (std::future<void>& result : results) result = std::async(std::launch::async, run_task);
-  for (std::future<void>& result : results) result.get();
-}
-
-void create_output_directory(const std::filesystem::path& path) {
-  std::filesystem::create_directories(path);
-  if (!std::filesystem::is_empty(path))
-    throw_error(StatusCode::kConflict, "output directory {:?} is not empty", path.native());
+  });
 }
 
 }  // namespace chainps

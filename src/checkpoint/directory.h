@@ -36,7 +36,4 @@ class CheckpointDirectory {
   Manifest manifest_;
 };
 
-/// Throws kConflict if `path` exists and is not an empty directory.
-void create_output_directory(const std::filesystem::path& path);
-
 }  // namespace chainps

@@ -6,6 +6,7 @@
 #include "checkpoint/coordinator.h"
 #include "checkpoint/remote_files.h"
 #include "client/blocking_calls.h"
+#include "os/unix_time.h"
 
 namespace chainps {
 namespace {
@@ -53,9 +54,5 @@ std::filesystem::path make_automatic_checkpoint_path(const ClusterFile& cluster)
   return cluster.checkpoint_directory /
          fmt::format("{}{:%Y%m%dT%H%M%S}.{:06}Z", kAutomaticCheckpointPrefix, fmt::gmtime(time / 1s), time % 1s / 1us);
 }
-
-int64_t get_unix_time_s() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
-
-std::string format_unix_time(int64_t unix_time_s) { return fmt::format("{:%F %T} UTC", fmt::gmtime(unix_time_s)); }
 
 }  // namespace chainps

@@ -25,7 +25,4 @@ Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path
 /// Returns a new path in the cluster's checkpoint directory. Such paths sort by time.
 std::filesystem::path make_automatic_checkpoint_path(const ClusterFile& cluster);
 
-int64_t get_unix_time_s();
-std::string format_unix_time(int64_t unix_time_s);
-
 }  // namespace chainps

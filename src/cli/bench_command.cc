@@ -1,5 +1,3 @@
-#include <unistd.h>
-
 #include <CLI/CLI.hpp>
 
 #include <fstream>
@@ -14,6 +12,7 @@
 #include "bench/waiting.h"
 #include "bench/worker_process.h"
 #include "cli/commands.h"
+#include "os/file.h"
 #include "os/resources.h"
 
 namespace chainps {
@@ -62,8 +61,8 @@ void add_keep_tables_option(CLI::App& command, BenchArguments& arguments) {
 }
 
 /// An output file is written last, so a missing directory must not be what loses a long run.
-void create_parent_directory(const std::filesystem::path& file) {
-  if (file.has_parent_path()) std::filesystem::create_directories(file.parent_path());
+void prepare_output_file(const std::filesystem::path& file) {
+  if (file.has_parent_path()) create_parent_directories(file);
 }
 
 void publish_report(const bench::Report& report, const std::filesystem::path& report_file) {
@@ -90,8 +89,8 @@ bench::Report check_history(const std::filesystem::path& cluster_file, bench::Hi
 bench::Report run_workload(bench::Workload workload, BenchArguments arguments) {
   if (!arguments.assignments.empty())
     workload = bench::parse_workload(bench::override_keys(workload.text, arguments.assignments), "--set");
-  create_parent_directory(arguments.report_file);
-  create_parent_directory(arguments.history_file);
+  prepare_output_file(arguments.report_file);
+  prepare_output_file(arguments.history_file);
   bench::install_interrupt_handler();
   arguments.testbed.pins_servers = arguments.finds_capacity;
   if (arguments.finds_capacity) arguments.run.extra_step_count = bench::bound_capacity_step_count(workload);
@@ -150,7 +149,7 @@ void add_check_command(CLI::App& app, const std::shared_ptr<BenchArguments>& arg
                    "The cluster was restored from a checkpoint taken during the run");
   add_keep_tables_option(command, *arguments);
   command.callback([arguments] {
-    create_parent_directory(arguments->report_file);
+    prepare_output_file(arguments->report_file);
     publish_report(check_history(arguments->testbed.cluster_file,
                                  bench::merge_history_files(arguments->checked_history_files), arguments->check),
                    arguments->report_file);
@@ -162,9 +161,9 @@ void add_demo_command(CLI::App& app, const std::shared_ptr<BenchArguments>& argu
   add_report_option(command, *arguments);
   add_set_option(command, *arguments);
   command.callback([arguments] {
-    const size_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-    publish_report(run_workload(bench::make_demo_workload(list_allowed_cpus().size(), memory_bytes), *arguments),
-                   arguments->report_file);
+    publish_report(
+        run_workload(bench::make_demo_workload(list_allowed_cpus().size(), get_physical_memory_bytes()), *arguments),
+        arguments->report_file);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "manager/restore.h"
+#include "os/unix_time.h"
 #include "safetensors/export.h"
 #include "safetensors/import.h"
 

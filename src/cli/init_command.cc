@@ -1,5 +1,4 @@
 #include <memory>
-#include <random>
 #include <set>
 
 #include "cli/commands.h"
@@ -9,6 +8,7 @@
 #include "manager/manager_process.h"
 #include "net/address.h"
 #include "os/file.h"
+#include "os/random_id.h"
 
 namespace chainps {
 namespace {
@@ -44,8 +44,7 @@ void configure_external_etcd(ClusterFile& cluster) {
     if (!path->empty()) *path = absolute(*path);
   }
   // Several clusters may share that etcd.
-  std::random_device random;
-  cluster.etcd_prefix += fmt::format("{:016x}/", std::uniform_int_distribution<uint64_t>()(random));
+  cluster.etcd_prefix += fmt::format("{:016x}/", generate_random_id());
   std::ignore = EtcdClient(cluster);  // Validates the endpoints and the credentials.
 }
 

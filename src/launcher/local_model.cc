@@ -5,6 +5,7 @@
 
 #include "checkpoint/save.h"
 #include "os/file.h"
+#include "os/unix_time.h"
 
 namespace chainps {
 namespace {

@@ -3,6 +3,7 @@
 #include "base/containers.h"
 #include "checkpoint/remote_files.h"
 #include "os/polling.h"
+#include "os/unix_time.h"
 
 namespace chainps {
 namespace {

@@ -5,7 +5,8 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include <ctime>
-#include <fstream>
+
+#include "os/resources.h"
 
 namespace chainps {
 namespace {
@@ -42,10 +43,7 @@ void MetricWriter::add_metric(std::string_view name, std::string_view help, doub
 }
 
 void MetricWriter::add_process_metrics() {
-  size_t virtual_page_count = 0;
-  size_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  add_metric("process_resident_memory_bytes", "Resident memory.", resident_page_count * sysconf(_SC_PAGESIZE));
+  add_metric("process_resident_memory_bytes", "Resident memory.", read_resident_bytes(getpid()));
   add_metric("process_cpu_seconds_total", "User and kernel time.", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
 }
 

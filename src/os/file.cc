@@ -76,6 +76,12 @@ void create_parent_directories(const std::filesystem::path& path) {
   if (error) throw_error(StatusCode::kIoError, "cannot create {}: {}", path.parent_path().native(), error.message());
 }
 
+void create_output_directory(const std::filesystem::path& path) {
+  std::filesystem::create_directories(path);
+  if (!std::filesystem::is_empty(path))
+    throw_error(StatusCode::kConflict, "output directory {:?} is not empty", path.native());
+}
+
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode) {
   std::string temporary_path = path.native() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));

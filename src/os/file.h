@@ -55,6 +55,8 @@ Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& 
 void write_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
                       std::span<const std::byte> bytes);
 void create_parent_directories(const std::filesystem::path& path);
+/// Throws kConflict if `path` exists and is not an empty directory.
+void create_output_directory(const std::filesystem::path& path);
 /// After a crash or a power loss, `path` has either its old content or `content`. Returns once `content` is durable.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode = kPublicFileMode);
 

@@ -5,15 +5,15 @@
 
 #include <algorithm>
 #include <charconv>
-#include <random>
+
+#include "os/random_id.h"
 
 namespace chainps {
 namespace {
 
 DiskId read_or_create_disk_id(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) {
-    std::random_device random;
-    write_file_atomically(path, fmt::format("{:016x}\n", std::uniform_int_distribution<uint64_t>(1)(random)));
+    write_file_atomically(path, fmt::format("{:016x}\n", generate_random_id()));
   }
   const std::string text = read_file(path);
   uint64_t id = 0;

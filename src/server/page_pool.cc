@@ -1,7 +1,6 @@
 #include "server/page_pool.h"
 
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -11,6 +10,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/time.h"
+#include "os/resources.h"
 
 namespace chainps {
 namespace {
@@ -25,7 +25,7 @@ constexpr size_t kCoalesceBatchSize = 64;
 
 /// Reserves twice the physical memory, so that neither fragmentation nor overshooting the limit exhausts the range.
 std::span<std::byte> reserve_address_range() {
-  const size_t size = 2 * static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * static_cast<size_t>(sysconf(_SC_PAGESIZE));
+  const size_t size = 2 * get_physical_memory_bytes();
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) {
     throw_error(StatusCode::kResourceExhausted,

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <list>
-#include <random>
 
 #include "base/log.h"
 #include "checkpoint/service.h"
@@ -14,6 +13,7 @@
 #include "net/address.h"
 #include "net/listener.h"
 #include "net/threaded_file_system.h"
+#include "os/random_id.h"
 #include "os/resources.h"
 #include "server/data_directory_lock.h"
 #include "server/page_pool.h"
@@ -45,8 +45,7 @@ ServerInfo describe_server(const ServerOptions& options, const Listener& listene
     throw_error(StatusCode::kInvalidArgument, "advertised address '{}' is a wildcard; give one that peers can reach",
                 address);
   }
-  std::random_device random;
-  return {.id = ServerId{std::uniform_int_distribution<uint64_t>(1)(random)},
+  return {.id = ServerId{generate_random_id()},
           .name = options.name.empty() ? address : options.name,
           .address = address,
           .metrics_address = HostPort{host, metrics_socket.get_local_address().port}.to_string(),

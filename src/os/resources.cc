@@ -1,0 +1,41 @@
+#include "os/resources.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "os/cgroup.h"
+
+namespace chainps {
+
+size_t get_physical_memory_bytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
+
+size_t read_resident_bytes(pid_t pid) {
+  size_t virtual_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> virtual_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+std::vector<int> list_allowed_cpus() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof(allowed), &allowed);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+size_t get_default_memory_limit() {
+  return std::min<size_t>(get_physical_memory_bytes(), read_cgroup_memory_limit()) / 5 * 4;
+}
+
+uint32_t get_default_thread_count(uint32_t server_count) {
+  return std::clamp<uint32_t>(list_allowed_cpus().size() / 2 / server_count, 1, 4);
+}
+
+}  // namespace chainps
