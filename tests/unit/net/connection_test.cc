@@ -106,7 +106,7 @@ TEST_P(ConnectionTest, ChainLinkOvertakesThousandsOfReadyClients) {
   constexpr size_t kClientCount = 2000;
   raise_descriptor_limit();
   connect_and_wait(endpoint);
-  for (size_t count = 0; count < kClientCount; ++count) loop.open_connection(endpoint, client);
+  for (size_t count = 0; count < kClientCount; ++count) connect_and_wait(endpoint);
   run_until([&] { return server.connections.size() > kClientCount && client.connections.size() > kClientCount; });
   loop.set_send_mode(server.connections[0], SendMode::kChainLink);
 
