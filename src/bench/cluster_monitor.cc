@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "base/containers.h"
 #include "bench/waiting.h"
 #include "client/blocking_calls.h"
+#include "manager/status_summary.h"
 
 namespace chainps::bench {
 namespace {
@@ -19,19 +19,7 @@ bool has_all_members(const ClusterMap& map) {
                              [&](const RangeConfig& range) { return range.members.size() >= map.replica_count; });
 }
 
-uint64_t get_replica_bytes(const StatusResponse& status, ServerId server_id, RangeId range) {
-  const ServerStatus* server =
-      find_element(status.servers, server_id, [](const ServerStatus& entry) { return entry.info.id; });
-  const ReplicaReport* replica =
-      server == nullptr ? nullptr : find_element(server->replicas, range, &ReplicaReport::range);
-  return replica == nullptr ? 0 : replica->state_bytes;
-}
-
 }  // namespace
-
-bool is_evicted(const ServerRecord& server) {
-  return server.state == ServerState::kEvicted || server.state == ServerState::kCrashed;
-}
 
 bool has_joiner(const ClusterMap& map) {
   return std::ranges::any_of(map.ranges, [](const RangeConfig& range) { return !range.joiners.empty(); });
@@ -40,17 +28,15 @@ bool has_joiner(const ClusterMap& map) {
 uint64_t count_state_bytes(const StatusResponse& status) {
   uint64_t bytes = 0;
   for (const RangeConfig& range : status.map.ranges) {
-    for (const ServerId member : range.members) bytes += get_replica_bytes(status, member, range.id);
-    for (const ServerId joiner : range.joiners) bytes += get_replica_bytes(status, joiner, range.id);
+    for (const ServerId member : range.members) bytes += get_state_bytes(status, member, range.id);
+    for (const ServerId joiner : range.joiners) bytes += get_state_bytes(status, joiner, range.id);
   }
   return bytes;
 }
 
 void record_changes(const StatusResponse& previous, const StatusResponse& current, double time_s, ClusterTrace& trace) {
   for (const ServerRecord& server : previous.map.servers) {
-    const ServerRecord* successor = current.map.find_server(server.info.id);
-    if (!is_evicted(server) && (successor == nullptr || is_evicted(*successor)) &&
-        server.state != ServerState::kDraining) {
+    if (server.is_available() && !current.map.is_available(server.info.id) && server.state != ServerState::kDraining) {
       trace.evictions.push_back({server.info.name, time_s});
     }
   }
@@ -58,7 +44,7 @@ void record_changes(const StatusResponse& previous, const StatusResponse& curren
     const RangeConfig* predecessor = previous.map.find_range(range.id);
     for (const ServerId member : range.members) {
       if (predecessor == nullptr || predecessor->has_member(member)) continue;
-      trace.completed_copies.push_back({time_s, get_replica_bytes(current, member, range.id)});
+      trace.completed_copies.push_back({time_s, get_state_bytes(current, member, range.id)});
     }
   }
   if (has_all_members(current.map)) {
@@ -73,8 +59,7 @@ void record_changes(const StatusResponse& previous, const StatusResponse& curren
 
 ClusterMonitor::ClusterMonitor(const ClusterFile& cluster, Shard shard)
     : poll_interval_(shard.index == 0 ? kTracePollInterval : kOtherShardPollInterval),
-      status_(std::make_shared<StatusResponse>(
-          call_manager<StatusResponse>(cluster, StatusRequest{}, kFirstStatusTimeout))),
+      status_(std::make_shared<StatusResponse>(fetch_status(cluster, kFirstStatusTimeout))),
       loop_(cluster.read_credentials()),
       managers_(loop_, cluster.managers),
       poll_timer_(loop_, [this] { request_status(); }),

@@ -11,7 +11,6 @@
 
 namespace chainps::bench {
 
-bool is_evicted(const ServerRecord& server);
 bool has_joiner(const ClusterMap& map);
 /// Returns the values and optimizer state of all members and joiners.
 uint64_t count_state_bytes(const StatusResponse& status);

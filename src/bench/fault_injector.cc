@@ -19,7 +19,7 @@ constexpr double kRecoveryTimeoutSeconds = 60;
 
 bool is_repaired(const StatusResponse& status, const StatusResponse& initial_status) {
   const auto count_live_servers = [](const StatusResponse& snapshot) {
-    return std::ranges::count(snapshot.map.servers, false, is_evicted);
+    return std::ranges::count_if(snapshot.map.servers, &ServerRecord::is_available);
   };
   return status.is_healthy && status.store_status.is_ok() &&
          count_live_servers(status) >= count_live_servers(initial_status);

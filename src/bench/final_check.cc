@@ -111,7 +111,7 @@ CheckResult check_cluster(const std::filesystem::path& cluster_file, const Histo
     result.diverged_range_count =
         std::ranges::count(verify_replicas(cluster, kManagerTimeout), false, &RangeVerification::is_identical);
   }
-  const auto status = call_manager<StatusResponse>(cluster, StatusRequest{}, kManagerTimeout);
+  const StatusResponse status = fetch_status(cluster, kManagerTimeout);
   result.state_bytes = count_state_bytes(status);
   result.is_healthy = status.is_healthy;
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "chainps/status.h"
+#include "os/polling.h"
 
 namespace chainps::bench {
 namespace {
@@ -23,12 +24,12 @@ void check_interrupt() {
 }
 
 bool wait_until(const std::function<bool()>& condition, Duration timeout, Duration poll_interval) {
-  const TimePoint deadline = get_current_time() + timeout;
-  while (!condition()) {
-    if (get_current_time() >= deadline) return false;
-    sleep_until(get_current_time() + poll_interval);
-  }
-  return true;
+  const auto evaluate_condition = [&] {
+    const bool is_met = condition();
+    if (!is_met) check_interrupt();
+    return is_met;
+  };
+  return poll_until(evaluate_condition, timeout, poll_interval);
 }
 
 void sleep_until(TimePoint deadline) {

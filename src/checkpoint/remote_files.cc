@@ -6,6 +6,7 @@
 #include "checkpoint/messages.h"
 #include "client/blocking_calls.h"
 #include "os/direct_file.h"
+#include "os/polling.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {
@@ -24,12 +25,9 @@ class FileClient final : private ConnectionHandler {
   }
 
   void remove_checkpoint(const std::string& directory) {
-    const TimePoint deadline = loop_.get_time() + timeout_;
-    while (!call_server(encode_message(RemoveCheckpointRequest{directory})).is_done) {
-      if (loop_.get_time() > deadline)
-        throw_error(StatusCode::kIoError, "server {:?} cannot remove {:?}", server_.name, directory);
-      std::this_thread::sleep_for(10ms);
-    }
+    const auto try_remove = [&] { return call_server(encode_message(RemoveCheckpointRequest{directory})).is_done; };
+    if (poll_until(try_remove, timeout_, 10ms)) return;
+    throw_error(StatusCode::kIoError, "server {:?} cannot remove {:?}", server_.name, directory);
   }
 
  private:
@@ -60,7 +58,7 @@ class FileClient final : private ConnectionHandler {
 
 std::vector<ServerInfo> list_reachable_servers(const ClusterFile& cluster, Duration timeout) {
   std::vector<ServerInfo> servers;
-  for (const ServerStatus& server : call_manager<StatusResponse>(cluster, StatusRequest{}, timeout).servers) {
+  for (const ServerStatus& server : fetch_status(cluster, timeout).servers) {
     if (server.is_reachable) servers.push_back(server.info);
   }
   if (servers.empty()) throw_error(StatusCode::kUnavailable, "no server is reachable");

@@ -26,7 +26,7 @@ void wait_for_moves(const ClusterFile& cluster, Duration timeout, std::string_vi
                     const std::function<bool(const StatusResponse&)>& is_done) {
   std::pair<MapVersion, uint64_t> last_progress;
   for (TimePoint progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kMovePollInterval)) {
-    const auto status = call_manager<StatusResponse>(cluster, StatusRequest{}, timeout);
+    const StatusResponse status = fetch_status(cluster, timeout);
     if (is_done(status)) return;
     const TimePoint now = std::chrono::steady_clock::now();
     const std::pair progress(status.map.version, count_bytes_in_running_copies(status));

@@ -17,6 +17,10 @@ void run_loop_until(EventLoop& loop, const ManagerCaller& managers, Duration tim
   }
 }
 
+StatusResponse fetch_status(const ClusterFile& cluster, Duration timeout) {
+  return call_manager<StatusResponse>(cluster, StatusRequest{}, timeout);
+}
+
 std::vector<RangeVerification> verify_replicas(const ClusterFile& cluster, Duration timeout) {
   EventLoop loop(cluster.read_credentials());
   std::optional<Status> outcome;

@@ -8,6 +8,7 @@
 #include "net/event_loop.h"
 #include "session/manager_caller.h"
 #include "session/replica_verifier.h"
+#include "wire/admin_messages.h"
 
 // Calls for tools that have no session. Each runs its own event loop on the calling thread, and throws Error.
 namespace chainps {
@@ -31,6 +32,8 @@ Response call_manager(const ClusterFile& cluster, const Request& request, Durati
   throw_if_error(result.status);
   return result;
 }
+
+StatusResponse fetch_status(const ClusterFile& cluster, Duration timeout);
 
 /// Compares the members of every range. Throws kTimeout if it makes no progress for `timeout`.
 std::vector<RangeVerification> verify_replicas(const ClusterFile& cluster, Duration timeout);

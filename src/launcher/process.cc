@@ -20,6 +20,7 @@
 #include "base/time.h"
 #include "base/units.h"
 #include "os/file.h"
+#include "os/polling.h"
 
 // glibc's alias of clone. ThreadSanitizer intercepts clone as if it were fork, and so aborts with CLONE_VM.
 extern "C" decltype(clone) __clone;  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming)
@@ -158,13 +159,8 @@ void send_signal(ProcessId process, int signal_number) {
 
 void wait_for_exit(ProcessId process) {
   constexpr Duration kTimeout = 120s;
-  const TimePoint deadline = std::chrono::steady_clock::now() + kTimeout;
-  while (is_running(process)) {
-    if (std::chrono::steady_clock::now() >= deadline) {
-      throw_error(StatusCode::kTimeout, "process {} did not exit within {} s", process.pid, kTimeout / 1s);
-    }
-    std::this_thread::sleep_for(1ms);
-  }
+  if (poll_until([&] { return !is_running(process); }, kTimeout, 1ms)) return;
+  throw_error(StatusCode::kTimeout, "process {} did not exit within {} s", process.pid, kTimeout / 1s);
 }
 
 }  // namespace chainps

@@ -5,6 +5,7 @@
 
 #include "client/blocking_calls.h"
 #include "launcher/etcd_membership.h"
+#include "os/polling.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {
@@ -31,7 +32,7 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
     if (voter_count < cluster.etcd_peers.size()) {
       return make_status(StatusCode::kUnavailable, "only {} etcd members vote", voter_count);
     }
-    response = call_manager<StatusResponse>(cluster, StatusRequest{}, kStatusTimeout);
+    response = fetch_status(cluster, kStatusTimeout);
   } catch (const Error& error) {
     return error.get_status();
   }
@@ -47,16 +48,14 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
 }  // namespace
 
 void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + kStartTimeout;
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
-    const Status status = check_serving(cluster, std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role));
+  Status status;
+  const auto is_serving = [&] {
+    status = check_serving(cluster, std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role));
     std::ranges::for_each(nodes, check_running);
-    if (status.is_ok()) return;
-    if (std::chrono::steady_clock::now() >= deadline) {
-      throw_error(StatusCode::kTimeout, "the cluster did not start within {} s: {}", kStartTimeout / 1s,
-                  status.message);
-    }
-  }
+    return status.is_ok();
+  };
+  if (poll_until(is_serving, kStartTimeout, kPollInterval)) return;
+  throw_error(StatusCode::kTimeout, "the cluster did not start within {} s: {}", kStartTimeout / 1s, status.message);
 }
 
 }  // namespace chainps

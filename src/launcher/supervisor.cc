@@ -1,19 +1,15 @@
 #include "launcher/supervisor.h"
 
-#include <condition_variable>
 #include <csignal>
-#include <mutex>
 
 #include "base/log.h"
-#include "base/time.h"
+#include "os/polling.h"
 
 namespace chainps {
 
 std::jthread supervise_process(std::string name, ProcessSpec spec) {
   return std::jthread([name = std::move(name), spec = std::move(spec)](const std::stop_token& stop_token) {
     constexpr Duration kCheckInterval = 1s;
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
     ProcessId process;
     while (!stop_token.stop_requested()) {
       try {
@@ -24,7 +20,7 @@ std::jthread supervise_process(std::string name, ProcessSpec spec) {
       } catch (const Error& error) {
         write_log("{}", error.what());
       }
-      std::condition_variable_any().wait_for(lock, stop_token, kCheckInterval, [] { return false; });
+      sleep_unless_stopped(stop_token, kCheckInterval);
     }
     send_signal(process, SIGKILL);
     wait_for_exit(process);

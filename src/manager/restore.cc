@@ -3,6 +3,7 @@
 #include "checkpoint/load.h"
 #include "client/blocking_calls.h"
 #include "manager/checkpoint_records.h"
+#include "os/polling.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {
@@ -28,14 +29,13 @@ std::optional<std::string> find_running_node(const ClusterFile& cluster, const s
 
 void suspend_managers(const ClusterFile& cluster, EtcdClient& etcd, Duration timeout) {
   write_record(etcd, RestoreRecord::kKey, RestoreRecord{.suspends_managers = true});
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-  while (const auto address = find_running_node(cluster, cluster.managers)) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw_error(StatusCode::kTimeout, "the manager at {} has not noticed the restore; stop it and try again",
-                  *address);
-    }
-    std::this_thread::sleep_for(kRestorePollInterval);
-  }
+  std::optional<std::string> address;
+  const auto are_all_suspended = [&] {
+    address = find_running_node(cluster, cluster.managers);
+    return !address;
+  };
+  if (poll_until(are_all_suspended, timeout, kRestorePollInterval)) return;
+  throw_error(StatusCode::kTimeout, "the manager at {} has not noticed the restore; stop it and try again", *address);
 }
 
 void replace_catalog(EtcdClient& etcd, std::span<const TableRecord> tables) {
@@ -94,7 +94,7 @@ void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& chec
 
 void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
   StatusResponse status;
-  while ((status = call_manager<StatusResponse>(cluster, StatusRequest{}, 24h)).map.ranges.empty()) {
+  while ((status = fetch_status(cluster, 24h)).map.ranges.empty()) {
     std::this_thread::sleep_for(kRestorePollInterval);
   }
   EtcdClient etcd(cluster, timeout);

@@ -3,15 +3,12 @@
 #include "base/containers.h"
 
 namespace chainps {
-namespace {
 
 uint64_t get_state_bytes(const StatusResponse& status, ServerId server_id, RangeId range) {
   const auto* server = find_element(status.servers, server_id, [](const ServerStatus& entry) { return entry.info.id; });
   const auto* replica = server != nullptr ? find_element(server->replicas, range, &ReplicaReport::range) : nullptr;
   return replica != nullptr ? replica->state_bytes : 0;
 }
-
-}  // namespace
 
 std::string_view get_state_name(const ClusterMap& map, const ServerStatus& server) {
   const ServerRecord* record = map.find_server(server.info.id);

@@ -6,7 +6,7 @@
 
 #include "wire/admin_messages.h"
 
-// What `chainps status` and the metrics both derive from a StatusResponse.
+// What `chainps status`, the metrics and the bench derive from a StatusResponse.
 namespace chainps {
 
 /// Those of ServerState, then two for which the map has yet to catch up.
@@ -14,6 +14,9 @@ inline constexpr auto kServerStateNames =
     std::to_array<std::string_view>({"serving", "spare", "draining", "evicted", "crashed", "unreachable", "starting"});
 
 std::string_view get_state_name(const ClusterMap& map, const ServerStatus& server);
+
+/// Returns 0 unless the server has reported a replica of `range`.
+uint64_t get_state_bytes(const StatusResponse& status, ServerId server_id, RangeId range);
 
 struct CopyProgress {
   uint64_t copied_bytes = 0;

@@ -4,17 +4,29 @@
 #include <mutex>
 
 #include "base/log.h"
-#include "base/time.h"
 
 namespace chainps {
 
+bool poll_until(const std::function<bool()>& condition, Duration timeout, Duration interval) {
+  const TimePoint deadline = TimePoint::clock::now() + timeout;
+  while (!condition()) {
+    if (TimePoint::clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(interval);
+  }
+  return true;
+}
+
+bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  return !std::condition_variable_any().wait_for(lock, stop_token, duration,
+                                                 [&] { return stop_token.stop_requested(); });
+}
+
 std::jthread start_polling_thread(const char* activity, std::function<void(const std::stop_token&)> poll) {
   return std::jthread([activity, poll = std::move(poll)](const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any condition;
     StatusCode last_code = StatusCode::kOk;
-    while (!condition.wait_for(lock, stop_token, 500ms, [&] { return stop_token.stop_requested(); })) {
+    while (sleep_unless_stopped(stop_token, 500ms)) {
       try {
         poll(stop_token);
         last_code = StatusCode::kOk;

@@ -77,7 +77,7 @@ class ClusterTest : public testing::Test {
   static StatusResponse wait_until_healthy(MapVersion min_version = 0) {
     const ClusterFile cluster_file = ClusterFile::read(cluster_->get_cluster_file_path());
     for (const TimePoint deadline = TimePoint::clock::now() + 2min; TimePoint::clock::now() < deadline;) {
-      auto status = call_manager<StatusResponse>(cluster_file, StatusRequest{}, 1min);
+      StatusResponse status = fetch_status(cluster_file, 1min);
       if (status.is_healthy && status.map.version >= min_version) return status;
       std::this_thread::sleep_for(50ms);
     }
