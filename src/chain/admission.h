@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "chain/role.h"
+#include "chain/server_context.h"
 
 namespace chainps {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "chain/copy_window.h"
-#include "chain/role.h"
+#include "chain/server_context.h"
 #include "range/row_scan.h"
 
 namespace chainps {
@@ -32,7 +32,7 @@ class CopyStream {
   size_t send_chunk(size_t byte_limit, uint64_t chunk_number);
 
   Transport& transport_;
-  RangeEpoch messages_;
+  ChainMessageBuilder messages_;
   const RangeLog& log_;
   std::shared_ptr<Link> link_;
   CopyWindow window_;

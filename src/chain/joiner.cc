@@ -82,8 +82,8 @@ void Joiner::send_echo() {
   if (!is_memory_full) echoed_chunk_number_ = received_chunk_number_;
   echoed_index_ = std::max(echoed_index_, get_safe_index());
 
-  Buffer echo = RangeEpoch{config_.id, config_.epoch}.build_message(FrameType::kStreamEcho, echoed_index_,
-                                                                    std::as_bytes(std::span(&echoed_chunk_number_, 1)));
+  Buffer echo = ChainMessageBuilder{config_.id, config_.epoch}.build_message(
+      FrameType::kStreamEcho, echoed_index_, std::as_bytes(std::span(&echoed_chunk_number_, 1)));
   get_header<ChainHeader>(echo).is_memory_full = is_memory_full ? 1 : 0;
   tail_->send_frame(std::move(echo));
 }

@@ -64,7 +64,7 @@ class Member final : public Role {
   void send_acknowledgement();
 
   const ServerContext& server_;
-  RangeEpoch messages_;
+  ChainMessageBuilder messages_;
   MapVersion map_version_;  // Of the first map with this epoch that the thread adopted.
   std::unique_ptr<RangeLog> log_;
   Admission admission_;

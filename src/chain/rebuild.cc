@@ -40,7 +40,8 @@ void RebuildSource::send_batch(const Status& status, const std::vector<Buffer>& 
   }
   std::vector<std::byte> body;
   for (const Buffer& frame : frames) body.insert(body.end(), frame.data(), frame.data() + frame.size());
-  target_->send_frame(RangeEpoch{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogBatch, 0, body));
+  target_->send_frame(
+      ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogBatch, 0, body));
 }
 
 RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& config,
@@ -99,7 +100,7 @@ void RebuildTarget::start_step() {
 void RebuildTarget::request_batch(bool is_first) {
   if (Link* link = steps_.front().link.get()) {
     link->send_frame(
-        RangeEpoch{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogRequest, is_first ? 0 : 1));
+        ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogRequest, is_first ? 0 : 1));
     return;
   }
   if (is_first) local_reader_.emplace(joiner_log_, config_.arc);

@@ -6,6 +6,7 @@
 
 #include "chain/joiner_log.h"
 #include "chain/replica_loader.h"
+#include "chain/role.h"
 
 // The two roles of a rebuild epoch. Having adopted it, the sources echo nothing in older epochs, so no old chain can
 // acknowledge an entry that their logs lack. The constructors' `config` and `joiner_log` outlive the roles.

@@ -5,6 +5,7 @@
 
 #include "chain/joiner_log.h"
 #include "chain/member.h"
+#include "chain/role.h"
 
 namespace chainps {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "chain/log_reader.h"
-#include "chain/role.h"
+#include "chain/server_context.h"
 
 namespace chainps {
 

@@ -1,12 +1,13 @@
 #include "chain/replica_store.h"
 
 #include "base/test_hooks.h"
+#include "chain/server_context.h"
 #include "chain/stream_messages.h"
 
 namespace chainps {
 namespace {
 /// A file spans epochs, and its name identifies the range.
-constexpr RangeEpoch kStoredMessages;
+constexpr ChainMessageBuilder kStoredMessages;
 }  // namespace
 
 ReplicaStore::ReplicaStore(const ServerContext& server, const Arc& arc, RangeLog& log, const ReplicaStore* whole)

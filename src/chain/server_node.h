@@ -31,7 +31,6 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
-  [[nodiscard]] ServedClientCounters get_client_counters() const { return clients_.get_counters(); }
   [[nodiscard]] const ClientRegistry& get_clients() const { return clients_; }
   [[nodiscard]] ServerHeartbeat build_heartbeat() const;
 

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "chain/role.h"
+#include "chain/server_context.h"
 #include "range/session_table.h"
 
 namespace chainps {

@@ -2,7 +2,7 @@
 
 namespace chainps {
 
-std::vector<Buffer> build_snapshot_messages(const RangeEpoch& messages, const RangeLog& log) {
+std::vector<Buffer> build_snapshot_messages(const ChainMessageBuilder& messages, const RangeLog& log) {
   const RangeSnapshot snapshot = log.get_state().take_snapshot();
   std::vector frames{
       messages.allocate_message(FrameType::kStreamBegin, log.get_applied_index(), get_encoded_size(snapshot))};
@@ -13,7 +13,7 @@ std::vector<Buffer> build_snapshot_messages(const RangeEpoch& messages, const Ra
   return frames;
 }
 
-Buffer build_chunk_message(const RangeEpoch& messages, const RowChunk& chunk, uint64_t chunk_number) {
+Buffer build_chunk_message(const ChainMessageBuilder& messages, const RowChunk& chunk, uint64_t chunk_number) {
   Buffer message = messages.allocate_message(FrameType::kStreamChunk, chunk_number, chunk.get_byte_count());
   get_header<ChainHeader>(message).table = chunk.table;
   chunk.export_records(get_chain_body(message).data());

@@ -32,7 +32,7 @@ class RangeWriter final : private LogFollower {
   void handle_log_end() override { log_ = nullptr; }
   void detach_log();
 
-  RangeEpoch messages_;
+  ChainMessageBuilder messages_;
   RangeLog* log_;
   RecordWriter records_;
   RowScan scan_;

@@ -108,7 +108,7 @@ class ServerProcess::State {
     std::vector<ServerThreadSample> samples;
     for (ServerThread& thread : threads_) {
       samples.push_back(query_loop(thread.loop, [&node = thread.node] {
-        return ServerThreadSample{node.build_heartbeat(), node.get_client_counters()};
+        return ServerThreadSample{node.build_heartbeat(), node.get_clients().get_counters()};
       }));
     }
     return format_server_metrics(samples);

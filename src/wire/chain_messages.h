@@ -50,14 +50,6 @@ struct ChainHeader {
   uint32_t is_memory_full = 0;  // kAcknowledge, kStreamEcho: the sender, or a participant downstream of it, is full.
 };
 
-/// Allocates a chain message. The caller fills in `header.body_bytes` bytes at get_chain_body().
-inline Buffer allocate_chain_message(FrameType type, ChainHeader header) {
-  Buffer frame = allocate_frame(type, sizeof(ChainHeader) + header.body_bytes);
-  header.frame = get_header<FrameHeader>(frame);
-  get_header<ChainHeader>(frame) = header;
-  return frame;
-}
-
 inline bool is_valid_chain_message(const Buffer& frame) {
   return frame.size() >= sizeof(ChainHeader) &&
          get_header<ChainHeader>(frame).body_bytes <= frame.size() - sizeof(ChainHeader);
@@ -66,5 +58,25 @@ inline bool is_valid_chain_message(const Buffer& frame) {
 inline Buffer get_chain_body(const Buffer& frame) {
   return frame.slice(sizeof(ChainHeader), get_header<ChainHeader>(frame).body_bytes);
 }
+
+/// Builds the chain messages of one range in one epoch.
+struct ChainMessageBuilder {
+  RangeId range{};
+  Epoch epoch = 0;
+
+  /// The caller fills in get_chain_body().
+  [[nodiscard]] Buffer allocate_message(FrameType type, uint64_t index, size_t body_bytes) const {
+    Buffer message = allocate_frame(type, sizeof(ChainHeader) + body_bytes);
+    auto& header = get_header<ChainHeader>(message);
+    header = {header.frame, range, static_cast<uint32_t>(body_bytes), epoch, index};
+    return message;
+  }
+
+  [[nodiscard]] Buffer build_message(FrameType type, uint64_t index, std::span<const std::byte> body = {}) const {
+    Buffer message = allocate_message(type, index, body.size());
+    std::ranges::copy(body, get_chain_body(message).data());
+    return message;
+  }
+};
 
 }  // namespace chainps

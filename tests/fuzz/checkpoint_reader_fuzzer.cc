@@ -69,7 +69,7 @@ std::vector<FuzzInput> generate_seeds() {
   RangeLog log(memory, 0, {.tables = {table}, .sessions = {{.worker = kWorker, .is_open = true}}});
   for (const uint64_t sequence : {1, 2}) log.get_state().apply_entry(build_push(sequence));
 
-  const RangeEpoch messages;
+  const ChainMessageBuilder messages;
   std::vector<Buffer> frames = build_snapshot_messages(messages, log);
   frames.insert(frames.begin(),
                 encode_message(Manifest{.tables = {table}, .cut = {{kWorker, {3}}}, .ranges = {{RangeFile{}}}}));

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "chain/client_registry.h"
+#include "chain/link_set.h"
+#include "chain/range_log.h"
+#include "chain/server_limits.h"
+
+namespace chainps {
+
+/// The parts of a server thread that its replicas share.
+struct ServerContext {
+  ServerId id;
+  uint32_t thread_index;
+  const ServerLimits& limits;
+  const ClusterMap& map;
+  Transport& transport;
+  MemorySource& memory;
+  LinkSet& links;
+  ClientRegistry& clients;
+  Timer& report_timer;  // Sends a heartbeat. Fire it when the managers wait for a new phase.
+  DataDirectory& directory;
+  /// With durability = "disk", the latest map that is durable in `directory`.
+  MapVersion stored_map_version = 0;
+  /// Of all joiner logs in memory.
+  mutable size_t joiner_log_bytes = 0;
+  /// A ReplicaStore holds a copy while it compacts its file, so that only one does at a time.
+  std::shared_ptr<void> compaction_token = std::make_shared<char>();
+
+  [[nodiscard]] bool is_durable() const { return map.durability == Durability::kDisk; }
+
+  /// With durability = "disk", starts to keep the complete replica `log` on disk, unless it is kept already.
+  void attach_store(RangeLog& log, const Arc& arc, const ReplicaStore* whole = nullptr) const {
+    if (is_durable() && log.get_store() == nullptr)
+      log.set_store(std::make_unique<ReplicaStore>(*this, arc, log, whole));
+  }
+
+  [[nodiscard]] std::shared_ptr<Link> acquire_link(const RangeConfig& range, ServerId peer,
+                                                   LinkDirection direction) const {
+    const ServerInfo& info = map.find_server(peer)->info;
+    return links.acquire_link(info, range.get_thread_index(info), direction);
+  }
+};
+
+}  // namespace chainps
