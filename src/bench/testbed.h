@@ -21,7 +21,7 @@ class Testbed {
   Testbed(const Workload& workload, const TestbedOptions& options);
 
   [[nodiscard]] const std::filesystem::path& get_cluster_file() const { return cluster_file_; }
-  [[nodiscard]] std::filesystem::path get_log_directory() const { return directory_.path / "logs"; }
+  [[nodiscard]] std::filesystem::path get_log_directory() const { return directory_.path / kLogDirectoryName; }
   /// Returns null for a cluster whose processes this machine does not control.
   [[nodiscard]] LocalCluster* get_local_cluster() { return cluster_ ? &*cluster_ : nullptr; }
   [[nodiscard]] const std::vector<int>& get_worker_cpus() const { return worker_cpus_; }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "manager/checkpoint_records.h"
+#include "manager/etcd_client.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {

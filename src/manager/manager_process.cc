@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "manager/checkpoint_scheduler.h"
+#include "manager/etcd_records.h"
 #include "manager/etcd_store.h"
 #include "manager/manager_metrics.h"
 #include "membership/manager_node.h"

@@ -3,6 +3,7 @@
 #include "checkpoint/load.h"
 #include "client/blocking_calls.h"
 #include "manager/checkpoint_records.h"
+#include "manager/etcd_records.h"
 #include "os/polling.h"
 #include "wire/admin_messages.h"
 

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "base/hash.h"
 #include "membership/stored_record.h"
 
 namespace chainps {
@@ -133,10 +132,8 @@ const CatalogChange* TableCatalog::find_latest_change(const std::string& name) c
 // The id derives from the definition, so a creation that is repeated after an undetected rollback of the store finds
 // its own rows, and the creation of another table does not.
 TableId TableCatalog::select_table_id(const TableSpec& spec) const {
-  std::vector<std::byte> bytes(get_encoded_size(spec));
-  encode_value(spec, bytes.data());
   for (uint64_t seed = 0;; ++seed) {
-    const auto id = static_cast<TableId>(1 + hash_bytes(bytes, seed) % INT32_MAX);
+    const auto id = static_cast<TableId>(1 + hash_encoded_value(spec, seed) % INT32_MAX);
     if (!used_ids_.contains(id)) return id;
   }
 }

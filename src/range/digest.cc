@@ -10,21 +10,14 @@ namespace {
 constexpr size_t kBatchBytes = 64 * kKiB;
 constexpr size_t kBatchesPerSlice = 16;
 
-template <class T>
-uint64_t hash_value(const T& value, uint64_t seed) {
-  const Buffer bytes = Buffer::allocate(get_encoded_size(value));
-  encode_value(value, bytes.data());
-  return hash_bytes(bytes.get_bytes(), seed);
-}
-
 uint64_t hash_metadata(const RangeState& state) {
-  uint64_t digest = hash_value(state.take_snapshot(), 0);
+  uint64_t digest = hash_encoded_value(state.take_snapshot(), 0);
   for (const Buffer& fragment : state.sessions.list_fragments()) {
     // The header's routing fields differ between replicas that received the entry in different epochs.
     const auto& header = get_header<RequestHeader>(fragment);
     const std::vector<uint64_t> fields{to_underlying(header.worker), header.sequence, header.step,
                                        header.total_row_count, header.fragment_index};
-    digest = hash_bytes(get_body<RequestHeader>(fragment), hash_value(fields, digest));
+    digest = hash_bytes(get_body<RequestHeader>(fragment), hash_encoded_value(fields, digest));
   }
   return digest;
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "wire/row_records.h"
+
 namespace chainps {
 
 bool RowSeparation::copy_rows(const TableSet& shared, size_t byte_count) {
@@ -23,15 +25,13 @@ void RowSeparation::copy_chunk(const RowChunk& chunk) {
   const Buffer records = Buffer::allocate(chunk.get_byte_count());
   chunk.export_records(records.data());
 
-  const size_t record_bytes = chunk.rows->get_record_bytes();
   size_t selected_bytes = 0;
-  for (size_t offset = 0; offset < records.size(); offset += record_bytes) {
-    uint64_t id = 0;
-    std::memcpy(&id, records.data() + offset, sizeof(id));
-    if (!arc_.contains(get_ring_position(chunk.table, id))) continue;
-    std::memmove(records.data() + selected_bytes, records.data() + offset, record_bytes);
-    selected_bytes += record_bytes;
-  }
+  const auto select_record = [&](uint64_t id, std::span<const std::byte> record) {
+    if (!arc_.contains(get_ring_position(chunk.table, id))) return;
+    std::memmove(records.data() + selected_bytes, record.data(), record.size());
+    selected_bytes += record.size();
+  };
+  for_each_record(chunk.rows->get_record_bytes(), records.get_bytes(), select_record);
   copy_.import_records(chunk.table, records.get_bytes().first(selected_bytes));
 }
 

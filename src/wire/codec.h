@@ -9,6 +9,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/time.h"
 #include "wire/frame.h"
 
@@ -111,6 +112,13 @@ size_t get_encoded_size(const T& value) {
 template <class T>
 void encode_value(const T& value, std::byte* output) {
   codec_internal::Writer{output}.write_value(value);
+}
+
+template <class T>
+uint64_t hash_encoded_value(const T& value, uint64_t seed) {
+  std::vector<std::byte> bytes(get_encoded_size(value));
+  encode_value(value, bytes.data());
+  return hash_bytes(bytes, seed);
 }
 
 /// Returns nullopt if `bytes` is truncated or has more than frame padding left over. Enum values are not checked.
