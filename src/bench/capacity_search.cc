@@ -29,7 +29,7 @@ struct FailedLoad {
   History history;
 };
 
-ProbeResult judge_load(const History& history) {
+ProbeResult evaluate_load(const History& history) {
   const Report report = make_report(history, std::nullopt);
   if (!is_successful(report)) throw FailedLoad{history};
   const double push_ms = report["push_ms"]["p99"];
@@ -81,11 +81,12 @@ uint64_t bound_capacity_step_count(const Workload& workload) {
 
 History run_at_capacity(BenchRun& run, const Workload& workload) try {
   double interval_ms = search_step_interval_ms(workload.step_interval_ms, [&](double probed_ms) {
-    return judge_load(run.run_probe(change_timing(workload, probed_ms, std::min(kProbeSeconds, workload.duration_s))));
+    return evaluate_load(
+        run.run_probe(change_timing(workload, probed_ms, std::min(kProbeSeconds, workload.duration_s))));
   });
   for (int count = 1;; ++count) {
     History history = run.run_load(change_timing(workload, interval_ms, workload.duration_s));
-    const ProbeResult result = judge_load(history);
+    const ProbeResult result = evaluate_load(history);
     if (result.is_sustained) return history;
     // A fault may leave the cluster changed, so a run with faults is not repeated.
     if (count == kMaxFullRunCount || !workload.faults.empty()) {

@@ -30,7 +30,7 @@ void visit_live_calls(const History& history, Interval interval, const Visitor& 
   }
 }
 
-/// Returns the latest fault that hit the evicted server, or null.
+/// Returns the latest fault that targeted the evicted server, or null.
 const FaultRecord* find_cause(const History& history, const Eviction& eviction) {
   const FaultRecord* cause = nullptr;
   for (const FaultRecord& record : history.faults) {

@@ -47,15 +47,15 @@ Duration FaultInjector::advance() {
   const double time_s = get_elapsed_s(start_time_);
   while (!pending_faults_.empty() && pending_faults_[0].at_s <= time_s && begin_next_faults(time_s)) continue;
   for (Victim& victim : victims_) {
-    if (should_hit(victim, time_s)) hit_victim(victim);
+    if (should_inject(victim, time_s)) inject_fault(victim);
   }
   victims_.remove_if([&](const Victim& victim) {
     const bool has_ended =
-        victim.is_hit && !victim.fault.is_permanent() && time_s >= victim.fault.at_s + victim.fault.duration_s;
-    if (has_ended) restore_victim(victim);
+        victim.is_injected && !victim.fault.is_permanent() && time_s >= victim.fault.at_s + victim.fault.duration_s;
+    if (has_ended) revert_fault(victim);
     return has_ended;
   });
-  return std::ranges::all_of(victims_, &Victim::is_hit) ? 2000us : 100us;
+  return std::ranges::all_of(victims_, &Victim::is_injected) ? 2000us : 100us;
 }
 
 void FaultInjector::finish() {
@@ -71,8 +71,8 @@ void FaultInjector::finish() {
     if (victim.fault.is_permanent() && !victim.victim_index) return false;
     if (victim.fault.is_permanent()) {
       workers_.kill_process(*victim.victim_index);
-    } else if (victim.is_hit) {
-      restore_victim(victim);
+    } else if (victim.is_injected) {
+      revert_fault(victim);
     }
     return true;
   });
@@ -162,14 +162,14 @@ void FaultInjector::record_missing_target(const Fault& fault) {
                                 fault.at_s, get_action_name(fault.action), get_target_name(fault.target), fault.count));
 }
 
-bool FaultInjector::should_hit(const Victim& victim, double time_s) const {
-  if (victim.is_hit) return false;
+bool FaultInjector::should_inject(const Victim& victim, double time_s) const {
+  if (victim.is_injected) return false;
   const double max_delay_s = std::min(1.0, 2 * workload_.step_interval_ms / 1000);
   return !victim.victim_index || workers_.is_pushing(*victim.victim_index) || time_s > victim.fault.at_s + max_delay_s;
 }
 
-void FaultInjector::hit_victim(Victim& victim) {
-  victim.is_hit = true;
+void FaultInjector::inject_fault(Victim& victim) {
+  victim.is_injected = true;
   victim.fault.at_s = get_elapsed_s(start_time_);
   if (victim.fault.action == FaultAction::kIsolate) {
     victim.isolation.emplace(victim.process);
@@ -182,7 +182,7 @@ void FaultInjector::hit_victim(Victim& victim) {
   }
 }
 
-void FaultInjector::restore_victim(const Victim& victim) {
+void FaultInjector::revert_fault(const Victim& victim) {
   if (victim.fault.action == FaultAction::kPause) send_signal(victim.process, SIGCONT);
   if (victim.fault.action != FaultAction::kRestart) return;
   if (victim.victim_index) {

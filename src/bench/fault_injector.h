@@ -17,14 +17,14 @@ namespace chainps::bench {
 /// Carries out a schedule of faults. Destroying it ends the pauses and isolations that are still in effect.
 class FaultInjector {
  public:
-  /// `cluster` may be null if the faults hit only workers.
+  /// `cluster` may be null if the faults target only workers.
   FaultInjector(const Workload& workload, std::span<const Fault> faults, TimePoint start_time, LocalCluster* cluster,
                 WorkerPool& workers, const ClusterMonitor& monitor);
   ~FaultInjector();
 
   /// Begins and ends the faults that are due. Returns how soon it should be called again.
   Duration advance();
-  /// Ends the faults that have a duration, and kills the workers that are paused or isolated for good.
+  /// Ends the faults that have a duration, and kills the workers that are paused or isolated permanently.
   void finish();
 
   [[nodiscard]] const std::vector<FaultRecord>& get_records() const { return records_; }
@@ -36,7 +36,7 @@ class FaultInjector {
     std::string name;
     std::optional<size_t> victim_index;  // In the WorkerPool. Without it, `name` is a node of the cluster.
     Fault fault;
-    bool is_hit = false;
+    bool is_injected = false;
     ProcessId process;
     std::optional<NetworkIsolation> isolation;
   };
@@ -48,10 +48,10 @@ class FaultInjector {
                                                            const std::set<std::string>& failed_names);
   void record_fault(const Fault& fault, const std::list<Victim>& victims);
   void record_missing_target(const Fault& fault);
-  /// A worker is hit during a push if possible, since that is the hard case.
-  [[nodiscard]] bool should_hit(const Victim& victim, double time_s) const;
-  void hit_victim(Victim& victim);
-  void restore_victim(const Victim& victim);
+  /// A worker's fault is injected during a push if possible, since that is the hard case.
+  [[nodiscard]] bool should_inject(const Victim& victim, double time_s) const;
+  void inject_fault(Victim& victim);
+  void revert_fault(const Victim& victim);
 
   const Workload& workload_;
   std::span<const Fault> pending_faults_;

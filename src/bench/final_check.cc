@@ -5,7 +5,7 @@
 
 #include "bench/bench_table.h"
 #include "bench/cluster_monitor.h"
-#include "bench/update_ledger.h"
+#include "bench/update_checker.h"
 #include "bench/waiting.h"
 #include "client/blocking_calls.h"
 
@@ -51,11 +51,11 @@ Expectation resolve_steps(const std::filesystem::path& cluster_file, const Histo
 
 /// Returns the number of rows read.
 size_t observe_rows(Client& client, const BenchTable& table, uint32_t first_row, uint32_t end_row,
-                    UpdateLedger& ledger) {
+                    UpdateChecker& checker) {
   std::vector<uint32_t> rows;
   std::vector<uint64_t> ids;
   for (uint32_t row = first_row; row < end_row; ++row) {
-    if (!table.plan.get_table().is_tensor() && !ledger.needs_row(row)) continue;
+    if (!table.plan.get_table().is_tensor() && !checker.needs_row(row)) continue;
     rows.push_back(row);
     ids.push_back(table.plan.get_id(row));
   }
@@ -69,22 +69,22 @@ size_t observe_rows(Client& client, const BenchTable& table, uint32_t first_row,
   } else {
     client.pull({{table.table, table.get_call_ids(ids), std::span(words).first(table.get_value_count(rows.size()))}});
   }
-  for (size_t index = 0; index < rows.size(); ++index) ledger.observe_row(rows[index], &words[index * word_count]);
+  for (size_t index = 0; index < rows.size(); ++index) checker.observe_row(rows[index], &words[index * word_count]);
   return rows.size();
 }
 
 void check_table(const std::filesystem::path& cluster_file, const BenchTable& table, Shard shard,
                  Expectation& expectation, CheckResult& result) {
-  UpdateLedger ledger(table.plan, expectation.last_steps);
-  for (const UncertainPush& uncertain : expectation.uncertain_pushes) ledger.watch_rows(uncertain.push);
+  UpdateChecker checker(table.plan, expectation.last_steps);
+  for (const UncertainPush& uncertain : expectation.uncertain_pushes) checker.watch_rows(uncertain.push);
   std::atomic<uint64_t> row_count = 0;
   visit_batches(cluster_file, table, shard, [&](Client& client, uint32_t first_row, uint32_t end_row) {
-    row_count += observe_rows(client, table, first_row, end_row, ledger);
+    row_count += observe_rows(client, table, first_row, end_row, checker);
   });
   for (UncertainPush& uncertain : expectation.uncertain_pushes) {
-    if (ledger.settle_partial_push(uncertain.push, uncertain.is_committed)) uncertain.is_partial = true;
+    if (checker.reconcile_partial_push(uncertain.push, uncertain.is_committed)) uncertain.is_partial = true;
   }
-  const RowViolations violations = ledger.count_violations();
+  const RowViolations violations = checker.count_violations();
   result.lost_count += violations.lost_count;
   result.duplicated_count += violations.duplicated_count;
   result.row_count += row_count;

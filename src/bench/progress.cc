@@ -35,15 +35,15 @@ void ProgressPrinter::print_updates(double time_s, std::span<const FaultRecord> 
 void ProgressPrinter::print_period(double time_s) {
   std::vector<float> pushes = take_latencies(CallKind::kPush);
   std::vector<float> pulls = take_latencies(CallKind::kPull);
-  uint64_t bad_read_count = 0;
+  uint64_t read_violation_count = 0;
   for (const uint32_t worker : workers_) {
     const auto& counters = run_.get_worker(worker).counters;
-    bad_read_count += counters.stale_read_count + counters.backward_read_count;
+    read_violation_count += counters.stale_read_count + counters.backward_read_count;
   }
   print_progress("{:8.2f} s  {:6.0f} steps/s   push p50 {:5.1f}  p99 {:5.1f}  max {:5.1f} ms   pull p99 {:5.1f} ms{}",
                  time_s, static_cast<double>(pushes.size()) / (time_s - period_begin_s_), select_percentile(pushes, 50),
                  select_percentile(pushes, 99), select_percentile(pushes, 100), select_percentile(pulls, 99),
-                 bad_read_count == 0 ? "" : fmt::format("   {} STALE OR BACKWARD READS", bad_read_count));
+                 read_violation_count == 0 ? "" : fmt::format("   {} STALE OR BACKWARD READS", read_violation_count));
   period_begin_s_ = time_s;
 }
 

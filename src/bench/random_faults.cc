@@ -35,11 +35,11 @@ std::vector<Fault> generate_random_faults(const Workload& workload, double inter
   double at_s = generate_interval_s();
   while (at_s + interval_s < workload.duration_s) {
     const auto target_index = static_cast<uint32_t>(random.generate_bits());
-    uint32_t hit_server_count = 0;
-    const auto add_fault = [&](double delay_s, bool hits_server) -> Fault& {
+    uint32_t server_fault_count = 0;
+    const auto add_fault = [&](double delay_s, bool targets_server) -> Fault& {
       FaultTarget target = choose_element(random, kOtherTargets);
-      if (hits_server) {
-        const bool has_middle = workload.replica_count - hit_server_count++ >= 3;
+      if (targets_server) {
+        const bool has_middle = workload.replica_count - server_fault_count++ >= 3;
         target = has_middle ? choose_element(random, kServerTargets) : choose_element(random, kShortChainTargets);
       }
       return faults.emplace_back(Fault{.at_s = at_s + delay_s,
@@ -49,7 +49,7 @@ std::vector<Fault> generate_random_faults(const Workload& workload, double inter
                                        .target_index = target_index});
     };
     add_fault(0, tolerated_count > 0 && random.generate_fraction() < kServerFaultProbability).waits_for_repair = true;
-    if (hit_server_count < tolerated_count && random.generate_fraction() < kSecondFaultProbability) {
+    if (server_fault_count < tolerated_count && random.generate_fraction() < kSecondFaultProbability) {
       const bool is_simultaneous = random.generate_below(2) == 0;
       add_fault(is_simultaneous ? 0 : random.generate_fraction() * kMaxSecondFaultDelaySeconds, true);
     }

@@ -27,7 +27,7 @@ std::string format_fault(const Report& fault) {
                             format_figure(fault["copied_bytes"], 0, 1e6));
 }
 
-std::string format_verdict(const Report& report) {
+std::string format_result(const Report& report) {
   std::vector<std::string> counts;
   for (const auto& [name, count] : report["violations"].items()) {
     if (count != 0) counts.push_back(fmt::format("{} {}", name, count.dump()));
@@ -71,7 +71,7 @@ std::string format_summary(const Report& report) {
   if (const Report& errors = report["errors"]; !errors.empty()) {
     add_line(fmt::format("error 1 of {}", errors.size()), errors[0].get<std::string>());
   }
-  add_line("result", format_verdict(report));
+  add_line("result", format_result(report));
   return summary;
 }
 

@@ -8,7 +8,7 @@ namespace chainps::bench {
 namespace {
 
 constexpr float kMaxExactInteger = 0x1p24F;
-/// The limit on a counter's expected value, which leaves a margin for chance.
+/// The limit on a counter's expected value, which leaves a margin for variance.
 constexpr double kCounterLimit = 0x1p23;
 /// Up to this accumulator, an update raises the value by several units in the last place.
 constexpr double kAccumulatorLimit = 0x1p20;
@@ -36,11 +36,11 @@ TablePlan::TablePlan(TableWorkload table, const PlanSettings& settings)
       table_(std::move(table)),
       seed_(mix_bits(settings.seed) ^ hash_string(table_.name)),
       sampler_(table_.row_count, table_.zipf_exponent, table_.rows_per_step),
-      unit_tallies_(table_.dim, 1) {
+      unit_fingerprints_(table_.dim, 1) {
   if (table_.optimizer == OptimizerKind::kRowWiseAdagrad) {
     gradient_scale_ = -std::sqrt(static_cast<float>(table_.dim));  // Cancels the division in mean(g * g).
   } else {
-    std::ranges::generate(unit_tallies_,
+    std::ranges::generate(unit_fingerprints_,
                           [random = Random(seed_)]() mutable { return random.generate_bits() << 32 | 1; });
   }
   choose_weights(get_max_mean_increase());
@@ -103,25 +103,25 @@ void TablePlan::generate_updates(uint32_t worker, uint64_t step, std::vector<Row
   });
 }
 
-Tally TablePlan::get_update_tally(const RowUpdate& update) const {
-  return get_counter_increase(update.weight) * unit_tallies_[update.column];
+Fingerprint TablePlan::get_update_fingerprint(const RowUpdate& update) const {
+  return get_counter_increase(update.weight) * unit_fingerprints_[update.column];
 }
 
-std::optional<Tally> TablePlan::decode_tally(uint32_t row, const float* words) const {
+std::optional<Fingerprint> TablePlan::decode_fingerprint(uint32_t row, const float* words) const {
   const bool is_rowwise = table_.optimizer == OptimizerKind::kRowWiseAdagrad;
   // The square of sqrt(dim) is inexact, but its error vanishes in the rounding of a growing sum.
   const float rowwise_counter = is_rowwise ? std::round(words[0]) : 0;
   const std::span counters = is_rowwise ? std::span(&rowwise_counter, 1) : std::span(words, get_column_count(row));
-  Tally tally = 0;
+  Fingerprint fingerprint = 0;
   for (size_t column = 0; column < counters.size(); ++column) {
     const float counter = counters[column];
     if (counter == 0) continue;
     if (!(counter > 0 && counter <= kMaxExactInteger)) return std::nullopt;
     const auto count = static_cast<uint32_t>(counter);
     if (static_cast<float>(count) != counter) return std::nullopt;
-    tally += count * unit_tallies_[column];
+    fingerprint += count * unit_fingerprints_[column];
   }
-  return tally;
+  return fingerprint;
 }
 
 }  // namespace chainps::bench

@@ -20,7 +20,7 @@ struct RowUpdate {
 
 /// A linear fingerprint of the updates that a row has received: their total in the low 32 bits, and a checksum of
 /// their columns in the high 32 bits.
-using Tally = uint64_t;
+using Fingerprint = uint64_t;
 
 /// What the updates of a run depend on, besides their table.
 struct PlanSettings {
@@ -35,7 +35,7 @@ struct PlanSettings {
 /// The hyperparameters under which a row's counters are exact; see TablePlan.
 Optimizer make_counting_optimizer(OptimizerKind kind);
 
-/// Defines every update to one table as a pure function of (seed, worker, step), and decodes rows into tallies.
+/// Defines every update to one table as a pure function of (seed, worker, step), and decodes rows into fingerprints.
 ///
 /// Each row has counters, which are integers that do not depend on the order of its updates:
 ///   sgd              values: the sum of the weights
@@ -68,9 +68,9 @@ class TablePlan {
 
   /// True if the counters are the first words of a row's optimizer state, false if they are its values.
   [[nodiscard]] bool counts_in_state() const;
-  [[nodiscard]] Tally get_update_tally(const RowUpdate& update) const;
+  [[nodiscard]] Fingerprint get_update_fingerprint(const RowUpdate& update) const;
   /// `words` starts with the row's counters. Returns nullopt if no sequence of updates can produce them.
-  [[nodiscard]] std::optional<Tally> decode_tally(uint32_t row, const float* words) const;
+  [[nodiscard]] std::optional<Fingerprint> decode_fingerprint(uint32_t row, const float* words) const;
 
  private:
   static constexpr uint32_t kMaxWeight = 8;
@@ -88,7 +88,7 @@ class TablePlan {
   float gradient_scale_ = -1;
   std::array<uint8_t, 4096> weights_{};  // An update has a random one of these.
   std::array<float, kMaxWeight + 1> min_increases_{};
-  std::vector<Tally> unit_tallies_;  // For each column, the tally of a counter increase of 1.
+  std::vector<Fingerprint> unit_fingerprints_;  // For each column, the fingerprint of a counter increase of 1.
 };
 
 }  // namespace chainps::bench

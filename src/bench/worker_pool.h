@@ -20,7 +20,7 @@ struct WorkerPoolOptions {
 
 /// The worker processes of one shard. They end with the pool, or with this process. Thread-safe.
 ///
-/// The workers that faults may hit, called victims, each have a process of their own, which has the victim's index.
+/// The workers that faults may target, called victims, each have a process of their own, which has the victim's index.
 class WorkerPool {
  public:
   WorkerPool(SharedRunState& run, WorkerPoolOptions options);

@@ -46,7 +46,7 @@ Handshake::Handshake(Socket socket, ConnectionRole role, const Credentials& cred
 
 bool Handshake::advance() try {
   if (!channel_.tls) {
-    if (!exchange_greetings()) return false;
+    if (!exchange_hellos()) return false;
     if (!requires_tls()) return true;
     channel_.tls = std::make_unique<TlsSession>(role_, derive_key(KeyPurpose::kTls));
   }
@@ -68,7 +68,7 @@ void Handshake::complete_own_hello() {
   own_.hello.nonce = generate_secret();
 }
 
-bool Handshake::exchange_greetings() {
+bool Handshake::exchange_hellos() {
   const bool is_connector = role_ == ConnectionRole::kConnector;
   const bool had_hello = received_bytes_ >= sizeof(Hello);
   const std::span missing_bytes = std::as_writable_bytes(std::span(&peer_, 1)).subspan(received_bytes_);
@@ -80,7 +80,7 @@ bool Handshake::exchange_greetings() {
     own_.proof = derive_key(is_connector ? KeyPurpose::kConnectorProof : KeyPurpose::kAcceptorProof);
     send_bytes(is_connector ? view_bytes(own_) : view_bytes(own_.proof));
   }
-  if (received_bytes_ < sizeof(Greeting)) return false;
+  if (received_bytes_ < sizeof(AuthenticatedHello)) return false;
 
   const Secret expected_proof = derive_key(is_connector ? KeyPurpose::kAcceptorProof : KeyPurpose::kConnectorProof);
   if (CRYPTO_memcmp(peer_.proof.data(), expected_proof.data(), expected_proof.size()) != 0) {

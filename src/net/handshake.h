@@ -46,7 +46,7 @@ class Handshake {
     Secret path_digest{};   // Of both socket addresses as the sender sees them. A proxy makes the two digests differ.
     Secret nonce{};
   };
-  struct Greeting {
+  struct AuthenticatedHello {
     Hello hello;
     Secret proof{};
   };
@@ -54,7 +54,7 @@ class Handshake {
 
   [[nodiscard]] const Hello& get_hello(ConnectionRole role) const { return role == role_ ? own_.hello : peer_.hello; }
   void complete_own_hello();
-  bool exchange_greetings();
+  bool exchange_hellos();
   void check_peer_protocol() const;
   void send_bytes(std::span<const std::byte> bytes);
   [[nodiscard]] Secret derive_key(KeyPurpose purpose) const;
@@ -64,8 +64,8 @@ class Handshake {
   ConnectionRole role_;
   Secret secret_;
   HostPort peer_address_;
-  Greeting own_;
-  Greeting peer_;
+  AuthenticatedHello own_;
+  AuthenticatedHello peer_;
   size_t received_bytes_ = 0;  // Of `peer_`.
 };
 

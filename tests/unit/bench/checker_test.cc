@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/read_checker.h"
-#include "bench/update_ledger.h"
+#include "bench/update_checker.h"
 #include "store/heap_memory.h"
 #include "store/row_table.h"
 
@@ -60,17 +60,17 @@ class Model {
   }
 
   /// Expects all steps of all workers.
-  [[nodiscard]] std::unique_ptr<UpdateLedger> observe_rows() const {
+  [[nodiscard]] std::unique_ptr<UpdateChecker> observe_rows() const {
     std::vector<WorkerStep> last_steps(kWorkerCount);
     for (uint32_t worker = 0; worker < kWorkerCount; ++worker) last_steps[worker] = {worker, step_count_};
-    auto ledger = std::make_unique<UpdateLedger>(plan, last_steps);
+    auto checker = std::make_unique<UpdateChecker>(plan, last_steps);
     std::vector<float> words(plan.get_table().dim + get_state_dim(rows_.get_spec()));
     for (uint32_t row = 0; row < plan.get_table().row_count; ++row) {
       const uint64_t id = plan.get_id(row);
       (rows_.*(plan.counts_in_state() ? &RowTable::read_states : &RowTable::read_rows))({&id, 1}, words.data());
-      ledger->observe_row(row, words.data());
+      checker->observe_row(row, words.data());
     }
-    return ledger;
+    return checker;
   }
 
   const TablePlan plan;
@@ -82,9 +82,9 @@ class Model {
   std::vector<float> gradient_;
 };
 
-void expect_violations(const UpdateLedger& ledger, bool is_lost, bool is_duplicated) {
-  EXPECT_EQ(ledger.count_violations().lost_count > 0, is_lost);
-  EXPECT_EQ(ledger.count_violations().duplicated_count > 0, is_duplicated);
+void expect_violations(const UpdateChecker& checker, bool is_lost, bool is_duplicated) {
+  EXPECT_EQ(checker.count_violations().lost_count > 0, is_lost);
+  EXPECT_EQ(checker.count_violations().duplicated_count > 0, is_duplicated);
 }
 
 class Checker : public testing::TestWithParam<std::tuple<OptimizerKind, uint32_t>> {
@@ -121,10 +121,10 @@ TEST_P(Checker, AttributesMismatchesToAPartialPush) {
   model.apply_steps();
   const std::vector<RowUpdate> updates = model.list_updates({3, kStepCount + 1});
   for (size_t index = 0; index < updates.size() / 2; ++index) model.apply_update(updates[index]);
-  const auto ledger = model.observe_rows();
-  EXPECT_FALSE(ledger->settle_partial_push({1, kStepCount}, true));
-  EXPECT_TRUE(ledger->settle_partial_push({3, kStepCount + 1}, false));
-  expect_violations(*ledger, false, false);
+  const auto checker = model.observe_rows();
+  EXPECT_FALSE(checker->reconcile_partial_push({1, kStepCount}, true));
+  EXPECT_TRUE(checker->reconcile_partial_push({3, kStepCount + 1}, false));
+  expect_violations(*checker, false, false);
 }
 
 TEST_P(Checker, DetectsAStaleReadThatHasTheUpdatesOfOtherWorkers) {

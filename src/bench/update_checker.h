@@ -23,22 +23,23 @@ struct RowViolations {
 };
 
 /// Compares the rows of one table with the updates that they should have received. It takes 8 bytes per row.
-class UpdateLedger {
+class UpdateChecker {
  public:
   /// Expects the prefill and each worker's steps from 1 to its entry of `last_steps`. Regenerates them on all cores.
-  UpdateLedger(const TablePlan& plan, std::span<const WorkerStep> last_steps);
+  UpdateChecker(const TablePlan& plan, std::span<const WorkerStep> last_steps);
 
   /// Makes needs_row() true for the rows of `push`, even if it is not expected.
   void watch_rows(WorkerStep push);
   /// False for a row that no push has touched.
   [[nodiscard]] bool needs_row(uint32_t row) const {
-    return expected_tallies_[row] != 0 || watched_rows_.contains(row);
+    return expected_fingerprints_[row] != 0 || watched_rows_.contains(row);
   }
-  /// `words` is as for TablePlan::decode_tally(). Thread-safe.
+  /// `words` is as for TablePlan::decode_fingerprint(). Thread-safe.
   void observe_row(uint32_t row, const float* words);
 
-  /// Returns true if some row differs from the expectation by exactly the updates of `push`, and settles those rows.
-  bool settle_partial_push(WorkerStep push, bool is_expected);
+  /// Returns true if some row differs from the expectation by exactly the updates of `push`, and no longer counts those
+  /// rows.
+  bool reconcile_partial_push(WorkerStep push, bool is_expected);
   [[nodiscard]] RowViolations count_violations() const;
 
  private:
@@ -46,10 +47,11 @@ class UpdateLedger {
 
   const TablePlan& plan_;
   /// From calloc(), so that untouched pages cost nothing.
-  std::unique_ptr<Tally[], void (*)(void*)> expected_tallies_;
+  std::unique_ptr<Fingerprint[], void (*)(void*)> expected_fingerprints_;
   std::unordered_set<uint32_t> watched_rows_;
   std::mutex mutex_;
-  std::unordered_map<uint32_t, Tally> deficits_;  // Of each mismatched row: the expected tally minus the observed.
+  std::unordered_map<uint32_t, Fingerprint>
+      deficits_;  // Of each mismatched row: the expected fingerprint minus the observed.
 };
 
 }  // namespace chainps::bench

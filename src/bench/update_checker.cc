@@ -1,4 +1,4 @@
-#include "bench/update_ledger.h"
+#include "bench/update_checker.h"
 
 #include <atomic>
 #include <cstdlib>
@@ -12,22 +12,22 @@ namespace chainps::bench {
 namespace {
 
 /// The deficit of a row that no updates explain: a wrong checksum.
-constexpr Tally kCorruptRowDeficit = Tally{1} << 32;
+constexpr Fingerprint kCorruptRowDeficit = Fingerprint{1} << 32;
 
-/// Sums the tallies of hot rows within one thread, which spares the threads from contending for them.
-class TallyCombiner {
+/// Sums the fingerprints of hot rows within one thread, which spares the threads from contending for them.
+class FingerprintCombiner {
  public:
-  explicit TallyCombiner(Tally* totals) : totals_(totals) {}
-  ~TallyCombiner() {
+  explicit FingerprintCombiner(Fingerprint* totals) : totals_(totals) {}
+  ~FingerprintCombiner() {
     for (const Entry& entry : entries_) flush_entry(entry);
   }
 
   void prefetch_row(uint32_t row) const { __builtin_prefetch(&totals_[entries_[row % kEntryCount].row]); }
 
-  void add_tally(uint32_t row, Tally tally) {
+  void add_fingerprint(uint32_t row, Fingerprint fingerprint) {
     Entry& entry = entries_[row % kEntryCount];
     if (entry.row != row) flush_entry(std::exchange(entry, {row}));
-    entry.tally += tally;
+    entry.fingerprint += fingerprint;
   }
 
  private:
@@ -35,72 +35,76 @@ class TallyCombiner {
 
   struct Entry {
     uint32_t row = 0;
-    Tally tally = 0;
+    Fingerprint fingerprint = 0;
   };
 
   void flush_entry(const Entry& entry) {
-    if (entry.tally != 0) std::atomic_ref(totals_[entry.row]).fetch_add(entry.tally, std::memory_order_relaxed);
+    if (entry.fingerprint != 0)
+      std::atomic_ref(totals_[entry.row]).fetch_add(entry.fingerprint, std::memory_order_relaxed);
   }
 
-  Tally* totals_;
+  Fingerprint* totals_;
   std::vector<Entry> entries_ = std::vector<Entry>(kEntryCount);
 };
 
 }  // namespace
 
-UpdateLedger::UpdateLedger(const TablePlan& plan, std::span<const WorkerStep> last_steps)
+UpdateChecker::UpdateChecker(const TablePlan& plan, std::span<const WorkerStep> last_steps)
     : plan_(plan),
-      expected_tallies_(static_cast<Tally*>(std::calloc(plan.get_table().row_count, sizeof(Tally))), std::free) {
+      expected_fingerprints_(static_cast<Fingerprint*>(std::calloc(plan.get_table().row_count, sizeof(Fingerprint))),
+                             std::free) {
   const TableWorkload& table = plan.get_table();
-  if (!expected_tallies_)
+  if (!expected_fingerprints_)
     throw_error(StatusCode::kResourceExhausted, "not enough memory to check rows = {}", table.row_count);
   for (uint32_t row = 0; table.prefill && row < table.row_count; ++row) {
-    expected_tallies_[row] = plan.get_update_tally(TablePlan::get_prefill_update(row));
+    expected_fingerprints_[row] = plan.get_update_fingerprint(TablePlan::get_prefill_update(row));
   }
   run_in_parallel(SIZE_MAX, [&](size_t thread_index, size_t thread_count) {
     add_steps(last_steps, 1 + thread_index, thread_count);
   });
 }
 
-void UpdateLedger::add_steps(std::span<const WorkerStep> last_steps, size_t first_step, size_t stride) {
-  TallyCombiner combiner(expected_tallies_.get());
+void UpdateChecker::add_steps(std::span<const WorkerStep> last_steps, size_t first_step, size_t stride) {
+  FingerprintCombiner combiner(expected_fingerprints_.get());
   std::vector<RowUpdate> updates;
   for (const auto [worker, last_step] : last_steps) {
     check_interrupt();
     for (uint64_t step = first_step; step <= last_step; step += stride) {
       plan_.generate_updates(worker, step, updates);
       for (const RowUpdate& update : updates) combiner.prefetch_row(update.row);
-      for (const RowUpdate& update : updates) combiner.add_tally(update.row, plan_.get_update_tally(update));
+      for (const RowUpdate& update : updates)
+        combiner.add_fingerprint(update.row, plan_.get_update_fingerprint(update));
     }
   }
 }
 
-void UpdateLedger::watch_rows(WorkerStep push) {
+void UpdateChecker::watch_rows(WorkerStep push) {
   std::vector<RowUpdate> updates;
   plan_.generate_updates(push.worker, push.step, updates);
   for (const RowUpdate& update : updates) watched_rows_.insert(update.row);
 }
 
-void UpdateLedger::observe_row(uint32_t row, const float* words) {
-  const std::optional<Tally> observed = plan_.decode_tally(row, words);
-  if (observed == expected_tallies_[row]) return;
+void UpdateChecker::observe_row(uint32_t row, const float* words) {
+  const std::optional<Fingerprint> observed = plan_.decode_fingerprint(row, words);
+  if (observed == expected_fingerprints_[row]) return;
   const std::scoped_lock lock(mutex_);
-  deficits_[row] = observed ? expected_tallies_[row] - *observed : kCorruptRowDeficit;
+  deficits_[row] = observed ? expected_fingerprints_[row] - *observed : kCorruptRowDeficit;
 }
 
-bool UpdateLedger::settle_partial_push(WorkerStep push, bool is_expected) {
+bool UpdateChecker::reconcile_partial_push(WorkerStep push, bool is_expected) {
   std::vector<RowUpdate> updates;
   plan_.generate_updates(push.worker, push.step, updates);
   const size_t mismatch_count = deficits_.size();
   for (const RowUpdate& update : updates) {
-    const Tally tally = plan_.get_update_tally(update);
+    const Fingerprint fingerprint = plan_.get_update_fingerprint(update);
     const auto deficit = deficits_.find(update.row);
-    if (deficit != deficits_.end() && deficit->second == (is_expected ? tally : -tally)) deficits_.erase(deficit);
+    if (deficit != deficits_.end() && deficit->second == (is_expected ? fingerprint : -fingerprint))
+      deficits_.erase(deficit);
   }
   return deficits_.size() < mismatch_count;
 }
 
-RowViolations UpdateLedger::count_violations() const {
+RowViolations UpdateChecker::count_violations() const {
   RowViolations violations;
   for (const auto& [row, deficit] : deficits_) {
     const auto missing_total = static_cast<int32_t>(deficit);
