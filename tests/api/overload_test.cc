@@ -2,6 +2,7 @@
 #include <deque>
 #include <fstream>
 #include <random>
+#include <set>
 
 #include "api/cluster_fixture.h"
 #include "api/raw_connection.h"
@@ -138,6 +139,36 @@ TEST_F(OverloadTest, ClientsThatNeverReadShareOneReplyBacklog) {
       wait_for_replies(send_unread_pulls(ClientId{client}, 2048, true));
   };
   EXPECT_LT(measure_peak_growth_bytes(pull_200_gib), 768 * kMiB);
+}
+
+TEST_F(OverloadTest, FusedReadsOfAClientWithABacklogAreAnsweredWithRetry) {
+  constexpr size_t kRequestCount = 256;
+  RequestHeader session = make_header(Operation::kFence, ClientId{1});
+  session.worker = WorkerId{7};
+  session.ballot = {.round = 1};
+  connections_.front().send_bytes(encode_frame(session, FenceRequest{.owner = 1}));
+  ASSERT_EQ(connections_.front().receive_reply_code(), ReplyCode::kOk);
+  session.operation = Operation::kResolve;
+  connections_.front().send_bytes(allocate_frame(session, 0));
+  ASSERT_EQ(connections_.front().receive_reply_code(), ReplyCode::kOk);
+
+  for (const bool is_direct : {true, false}) {
+    const ClientId client{is_direct ? 7U : 8U};
+    const Buffer request = build_wide_request(Operation::kPull, client, 4);
+    auto& header = get_header<RequestHeader>(request);
+    header.operation = Operation::kStage;
+    header.worker = session.worker;
+    header.ballot = session.ballot;
+    header.sequence = 1;
+    RawConnection& head = connect_member(0, client);
+    RawConnection& reply_connection = is_direct ? connect_member(2, client) : head;
+    for (size_t index = 0; index < kRequestCount; ++index) head.send_bytes(request);
+    wait_for_replies(head);
+
+    std::set<ReplyCode> codes;
+    for (size_t index = 0; index < kRequestCount; ++index) codes.insert(reply_connection.receive_reply_code());
+    EXPECT_THAT(codes, testing::ElementsAre(ReplyCode::kOk, ReplyCode::kRetry)) << "is_direct " << is_direct;
+  }
 }
 
 TEST_F(OverloadTest, AClientThatNeverReadsIsFinallyDisconnected) {
