@@ -1,29 +1,18 @@
 #include "bench/testbed.h"
 
 #include <algorithm>
-#include <cstdlib>
 
+#include "base/log.h"
 #include "bench/progress.h"
-#include "os/file.h"
 #include "os/resources.h"
 
 namespace chainps::bench {
 
-Testbed::Directory::Directory(const std::filesystem::path& chosen_path)
-    : path(chosen_path), is_temporary(chosen_path.empty()) {
-  if (!is_temporary) return;
-  std::string name = std::filesystem::temp_directory_path() / "chainps-bench-XXXXXX";
-  if (mkdtemp(name.data()) == nullptr) throw_errno("cannot create {}", name);
-  path = name;
-}
-
-Testbed::Directory::~Directory() {
-  std::error_code ignored_error;
-  if (is_temporary) std::filesystem::remove_all(path, ignored_error);
-}
-
 Testbed::Testbed(const Workload& workload, const TestbedOptions& options)
-    : directory_(options.data_directory), worker_cpus_(list_allowed_cpus()), cluster_file_(options.cluster_file) {
+    : directory_(options.data_directory.empty() ? temporary_directory_.emplace("chainps-bench").get_path()
+                                                : options.data_directory),
+      worker_cpus_(list_allowed_cpus()),
+      cluster_file_(options.cluster_file) {
   if (cluster_file_.empty()) {
     start_cluster(workload, options.pins_servers);
   } else if (const auto data_directory = std::filesystem::absolute(cluster_file_).parent_path();
@@ -59,7 +48,7 @@ void Testbed::start_cluster(const Workload& workload, bool pins_servers) {
     options.server_cpus.assign(worker_cpus_.end() - core_count, worker_cpus_.end());
     worker_cpus_.resize(worker_cpus_.size() - core_count);
   }
-  cluster_.emplace(LocalCluster::start(directory_.path, options));
+  cluster_.emplace(LocalCluster::start(directory_, options));
   cluster_file_ = cluster_->get_cluster_file_path();
 }
 

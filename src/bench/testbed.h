@@ -6,6 +6,7 @@
 
 #include "bench/workload.h"
 #include "launcher/local_cluster.h"
+#include "os/temporary_directory.h"
 
 namespace chainps::bench {
 
@@ -21,24 +22,16 @@ class Testbed {
   Testbed(const Workload& workload, const TestbedOptions& options);
 
   [[nodiscard]] const std::filesystem::path& get_cluster_file() const { return cluster_file_; }
-  [[nodiscard]] std::filesystem::path get_log_directory() const { return directory_.path / kLogDirectoryName; }
+  [[nodiscard]] std::filesystem::path get_log_directory() const { return directory_ / kLogDirectoryName; }
   /// Returns null for a cluster whose processes this machine does not control.
   [[nodiscard]] LocalCluster* get_local_cluster() { return cluster_ ? &*cluster_ : nullptr; }
   [[nodiscard]] const std::vector<int>& get_worker_cpus() const { return worker_cpus_; }
 
  private:
-  struct Directory {
-    explicit Directory(const std::filesystem::path& chosen_path);
-    Directory(const Directory&) = delete;
-    ~Directory();
-
-    std::filesystem::path path;
-    bool is_temporary;
-  };
-
   void start_cluster(const Workload& workload, bool pins_servers);
 
-  Directory directory_;
+  std::optional<TemporaryDirectory> temporary_directory_;
+  std::filesystem::path directory_;
   std::vector<int> worker_cpus_;
   std::filesystem::path cluster_file_;
   std::optional<LocalCluster> cluster_;

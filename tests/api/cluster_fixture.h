@@ -14,6 +14,7 @@
 #include "chainps/client.h"
 #include "client/blocking_calls.h"
 #include "launcher/local_cluster.h"
+#include "os/polling.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {
@@ -76,11 +77,12 @@ class ClusterTest : public testing::Test {
 
   static StatusResponse wait_until_healthy(MapVersion min_version = 0) {
     const ClusterFile cluster_file = ClusterFile::read(cluster_->get_cluster_file_path());
-    for (const TimePoint deadline = TimePoint::clock::now() + 2min; TimePoint::clock::now() < deadline;) {
-      StatusResponse status = fetch_status(cluster_file, 1min);
-      if (status.is_healthy && status.map.version >= min_version) return status;
-      std::this_thread::sleep_for(50ms);
-    }
+    StatusResponse status;
+    const auto is_healthy = [&] {
+      status = fetch_status(cluster_file, 1min);
+      return status.is_healthy && status.map.version >= min_version;
+    };
+    if (poll_until(is_healthy, 2min, 50ms)) return status;
     throw Error(StatusCode::kTimeout, "the cluster is not healthy after 120 s");
   }
 

@@ -1,15 +1,15 @@
 #include "manager/etcd_client.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <array>
 #include <csignal>
-#include <thread>
 
 #include "launcher/etcd.h"
 #include "launcher/port_reservation.h"
 #include "launcher/process.h"
+#include "os/polling.h"
+#include "os/temporary_directory.h"
 
 namespace chainps {
 namespace {
@@ -20,23 +20,21 @@ using testing::ThrowsMessage;
 /// Runs one real etcd member with mutual TLS.
 struct EtcdClientTest : testing::Test {
   void SetUp() override {
-    create_directories(directory);
     configure_etcd({{ports[0].get_address(), ports[1].get_address()}}, directory, cluster);
     process = spawn_process({make_etcd_command(cluster, 0, directory / "data", {}), directory / "etcd.log"},
                             ProcessLifetime::kEndsWithCaller);
-    const auto deadline = std::chrono::steady_clock::now() + 60s;
-    for (EtcdClient client(cluster); !client.read_record("key").status.is_ok(); std::this_thread::sleep_for(20ms)) {
-      ASSERT_LT(std::chrono::steady_clock::now(), deadline) << client.read_record("key").status.message;
-    }
+    EtcdClient client(cluster);
+    const auto is_serving = [&] { return client.read_record("key").status.is_ok(); };
+    ASSERT_TRUE(poll_until(is_serving, 60s, 20ms)) << client.read_record("key").status.message;
   }
 
   void TearDown() override {
     send_signal(process, SIGKILL);
     wait_for_exit(process);
-    remove_all(directory);
   }
 
-  std::filesystem::path directory = testing::TempDir() + "etcd_client_test." + std::to_string(getpid());
+  TemporaryDirectory temporary_directory{"etcd_client_test"};
+  const std::filesystem::path& directory = temporary_directory.get_path();
   std::array<PortReservation, 3> ports;
   ClusterFile cluster;
   ProcessId process;

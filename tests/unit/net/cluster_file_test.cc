@@ -1,10 +1,10 @@
 #include "net/cluster_file.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include "catch_error.h"
 #include "os/file.h"
+#include "os/temporary_directory.h"
 #include "os/toml_reader.h"
 
 namespace chainps {
@@ -13,7 +13,6 @@ namespace {
 class ClusterFileTest : public testing::Test {
  protected:
   ClusterFileTest() { std::filesystem::create_directories(path.parent_path()); }
-  ~ClusterFileTest() override { std::filesystem::remove_all(directory); }
 
   /// Returns the error message without the path.
   std::string read_invalid_file(std::string_view text) {
@@ -21,7 +20,8 @@ class ClusterFileTest : public testing::Test {
     return catch_error([&] { ClusterFile::read(path); }).substr(path.native().size());
   }
 
-  std::filesystem::path directory = fmt::format("{}cluster_file_test.{}", testing::TempDir(), getpid());
+  TemporaryDirectory temporary_directory{"cluster_file_test"};
+  const std::filesystem::path& directory = temporary_directory.get_path();
   std::filesystem::path path = directory / "original/cluster.toml";
 };
 

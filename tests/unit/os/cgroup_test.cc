@@ -1,22 +1,22 @@
 #include "os/cgroup.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <fstream>
+
+#include "os/temporary_directory.h"
 
 namespace chainps {
 namespace {
 
 struct CgroupTest : testing::Test {
-  void TearDown() override { remove_all(root); }
-
   void write_text(const char* path, const char* text) const {
     create_directories((root / path).parent_path());
     std::ofstream(root / path) << text;
   }
 
-  std::filesystem::path root = testing::TempDir() + "cgroup_test." + std::to_string(getpid());
+  TemporaryDirectory directory{"cgroup_test"};
+  const std::filesystem::path& root = directory.get_path();
 };
 
 TEST_F(CgroupTest, Version2InheritsTheLimitOfAnAncestor) {

@@ -9,7 +9,7 @@
 #include <random>
 #include <vector>
 
-#include "base/time.h"
+#include "os/polling.h"
 
 namespace chainps {
 namespace {
@@ -17,14 +17,7 @@ namespace {
 /// The free memory that a pool may keep without a hint.
 constexpr size_t kIdleBytes = 32 * kMiB;
 
-bool wait_until(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + 60s;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(1ms);
-  }
-  return true;
-}
+bool wait_until(const std::function<bool()>& condition) { return poll_until(condition, 60s, 1ms); }
 
 bool is_resident(std::byte* address) {
   unsigned char flags = 0;
