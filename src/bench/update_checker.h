@@ -37,8 +37,7 @@ class UpdateChecker {
   /// `words` is as for TablePlan::decode_fingerprint(). Thread-safe.
   void observe_row(uint32_t row, const float* words);
 
-  /// Returns true if some row differs from the expectation by exactly the updates of `push`, and no longer counts those
-  /// rows.
+  /// Removes the mismatches that equal the updates of `push`, and returns whether there were any.
   bool reconcile_partial_push(WorkerStep push, bool is_expected);
   [[nodiscard]] RowViolations count_violations() const;
 
@@ -50,8 +49,7 @@ class UpdateChecker {
   std::unique_ptr<Fingerprint[], void (*)(void*)> expected_fingerprints_;
   std::unordered_set<uint32_t> watched_rows_;
   std::mutex mutex_;
-  std::unordered_map<uint32_t, Fingerprint>
-      deficits_;  // Of each mismatched row: the expected fingerprint minus the observed.
+  std::unordered_map<uint32_t, Fingerprint> deficits_;  // By mismatched row: expected minus observed.
 };
 
 }  // namespace chainps::bench

@@ -12,7 +12,7 @@ inline void cut_power(SimulatedServer& server, Random& random) {
   server.data_disk.lose_power(random);
 }
 
-/// Strikes every server and manager.
+/// Applies to every server and manager.
 inline void cut_power(Cluster& cluster, Random& random) {
   for (SimulatedServer* server : cluster.list_live_servers()) server->crash(CrashKind::kPowerLoss);
   for (SimulatedServer* server : cluster.list_stopped_servers()) cut_power(*server, random);

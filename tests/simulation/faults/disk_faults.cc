@@ -10,7 +10,7 @@ void cut_all_power(FaultContext& context) {
   for (uint64_t count = context.random.draw_integer(1, 3); count > 0; --count) {
     cut_power(context.cluster, context.random);
     restore_power(context.cluster);
-    // The next loss strikes shortly after one of the recovery's epochs has begun.
+    // The next loss occurs shortly after one of the recovery's epochs has begun.
     const Epoch epoch = context.get_focus_range().epoch + context.random.draw_integer(0, 3);
     scheduler.run_until([&] { return context.get_focus_range().epoch >= epoch; }, 3s);
     context.simulation.workload.start_burst();

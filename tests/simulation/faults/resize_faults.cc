@@ -1,7 +1,7 @@
 #include "cluster/operator_actions.h"
 #include "faults/fault.h"
 
-// Planned changes. Each returns as the change begins, so that the next faults strike in the middle of it.
+// Planned changes. Each returns as the change begins, so that the next faults occur during it.
 namespace chainps::simulation {
 namespace {
 

@@ -15,7 +15,7 @@ class VirtualProcess;
 struct Host {
   std::string address;
   VirtualProcess* process = nullptr;  // Null: connection attempts are refused.
-  bool is_powered = true;             // False: packets to it vanish.
+  bool is_powered = true;             // False: packets to it are dropped.
 };
 
 using Hosts = std::vector<const Host*>;

@@ -14,8 +14,6 @@ void Tracer::print_line(std::string_view message) {
   fmt::print("{:>9} {:<4} {}\n", format_time(scheduler_->get_time()), source_, message);
 }
 
-std::string format_time(TimePoint time) {
-  return fmt::format("{:.6f}", std::chrono::duration<double>(time.time_since_epoch()).count());
-}
+std::string format_time(TimePoint time) { return fmt::format("{:.6f}", to_seconds(time.time_since_epoch())); }
 
 }  // namespace chainps::simulation

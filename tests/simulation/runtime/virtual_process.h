@@ -9,10 +9,10 @@ namespace chainps::simulation {
 
 enum class CrashKind : uint8_t {
   kProcessExit,  // The kernel closes the connections, and refuses new ones.
-  kPowerLoss,    // The host falls silent.
+  kPowerLoss,    // The host sends no further packet.
 };
 
-/// The threads and the monotonic clock of one process, and the faults that an operating system can inflict on it.
+/// The threads and the monotonic clock of one process, and its crashes, pauses and clock faults.
 /// Subclasses add the protocol objects. The object remains valid after a crash, but never runs again.
 class VirtualProcess {
  public:
