@@ -8,6 +8,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/bfloat16.h"
 #include "base/containers.h"
 #include "safetensors/header.h"
 
@@ -16,7 +17,7 @@ namespace {
 
 constexpr uint64_t kImportBatchElements = 4 * kMiB;
 
-float convert_bfloat16(uint16_t bits) { return std::bit_cast<float>(uint32_t{bits} << 16); }
+float convert_bfloat16(uint16_t bits) { return decode_bfloat16(Bfloat16{bits}); }
 
 float convert_float16(uint16_t bits) {
   constexpr uint32_t kExponentMask = 0x7c00;

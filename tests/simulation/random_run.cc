@@ -96,7 +96,7 @@ void wait_for_next_fault(FaultContext& context) {
   }
 }
 
-/// Strikes while the first map is in flight. These faults end by themselves, so the initial rows can still be loaded.
+/// Runs while the first map is in flight. These faults end by themselves, so the initial rows can still be loaded.
 void inject_bootstrap_faults(FaultContext& context) {
   context.simulation.wait_until("the first map", [&] { return !context.cluster.get_map().ranges.empty(); });
   for (const auto& faults : {list_process_faults(), list_network_faults()}) {
