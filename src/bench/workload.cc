@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "bench/random_faults.h"
 #include "os/toml_reader.h"
+#include "ring/cluster_map.h"
 
 namespace chainps::bench {
 namespace {
@@ -89,7 +90,7 @@ void read_cluster_keys(TomlReader& reader, Workload& workload) {
   workload.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, workload.encryption);
   workload.durability = reader.read_enum<Durability>("durability", kDurabilityNames, workload.durability);
   workload.spare_count = reader.read_integer("spare_servers", 0, kMaxProcessCount, 0);
-  workload.range_count = reader.read_integer("ranges", 1, 65536, workload.range_count);
+  workload.range_count = reader.read_integer("ranges", 1, kMaxRangeCount, workload.range_count);
   workload.server_thread_count = reader.read_integer("server_threads", 1, 1024, workload.server_thread_count);
 }
 
