@@ -23,7 +23,7 @@ Only the chosen rules were built and measured; the others were rejected by argum
 | A new process at the address has seen a map that lists the old one | none needed | at once |
 | No heartbeat | a chain neighbour, or another manager | 500 ms; 5 s while a neighbour still hears it |
 | A silent chain link | the other end, or another neighbour | 1 s |
-| Smoothed ping lag above 200 ms, while most other links are fast | the same | from 2 s |
+| Smoothed ping lag above 200 ms, while most other links are fast, unless [load explains it](separate-machines.md#what-the-runs-found) | the same | from 2 s |
 
 A manager that has just started or was paused waits one timeout. One that hears fewer than half of the servers is no
 witness. A server evicted for a link or for lag still sends heartbeats, so it is quarantined, for twice as long each time.

@@ -59,8 +59,6 @@ unreached lines handle invalid input.
 A rollback while the newest map was known only to unreachable nodes forked the map in 3 of 20,000 seeds. That is not
 fixed: the fault now waits until the map has spread, and the documentation states the assumption.
 
-One lost SYN delays a new chain link by a second, which can evict a healthy server. It costs a copy but no correctness.
-
 ## Speed
 
 A seed takes 8 to 10 ms of one core. Most seeds use a failure timeout of 200 or 300 ms and a sparse workload, with a burst
