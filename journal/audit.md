@@ -1,0 +1,80 @@
+# Independent audit
+
+## Problem
+
+Checkpoints, disk durability, splits, `push_pull` and pushes of several fragments each had tests, but had rarely run
+together, and those tests shared the code's assumptions. This audit's recorder, checker and first 15 scenarios were written
+from the requirements and the manual, before reading any code. Five scenarios were added later. They use only the Python
+package, the command line and signals to the nodes, and are kept outside the repository.
+
+## Method
+
+Four worker processes record their calls: plain pushes; `push_pull`; pipelined pushes and retries after forced timeouts;
+and pushes of 5.6 MB. Each step writes five tables (hot, growing, Adagrad, wide, dense) and is a function of worker and
+step. Each worker owns a count and a checksum in every row, so a row shows which of its steps were applied.
+
+| Promise | Check |
+|---|---|
+| Exactly once; atomic | With the workers killed under load, every row equals the sum of the steps up to each `last_step`. Every pulled row holds a prefix of each worker's steps. |
+| Reads, also of `push_pull` | They hold the reader's acknowledged steps, are not torn, and never go backward, even across restarts. |
+| `last_step` | It lies between the last acknowledged and the last submitted step. |
+| `flush`, `sync` | Later pulls hold the flushed steps, and those acknowledged to anyone before the `sync`. |
+| Bounded delay | No error and no push or pull over 2 s, outside deliberate outages; 750 ms after one or two silent failures. |
+| Steps and timeouts | A repeated step applies nothing. Older steps, other data, a push without a step after a timeout, and a superseded worker's push raise. |
+| Bad input, full server, dropped table | The documented error class, and no row changes. |
+| Checkpoint and export | An export holds exactly a prefix of each worker's steps, with all that were acknowledged before it began. A flipped bit is refused. |
+| Restore, also by `gather` and `restore` | The same state and steps on other server and range counts. Clients of the old cluster fail. |
+| Clean stop | `down` under load leaves no process, and `up` has every acknowledged push, even after either was killed once. |
+| Unclean stop, lost range | `status`, `verify` and pulls report a lost range. `up` refuses, and names the latest periodic checkpoint. |
+| Disk durability | SIGKILL of all nodes, also after a split and during a repair, loses nothing, and workers carry on. |
+| Growth, drain, rolling restart | The above hold with checkpoints running. A drained server holds nothing. A rolling restart keeps three members. |
+
+Not covered: real power loss (SIGKILL keeps the page cache), network partitions, full load, `import`, `chainps.torch`,
+bfloat16 and merged pushes. The checker was not tested with seeded bugs.
+
+## Findings
+
+No recorded answer was wrong. The faults were in stopping and starting, and in the copy's effect on latency. Each fix has
+a regression test.
+
+| Fault | Fix |
+|---|---|
+| **Data loss.** After a crash in disk mode, `up --restore` with a misspelt path marked the model as lost, and the next `down` deleted its files. | Verify the checkpoint before changing anything. |
+| After `down` in disk mode, a plain `up` silently continued with memory durability. | The model's record holds its durability. |
+| After a lost range, `down` failed and left the cluster running if any server or spare was alive. | It stops, and says what was lost. |
+| With dead managers, no etcd quorum or a dead chain in disk mode, `down` failed after 60 s. | It restarts those nodes, and saves the model. |
+| After SIGKILL of every pid in `status`, `up` said that a cluster was running: the idle owner process remained. | `up` ends an owner that has no node left. |
+| On a slow link, calls took far longer than the eviction of a silent server. | The copy window, below. |
+
+`down` still fails and keeps the cluster running if an intact model cannot be written, as on a full disk.
+
+### The copy window
+
+Calls of about 1 s had been seen on separate machines although eviction took 0.5 s. On loopback, six silent failures gave
+521 to 630 ms. Limiting the spare's link with `tc` reproduced it: log entries wait behind the copy's 3 MiB in flight, which
+is 125 ms at 200 Mbit/s. A push plus a pull then exceed the step interval of 200 ms, and pushes are timed from when they
+were due, so the delay adds up until the copy ends.
+
+The window now starts at 1/32 and doubles after each round trip that is within 10 ms of the shortest. A smaller fixed
+window would slow down copies over long round trips, and one that also shrinks would let other load starve a repair;
+neither was built. Workload: 40 workers, 16 ranges, 21 MB copied, TLS, the head paused.
+
+| Spare's link | Longest call, fixed window | Growing window | Repair, fixed window | Growing window |
+|---|---|---|---|---|
+| 10 Gbit/s | 758 ms | 810 ms | 0.7 s | 0.8 s |
+| 200 Mbit/s | 1,247 and 1,296 ms | 652 and 807 ms | 1.7 s | 2.0 and 2.1 s |
+| 100 Mbit/s | 2,727 ms | 1,555 ms | 3.0 s | 3.7 s |
+
+These are single runs on an overloaded machine. They show the cause and a gain, but not that 750 ms holds on a slow link.
+
+### Open: a client may not notice a restore
+
+In a run on `a1036bf`, one worker's push was still pending 45 s after `chainps restore`, instead of failing with
+`kWrongCluster`. It got no wrong answer. The likely cause, from the logs and the code: its last map listed only a server
+whose address the new cluster did not reuse, and managers answer a `MapRequest` only if their version is higher, while a
+restored cluster starts again at 1. A cluster id in `MapRequest` would fix that. It is not fixed.
+
+## Repeat
+
+On `d8528f5`, all 20 scenarios passed in 94 s on 8 cores: 33,003 calls and 69 checkpoints checked. The longest calls after
+six silent failures were 542 to 655 ms. The open fault depends on timing, and did not occur in this run.
