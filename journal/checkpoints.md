@@ -38,8 +38,12 @@ on which `dd` with direct I/O wrote 0.79 GB/s and read 0.71 GB/s. Other work loa
 | `up --restore` of the first on 5 servers, including start-up | 9.1 s | 7.3 GB | 0.80 GB/s |
 
 Push p99, per period of 100 ms, had a median of 13 ms and a maximum of 31 ms before the checkpoint. During it, up to the
-crash, the median was 16 ms, but the first four seconds reached 311 ms. That misses the goal of 20 ms. The cause has not
-been found; page faults on the receive blocks that queued entries pin are one candidate.
+crash, the median was 16 ms, but the first four seconds reached 311 ms. That missed the goal of 20 ms.
+
+Two changes followed: ranges are scanned one at a time, and small frames are copied before they are queued, because each
+pinned a whole receive block. One run of `benchmarks/scenarios.py checkpoint` at 69fe346, on a quiet machine whose disk wrote
+2.1 GB/s, then saved 9.2 GB under load in 4.2 s and restored it on 5 servers in 6.9 s. Push p99 per period had a median of
+4.2 ms and a maximum of 8.9 ms during the checkpoint. The machine changed too, so neither change's own gain is known.
 
 ## What went wrong
 
