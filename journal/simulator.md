@@ -63,3 +63,15 @@ fixed: the fault now waits until the map has spread, and the documentation state
 
 A seed takes 8 to 10 ms of one core. Most seeds use a failure timeout of 200 or 300 ms and a sparse workload, with a burst
 of calls directly before each fault.
+
+## Open failures
+
+Of about 150,000 seeds with checkpoints, disks, splits and etcd rollbacks, six fail. The causes are not verified.
+
+| Failure | Seeds | Likely cause |
+|---|---|---|
+| A worker's `connect` fails with `kSuperseded` | 4 | After an etcd rollback, restarted managers issue a lower owner number. They could read the owner record and the catalog at start-up. |
+| `verify` takes 2.5 s | 1 | It waits for the digest of a paused, evicted member. |
+| A move's copy is unfinished after 50 s | 1 | Unknown; possibly the adaptive copy window. |
+
+A rollback can also remove a new table from the catalog. Its rows remain, and checkpoints include them.
