@@ -66,12 +66,12 @@ of calls directly before each fault.
 
 ## Open failures
 
-Of about 150,000 seeds with checkpoints, disks, splits and etcd rollbacks, six fail. The causes are not verified.
+On commit 5e165b8, 14 of seeds 1 to 1,000,008 fail. None loses, doubles or misreads an update. The causes are not verified.
 
 | Failure | Seeds | Likely cause |
 |---|---|---|
-| A worker's `connect` fails with `kSuperseded` | 4 | After an etcd rollback, restarted managers issue a lower owner number. They could read the owner record and the catalog at start-up. |
-| `verify` takes 2.5 s | 1 | It waits for the digest of a paused, evicted member. |
-| A move's copy is unfinished after 50 s | 1 | Unknown; possibly the adaptive copy window. |
+| A worker's `connect` fails with `kSuperseded` | 45298, 91976 and nine more | After an etcd rollback, restarted managers issue a lower owner number. They could read the owner record and the catalog at start-up. |
+| `verify` takes 2.5 s | 146521 | It waits for the digest of a paused, evicted member. |
+| A move's copy is unfinished after 50 s | 119705, 767748 | Unknown; possibly the adaptive copy window. |
 
 A rollback can also remove a new table from the catalog. Its rows remain, and checkpoints include them.
