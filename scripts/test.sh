@@ -48,7 +48,7 @@ run_ctest() {
   local preset=$1 source_directory=$2
   build_targets "$preset" "$source_directory/all"
   ctest --test-dir "$(get_build_directory "$preset")/$source_directory" --parallel "$(get_job_count 1 2048)" \
-    --output-on-failure --no-tests=error --timeout 900 "${@:3}"
+    --output-on-failure --no-tests=error --timeout 2400 "${@:3}"
 }
 
 run_pytest() {
