@@ -3,9 +3,6 @@
 #include <fmt/format.h>
 
 #include <string_view>
-#include <utility>
-
-#include "chainps/status.h"
 
 namespace chainps {
 
@@ -19,16 +16,6 @@ void write_formatted_log(fmt::string_view format, fmt::format_args arguments);
 template <class... Arguments>
 void write_log(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   write_formatted_log(format, fmt::make_format_args(arguments...));
-}
-
-template <class... Arguments>
-Status make_status(StatusCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return {code, fmt::format(format, std::forward<Arguments>(arguments)...)};
-}
-
-template <class... Arguments>
-[[noreturn]] void throw_error(StatusCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  throw Error(code, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
 }  // namespace chainps

@@ -7,8 +7,8 @@
 #include <initializer_list>
 #include <limits>
 
+#include "base/error.h"
 #include "base/ids.h"
-#include "base/log.h"
 #include "base/value_check.h"
 
 namespace chainps {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/error.h"
 #include "bench/progress.h"
 #include "bench/report.h"
 

@@ -4,8 +4,8 @@
 #include <iterator>
 #include <map>
 
+#include "base/error.h"
 #include "base/hash.h"
-#include "base/log.h"
 #include "os/file.h"
 #include "wire/codec.h"
 

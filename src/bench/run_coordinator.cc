@@ -1,5 +1,6 @@
 #include "bench/run_coordinator.h"
 
+#include "base/error.h"
 #include "base/hash.h"
 #include "bench/bench_table.h"
 #include "bench/progress.h"

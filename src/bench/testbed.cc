@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "bench/progress.h"
 #include "os/resources.h"
 

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "bench/waiting.h"
 #include "os/parallel.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "base/units.h"
 #include "bench/waiting.h"
 #include "bench/worker_process.h"

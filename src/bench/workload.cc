@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "base/containers.h"
-#include "base/log.h"
+#include "base/error.h"
 #include "bench/random_faults.h"
 #include "os/toml_reader.h"
 #include "ring/cluster_map.h"

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "base/test_hooks.h"
 #include "chain/log_writer.h"
 

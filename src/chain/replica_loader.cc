@@ -1,6 +1,6 @@
 #include "chain/replica_loader.h"
 
-#include "base/log.h"
+#include "base/error.h"
 #include "base/test_hooks.h"
 #include "chain/stream_messages.h"
 

@@ -1,5 +1,6 @@
 #include "chain/server_node.h"
 
+#include "base/error.h"
 #include "base/log.h"
 
 namespace chainps {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 namespace {

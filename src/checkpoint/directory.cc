@@ -5,6 +5,7 @@
 
 #include <atomic>
 
+#include "base/error.h"
 #include "os/file.h"
 #include "os/parallel.h"
 

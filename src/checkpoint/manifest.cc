@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "base/test_hooks.h"
 #include "wire/codec.h"
 #include "wire/record_file.h"

@@ -3,7 +3,7 @@
 #include <numeric>
 #include <set>
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 namespace {

@@ -1,7 +1,7 @@
 #include "checkpoint/participant_poller.h"
 
 #include "base/containers.h"
-#include "base/log.h"
+#include "base/error.h"
 #include "wire/codec.h"
 
 namespace chainps {

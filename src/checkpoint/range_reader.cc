@@ -1,7 +1,7 @@
 #include "checkpoint/range_reader.h"
 
 #include "base/containers.h"
-#include "base/log.h"
+#include "base/error.h"
 #include "base/test_hooks.h"
 #include "range/range_state.h"
 #include "range/row_scan.h"

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/error.h"
 #include "checkpoint/directory.h"
 #include "checkpoint/messages.h"
 #include "client/blocking_calls.h"

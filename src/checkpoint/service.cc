@@ -1,6 +1,6 @@
 #include "checkpoint/service.h"
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 

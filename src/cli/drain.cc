@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "client/blocking_calls.h"
 
 namespace chainps {

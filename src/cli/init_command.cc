@@ -1,6 +1,7 @@
 #include <memory>
 #include <set>
 
+#include "base/error.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "launcher/etcd.h"

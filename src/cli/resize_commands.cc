@@ -1,6 +1,6 @@
 #include <memory>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "chainps/client.h"
 #include "cli/commands.h"
 #include "cli/drain.h"

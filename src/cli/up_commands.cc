@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 
+#include "base/log.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/termination.h"

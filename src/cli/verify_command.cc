@@ -1,6 +1,6 @@
 #include <fmt/ranges.h>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/blocking_calls.h"

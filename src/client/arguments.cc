@@ -5,7 +5,7 @@
 #include <functional>
 #include <numeric>
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 namespace {

@@ -1,6 +1,6 @@
 #include "client/blocking_calls.h"
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 

@@ -1,6 +1,6 @@
 #include "client/client_core.h"
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 namespace {

@@ -1,6 +1,6 @@
 #include "client/step_tracker.h"
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 

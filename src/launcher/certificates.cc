@@ -9,7 +9,7 @@
 #include <array>
 #include <memory>
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 namespace {

@@ -6,6 +6,7 @@
 #include <random>
 #include <sstream>
 
+#include "base/error.h"
 #include "launcher/certificates.h"
 #include "manager/etcd_connection.h"
 #include "net/address.h"

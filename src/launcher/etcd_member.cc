@@ -6,6 +6,8 @@
 #include <optional>
 #include <thread>
 
+#include "base/error.h"
+#include "base/log.h"
 #include "launcher/etcd.h"
 #include "launcher/etcd_membership.h"
 #include "launcher/process.h"

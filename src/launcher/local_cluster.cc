@@ -4,6 +4,8 @@
 #include <span>
 
 #include "base/containers.h"
+#include "base/error.h"
+#include "base/log.h"
 #include "launcher/etcd.h"
 #include "launcher/readiness.h"
 #include "manager/restore.h"

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "checkpoint/save.h"
 #include "os/file.h"
 #include "os/unix_time.h"

@@ -16,7 +16,7 @@
 #include <system_error>
 #include <thread>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "base/time.h"
 #include "base/units.h"
 #include "os/file.h"

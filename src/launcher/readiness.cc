@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/error.h"
 #include "client/blocking_calls.h"
 #include "launcher/etcd_membership.h"
 #include "os/polling.h"

@@ -1,6 +1,7 @@
 #include "manager/checkpoint_scheduler.h"
 
 #include "base/containers.h"
+#include "base/log.h"
 #include "checkpoint/remote_files.h"
 #include "manager/etcd_records.h"
 #include "os/polling.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 namespace {

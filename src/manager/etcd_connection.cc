@@ -6,7 +6,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "net/address.h"
 
 namespace chainps {

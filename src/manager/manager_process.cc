@@ -1,5 +1,6 @@
 #include "manager/manager_process.h"
 
+#include "base/error.h"
 #include "base/log.h"
 #include "manager/checkpoint_scheduler.h"
 #include "manager/etcd_records.h"

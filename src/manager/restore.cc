@@ -1,5 +1,6 @@
 #include "manager/restore.h"
 
+#include "base/error.h"
 #include "checkpoint/load.h"
 #include "client/blocking_calls.h"
 #include "manager/checkpoint_records.h"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "membership/cluster_status.h"
 #include "membership/move_budget.h"
 #include "membership/prefault_hints.h"

@@ -1,6 +1,6 @@
 #include "membership/manager_settings.h"
 
-#include "base/log.h"
+#include "base/error.h"
 #include "wire/control_messages.h"
 
 namespace chainps {

@@ -1,6 +1,8 @@
 #include "membership/map_publisher.h"
 
 #include "base/containers.h"
+#include "base/error.h"
+#include "base/log.h"
 #include "base/test_hooks.h"
 #include "membership/stored_record.h"
 

@@ -1,7 +1,7 @@
 #include "membership/server_actions.h"
 
 #include "base/containers.h"
-#include "base/log.h"
+#include "base/error.h"
 #include "membership/move_budget.h"
 #include "membership/ring_decision.h"
 #include "ring/balance.h"

@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
 #include "base/ids.h"
-#include "base/log.h"
 #include "wire/codec.h"
 
 // A record in the ConfigStore is a 32-bit format version followed by one value in the encoding of wire/codec.h:

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "base/error.h"
+#include "base/log.h"
 #include "membership/stored_record.h"
 
 namespace chainps {

@@ -3,6 +3,7 @@
 #include <future>
 #include <memory>
 
+#include "base/error.h"
 #include "net/event_loop.h"
 
 namespace chainps {

@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "base/containers.h"
+#include "base/error.h"
 #include "os/file.h"
 
 namespace chainps {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/error.h"
 #include "os/file.h"
 
 namespace chainps {

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "base/error.h"
 #include "base/units.h"
 
 namespace chainps {

@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/buffer.h"
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 

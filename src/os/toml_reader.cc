@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/error.h"
 #include "os/file.h"
 
 namespace chainps {

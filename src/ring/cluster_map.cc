@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/containers.h"
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 namespace {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/error.h"
 #include "safetensors/header.h"
 #include "store/row_initializer.h"
 #include "wire/row_records.h"

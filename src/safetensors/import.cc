@@ -10,6 +10,7 @@
 
 #include "base/bfloat16.h"
 #include "base/containers.h"
+#include "base/error.h"
 #include "safetensors/header.h"
 
 namespace chainps {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "base/log.h"
+#include "base/error.h"
 #include "base/time.h"
 #include "os/resources.h"
 

@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "base/error.h"
 #include "base/log.h"
 #include "checkpoint/service.h"
 #include "metrics/http_server.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/log.h"
+#include "base/error.h"
 #include "base/value_check.h"
 #include "session/row_partition.h"
 

@@ -1,6 +1,6 @@
 #include "session/router.h"
 
-#include "base/log.h"
+#include "base/error.h"
 #include "base/test_hooks.h"
 #include "session/backoff.h"
 #include "wire/bfloat16_frames.h"

@@ -1,4 +1,4 @@
-#include "base/log.h"
+#include "base/error.h"
 #include "base/test_hooks.h"
 #include "session/router.h"
 #include "wire/bfloat16_frames.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/log.h"
+#include "base/error.h"
 
 namespace chainps {
 

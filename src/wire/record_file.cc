@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/error.h"
 #include "base/hash.h"
-#include "base/log.h"
 
 namespace chainps {
 namespace {

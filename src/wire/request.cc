@@ -1,6 +1,6 @@
 #include "wire/request.h"
 
-#include "base/log.h"
+#include "base/error.h"
 #include "base/value_check.h"
 #include "wire/codec.h"
 #include "wire/row_records.h"

@@ -1,6 +1,7 @@
 #include "runtime/trace.h"
 
 #include "base/check.h"
+#include "base/log.h"
 
 namespace chainps::simulation {
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/log.h"
 #include "net/listener.h"
 
 namespace chainps {
