@@ -80,7 +80,7 @@ uint64_t bound_capacity_step_count(const Workload& workload) {
                                std::max(workload.server_thread_count, 1U));
 }
 
-History run_at_capacity(BenchRun& run, const Workload& workload) try {
+History run_at_capacity(WorkloadRun& run, const Workload& workload) try {
   double interval_ms = search_step_interval_ms(workload.step_interval_ms, [&](double probed_ms) {
     return evaluate_load(
         run.run_probe(change_timing(workload, probed_ms, std::min(kProbeSeconds, workload.duration_s))));

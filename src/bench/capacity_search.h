@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "bench/bench_run.h"
+#include "bench/workload_run.h"
 
 namespace chainps::bench {
 
@@ -19,6 +19,6 @@ uint64_t bound_capacity_step_count(const Workload& workload);
 
 /// Finds the shortest step interval at which push p99 and pull p99 stay within 50 ms and 99% of the due steps
 /// complete. Short probes propose it, and a run of the full duration confirms it. Returns that run.
-History run_at_capacity(BenchRun& run, const Workload& workload);
+History run_at_capacity(WorkloadRun& run, const Workload& workload);
 
 }  // namespace chainps::bench

@@ -4,13 +4,13 @@
 #include <memory>
 #include <sstream>
 
-#include "bench/bench_run.h"
 #include "bench/capacity_search.h"
 #include "bench/demo_workload.h"
 #include "bench/progress.h"
 #include "bench/report.h"
 #include "bench/waiting.h"
 #include "bench/worker_process.h"
+#include "bench/workload_run.h"
 #include "cli/commands.h"
 #include "os/file.h"
 #include "os/resources.h"
@@ -98,7 +98,7 @@ bench::Report run_workload(bench::Workload workload, BenchArguments arguments) {
   if (arguments.testbed.cluster_file.empty() || !arguments.history_file.empty()) arguments.check.keeps_tables = true;
 
   bench::Testbed testbed(workload, arguments.testbed);
-  bench::BenchRun run(testbed, workload, arguments.run);
+  bench::WorkloadRun run(testbed, workload, arguments.run);
   bench::History history = arguments.finds_capacity ? bench::run_at_capacity(run, workload) : run.run_load(workload);
   if (!arguments.history_file.empty()) {
     bench::write_history(arguments.history_file, history);

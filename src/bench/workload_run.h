@@ -17,10 +17,10 @@ struct RunOptions {
 };
 
 /// The tables and worker ids of one run. Successive loads continue from the workers' last steps.
-class BenchRun {
+class WorkloadRun {
  public:
   /// Creates and prefills the tables.
-  BenchRun(Testbed& testbed, const Workload& workload, const RunOptions& options);
+  WorkloadRun(Testbed& testbed, const Workload& workload, const RunOptions& options);
 
   /// Runs `workload`, which may differ from the original only in its timing, and waits for repairs to end.
   /// Permanent faults last until the next load or the destruction of the run.

@@ -1,4 +1,4 @@
-#include "bench/bench_run.h"
+#include "bench/workload_run.h"
 
 #include <algorithm>
 
@@ -20,7 +20,7 @@ constexpr Duration kIdleRepairTimeout = 3s;
 
 }  // namespace
 
-BenchRun::BenchRun(Testbed& testbed, const Workload& workload, const RunOptions& options)
+WorkloadRun::WorkloadRun(Testbed& testbed, const Workload& workload, const RunOptions& options)
     : testbed_(testbed),
       shard_(options.shard),
       monitor_(ClusterFile::read(testbed.get_cluster_file()), shard_),
@@ -40,10 +40,10 @@ BenchRun::BenchRun(Testbed& testbed, const Workload& workload, const RunOptions&
   }
 }
 
-History BenchRun::run_load(const Workload& workload) { return execute_load(workload, /*is_probe=*/false); }
-History BenchRun::run_probe(const Workload& workload) { return execute_load(workload, /*is_probe=*/true); }
+History WorkloadRun::run_load(const Workload& workload) { return execute_load(workload, /*is_probe=*/false); }
+History WorkloadRun::run_probe(const Workload& workload) { return execute_load(workload, /*is_probe=*/true); }
 
-TimePoint BenchRun::start_workers(const Workload& workload) {
+TimePoint WorkloadRun::start_workers(const Workload& workload) {
   injector_.reset();
   workers_.reset();
   spec_.workload_text = workload.text;
@@ -62,7 +62,7 @@ TimePoint BenchRun::start_workers(const Workload& workload) {
   return start_time;
 }
 
-History BenchRun::execute_load(const Workload& workload, bool is_probe) {
+History WorkloadRun::execute_load(const Workload& workload, bool is_probe) {
   if (!is_probe) print_progress("Training with {} workers for {} s", workload.worker_count, workload.duration_s);
   const TimePoint start_time = start_workers(workload);
   const TimePoint end_time = start_time + to_duration(workload.duration_s);
@@ -97,7 +97,7 @@ History BenchRun::execute_load(const Workload& workload, bool is_probe) {
   return history;
 }
 
-void BenchRun::wait_for_repair() const {
+void WorkloadRun::wait_for_repair() const {
   TimePoint active_time = get_current_time();
   const auto has_settled = [&] {
     const auto status = monitor_.get_status();
