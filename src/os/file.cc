@@ -84,8 +84,8 @@ void create_output_directory(const std::filesystem::path& path) {
 }
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  std::string temporary_path = path.native() + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  std::string temporary_path = fmt::format("{}.XXXXXX{}", path.native(), kTemporaryFileExtension);
+  const FileDescriptor file(mkostemps(temporary_path.data(), kTemporaryFileExtension.size(), O_CLOEXEC));
   if (!file) throw_errno("cannot create {}", path.native());
   if (fchmod(file.get(), mode) != 0 || !write_all(file, content) || fsync(file.get()) != 0 ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {

@@ -43,6 +43,8 @@ class FileDescriptor {
 
 inline constexpr mode_t kPublicFileMode = 0644;
 inline constexpr mode_t kPrivateFileMode = 0600;
+/// Of the file that an interrupted write_file_atomically() leaves beside its target.
+inline constexpr std::string_view kTemporaryFileExtension = ".chainps-tmp";
 
 // These throw an Error that names the path.
 

@@ -36,8 +36,13 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
     disk_id_ = read_or_create_disk_id(path / "disk-id");
   }
   if (!std::filesystem::exists(path)) return;
-  for (const auto& entry : std::filesystem::directory_iterator(path))
-    options_.file_names.push_back(entry.path().filename());
+  for (const auto& entry : std::filesystem::directory_iterator(path)) {
+    if (lock_ && entry.path().extension() == kTemporaryFileExtension) {
+      std::filesystem::remove(entry);
+    } else {
+      options_.file_names.push_back(entry.path().filename());
+    }
+  }
   std::ranges::sort(options_.file_names);
   if (durability != Durability::kDisk) return;
   configuration_ = load_configuration(options_, [](const std::string& file_path) {
