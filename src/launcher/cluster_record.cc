@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, metrics_addre
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalClusterOptions, server_count, spare_count, range_count, replica_count,
                                    thread_count, memory_limit_bytes, encryption, durability, server_cpus,
                                    server_arguments, executable, is_detached, is_owner_dedicated)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, options, owner, nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, options, owner, nodes, ports)
 
 constexpr const char* kRecordFileName = "processes.json";
 

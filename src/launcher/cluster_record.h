@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,7 @@ struct ClusterRecord {
   LocalClusterOptions options;
   ProcessId owner;               // Started the cluster, and holds its port reservations.
   std::vector<LocalNode> nodes;  // Empty once the cluster has been stopped.
+  std::set<uint16_t> ports;      // Every port that the nodes listen on.
 
   /// Returns nothing if no cluster was ever started in `data_directory`.
   static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);

@@ -126,7 +126,7 @@ bool LocalCluster::try_resume_nodes(const LocalClusterOptions& options) {
   }
   record.owner = get_current_process();
   record.options.is_owner_dedicated = options.is_owner_dedicated;
-  for (const LocalNode& node : record.nodes) planner_->reserve_port(node);
+  for (const uint16_t port : record.ports) planner_->reserve_port(port);
   is_owner_ = true;
   for (LocalNode& node : record.nodes) {
     spawn_node(node, options.is_detached);
@@ -145,6 +145,7 @@ std::optional<CheckpointDirectory> LocalCluster::start_nodes(const LocalClusterO
   record.write(data_directory_);
   remove_node_data(data_directory_);
   record.nodes = planner_->plan_cluster(record.options);
+  planner_->record_ports(record);
   try {
     for (const bool is_etcd : {true, false}) {
       for (LocalNode& node : record.nodes) {
@@ -210,6 +211,7 @@ LocalNode LocalCluster::add_server(bool is_spare) {
     throw_error(StatusCode::kNotFound, "the cluster in data directory '{}' is stopped", data_directory_.string());
   }
   LocalNode& node = record.nodes.emplace_back(planner_->plan_server(record.options, server_count, is_spare));
+  planner_->record_ports(record);
   spawn_node(node, !is_owner_);
   record.write(data_directory_);
   return node;

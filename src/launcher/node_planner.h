@@ -6,7 +6,6 @@
 
 #include "launcher/cluster_record.h"
 #include "launcher/port_reservation.h"
-#include "net/address.h"
 
 namespace chainps {
 
@@ -21,8 +20,12 @@ class NodePlanner {
   /// Writes the cluster file and the credentials of a new cluster, and returns its nodes.
   std::vector<LocalNode> plan_cluster(const LocalClusterOptions& options);
   LocalNode plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare);
-  /// Reserves the port of a node that an earlier planner chose.
-  void reserve_port(const LocalNode& node) { reservations_.emplace_back(HostPort::parse(node.address).port); }
+  /// Reserves a port that an earlier planner chose.
+  void reserve_port(uint16_t port) { reservations_.emplace_back(port); }
+  /// Adds every port that this planner has reserved to `record`.
+  void record_ports(ClusterRecord& record) const {
+    for (const PortReservation& reservation : reservations_) record.ports.insert(reservation.get_port());
+  }
 
  private:
   LocalNode plan_manager(const LocalClusterOptions& options, size_t manager_index);

@@ -13,15 +13,21 @@ inline constexpr const char* kLoopbackHost = "127.0.0.1";
 /// connections are refused while that node is down.
 class PortReservation {
  public:
-  /// Reserves `port`, or a free port if that is 0.
-  explicit PortReservation(uint16_t port = 0);
+  /// Reserves a free port.
+  PortReservation();
+  /// Reserves `port`, even if connections of its previous listener linger.
+  explicit PortReservation(uint16_t port);
 
+  [[nodiscard]] uint16_t get_port() const { return port_; }
   /// Returns host:port.
-  [[nodiscard]] const std::string& get_address() const { return address_; }
+  [[nodiscard]] std::string get_address() const;
 
  private:
+  /// Without `reuses_address`, it fails for the port of another reservation too.
+  bool try_bind(uint16_t port, bool reuses_address);
+
   FileDescriptor socket_;
-  std::string address_;
+  uint16_t port_ = 0;
 };
 
 }  // namespace chainps
