@@ -20,6 +20,7 @@ run_tests() {
 
 run_groups() {
   local groups=() group failed_groups=()
+  mkdir -p "$root/build"
   for group in "$@"; do
     if [[ $group == lint || $group == fuzz ]] && ! uses_conda; then
       log_message "skipping $group, which requires a conda tool"
@@ -28,7 +29,15 @@ run_groups() {
     groups+=("$group")
     log_message "running ./dev test $group"
     SECONDS=0
-    if "$root/dev" test "$group"; then log_message "$group passed in $SECONDS s"; else failed_groups+=("$group"); fi
+    if "$root/dev" test "$group" 2>&1 | tee "$root/build/$group.log"; then
+      log_message "$group passed in $SECONDS s"
+    else
+      failed_groups+=("$group")
+    fi
+  done
+  for group in "${failed_groups[@]}"; do
+    log_message "failures in build/$group.log:"
+    grep -E -m 30 '^E  |FAILED|Failure$|error:|^SUMMARY' "$root/build/$group.log" | cut -c 1-300 >&2 || true
   done
   ((${#failed_groups[@]} == 0)) || exit_with_error "failed test groups: ${failed_groups[*]}"
   log_message "all test groups passed: ${groups[*]}"

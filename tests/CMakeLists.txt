@@ -4,15 +4,24 @@ chainps_add_precompiled_headers(chainps_test_headers <gmock/gmock.h> <gtest/gtes
 target_link_libraries(chainps_test_headers PRIVATE GTest::gmock GTest::gtest_main)
 target_compile_options(chainps_test_headers PRIVATE -O1)
 
-# Defines and registers the GoogleTest executable `name`, which links `library`. The remaining arguments are its
-# sources, which are optimized less than the library to compile faster.
+# Defines and registers the GoogleTest executable `name`, which links `library`. `SHARDS count` divides its tests among
+# that many processes. The remaining arguments are its sources, which are optimized less to compile faster.
 function(chainps_add_test name library)
-  add_executable(${name} ${ARGN})
+  cmake_parse_arguments(PARSE_ARGV 2 test "" SHARDS "")
+  add_executable(${name} ${test_UNPARSED_ARGUMENTS})
   target_compile_options(${name} PRIVATE -O1)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE ${library} GTest::gmock GTest::gtest_main)
   chainps_use_precompiled_headers(${name} chainps_test_headers)
-  add_test(NAME ${name} COMMAND ${name})
+  if(NOT test_SHARDS)
+    add_test(NAME ${name} COMMAND ${name})
+    return()
+  endif()
+  math(EXPR last_index "${test_SHARDS} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_${index} COMMAND ${name})
+    set_property(TEST ${name}_${index} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${test_SHARDS} GTEST_SHARD_INDEX=${index})
+  endforeach()
 endfunction()
 
 add_subdirectory(unit)
