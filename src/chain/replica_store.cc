@@ -104,12 +104,12 @@ void ReplicaStore::continue_snapshot() {
   // As many bytes as pushes have created are added to the step, so the scan ends at any rate of row creation.
   const uint64_t created_bytes = tables.get_created_bytes();
   const uint64_t step_bytes = server_.limits.snapshot_step_bytes;
-  const uint64_t end_offset =
-      next_->get_byte_count() + step_bytes + created_bytes - std::exchange(compensated_bytes_, created_bytes);
+  const uint64_t due_bytes = step_bytes + created_bytes - std::exchange(compensated_bytes_, created_bytes);
   LogWriter& writer = *next_;
-  while (next_ && writer.get_byte_count() < end_offset) {
+  for (uint64_t row_bytes = 0; next_ && row_bytes < due_bytes;) {
     if (const auto chunk = scan_.take_chunk(tables, std::min<size_t>(step_bytes, 32 * kKiB))) {
       writer.append_frame(build_chunk_message(kStoredMessages, *chunk));
+      row_bytes += chunk->get_byte_count();
       continue;
     }
     // From now on a reader may prefer the new file, so only its syncs make entries durable.

@@ -186,5 +186,16 @@ TEST(DiskDurability, KeepsOneFilePerReplicaAndThoseOfOtherClusters) {
   });
 }
 
+TEST(DiskDurability, AJoinersSnapshotEndsWhilePushesCreateManyRows) {
+  SimulationOptions options = make_durable_options(3);
+  options.workload = {.initial_row_count = 1, .new_row_percent = 100, .max_call_interval = 20ms};
+  const auto script = [](Scenario& scenario) {
+    VirtualDisk& disk = scenario.cluster.restart_server(scenario.get_member(kTail)).data_disk;
+    disk.min_latency = disk.max_latency = 40ms;
+    scenario.wait_for_repair();
+  };
+  run_scenario(options, script, 3);
+}
+
 }  // namespace
 }  // namespace chainps::simulation
