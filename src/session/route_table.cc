@@ -9,6 +9,7 @@ namespace chainps {
 namespace {
 
 constexpr Duration kReconnectDelay = 100ms;
+constexpr Duration kFirstHandshakeTimeout = 500ms;
 /// The clients' connections to a new joiner are spread over this time.
 constexpr Duration kJoinerConnectPeriod = 1500ms;
 
@@ -69,8 +70,21 @@ ConnectionId RouteTable::connect_route(Route& route) {
   return route.head_connection;
 }
 
+void RouteTable::mark_open(ConnectionId connection) {
+  connections_.at(connection).is_open = true;
+  get_peer(connection).has_aborted_handshake = false;
+}
+
+bool RouteTable::try_abort_handshake(ConnectionId connection) {
+  const auto& [peer, start_time, is_open] = connections_.at(connection);
+  if (is_open || transport_.get_time() - start_time < kFirstHandshakeTimeout) return false;
+  if (std::exchange(peer->has_aborted_handshake, true)) return false;
+  transport_.close_connection(connection);
+  return true;
+}
+
 bool RouteTable::remove_connection(ConnectionId connection) {
-  const auto [peer, was_open] = connections_.extract(connection).mapped();
+  const auto [peer, start_time, was_open] = connections_.extract(connection).mapped();
   std::erase(peer->connections, connection);
   if (!was_open) peer->reconnect_time = transport_.get_time() + kReconnectDelay;
   for (Route& route : routes_) {
@@ -105,7 +119,7 @@ ConnectionId RouteTable::open_connection(Peer& peer) {
   if (!hello_.coalesce) transport_.set_send_mode(connection, SendMode::kImmediate);
   transport_.send_frame(connection, encode_message(hello_));
   peer.connections.push_back(connection);
-  connections_[connection] = {&peer};
+  connections_[connection] = {&peer, transport_.get_time()};
   return connection;
 }
 

@@ -29,8 +29,9 @@ class RouteTable {
   struct Peer {
     Endpoint endpoint;
     std::vector<ConnectionId> connections;
-    TimePoint reconnect_time;  // Until then, only a request to this peer opens a connection.
-    TimePoint relay_end_time;  // Until then, this peer is asked to reply through the head.
+    TimePoint reconnect_time;            // Until then, only a request to this peer opens a connection.
+    TimePoint relay_end_time;            // Until then, this peer is asked to reply through the head.
+    bool has_aborted_handshake = false;  // Since a connection last opened.
   };
 
   struct Route {
@@ -64,7 +65,10 @@ class RouteTable {
   /// Connects to every participant: the tail replies, and a new epoch should not wait for new connections.
   /// Returns the connection to the head. `route` must have members.
   ConnectionId connect_route(Route& route);
-  void mark_open(ConnectionId connection) { connections_.at(connection).is_open = true; }
+  void mark_open(ConnectionId connection);
+  /// Closes `connection` if its handshake is overdue: a firewall that resets the peer's answer leaves this end waiting.
+  /// The peer may only be busy, so the next connection gets the transport's whole timeout.
+  bool try_abort_handshake(ConnectionId connection);
   /// Forgets a closed connection, and returns whether it had been open.
   bool remove_connection(ConnectionId connection);
   void close_connections();
@@ -78,6 +82,7 @@ class RouteTable {
 
   struct Connection {
     Peer* peer = nullptr;
+    TimePoint start_time;
     bool is_open = false;
   };
 

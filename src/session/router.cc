@@ -188,6 +188,8 @@ void Router::handle_deadline(PendingRequest& request) {
   }
   if (request.is_in_flight()) {
     const RouteTable::Route& route = routes_.get_route(request.range_index);
+    if (routes_.try_abort_handshake(route.head_connection))
+      return handle_close(route.head_connection, CloseReason::kBroken);
     if (transport_.get_queued_bytes(route.head_connection) > kMaxQueuedBytes) return restart_timeout(request);
     record_probe("request_timed_out");
     ++request.timeout_count;

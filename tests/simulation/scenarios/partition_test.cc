@@ -122,5 +122,16 @@ TEST(Partition, ARangeWithoutAReplacementAnswersRetry) {
   });
 }
 
+TEST(Partition, AWorkerReplacesAHalfOpenHandshakeWithTheHead) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const Worker& worker = scenario.workload.start_worker("late");
+    const RuleId rule = scenario.network.add_rule({.sources = {&scenario.get_member(kHead).get_host()},
+                                                   .destinations = {&worker.get_host()},
+                                                   .effect = RuleEffect::kRefuse});
+    scenario.train_for(100ms);
+    scenario.network.remove_rule(rule);
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
