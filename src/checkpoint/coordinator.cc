@@ -80,7 +80,7 @@ void CheckpointCoordinator::handle_tick() {
     if (!status.is_ok()) return finish_attempt(status);
   }
   tick_timer_.fire_within(kCoordinatorTickInterval);
-  if (++tick_count_ % kTicksPerMapRequest == 0) managers_.request_map(router_->get_routes().get_map().version);
+  if (++tick_count_ % kTicksPerMapRequest == 0) managers_.request_map(router_->get_routes().get_map());
   participants_->send_requests();
   if (participants_->is_phase_done() && !std::exchange(is_between_phases_, true)) finish_phase();
 }

@@ -91,7 +91,10 @@ void ManagerNode::handle_message(ConnectionId /*connection*/, const SuspectList&
 }
 
 void ManagerNode::handle_message(ConnectionId connection, const MapRequest& request) {
-  if (get_map().version > request.known_version) transport_.send_frame(connection, channels_.get_map_frame());
+  const MapVersion known_version = request.cluster_id == get_map().cluster_id ? request.known_version : 0;
+  // A client may be the only reachable witness of a map that the store has lost.
+  publisher_.record_reported_version(get_map().cluster_id, known_version);
+  if (get_map().version > known_version) transport_.send_frame(connection, channels_.get_map_frame());
 }
 
 void ManagerNode::handle_message(ConnectionId connection, const OpenSessionRequest& request) {

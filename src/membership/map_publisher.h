@@ -29,7 +29,7 @@ class MapPublisher {
   /// Whether the store is new or was wiped. The restore of a checkpoint instead leaves a record of version 0.
   [[nodiscard]] bool is_store_empty() const { return map_.version == 0 && stored_record_.empty(); }
 
-  /// Records that a server has this map. No older one gets a successor from now on, even if that server fails.
+  /// Records that a server or a client has this map. No older one gets a successor from now on, even if it fails.
   void record_reported_version(ClusterId cluster, MapVersion version);
   /// Tries to store a successor of get_map(). Requires can_propose().
   void propose_map(MapDecision decision);

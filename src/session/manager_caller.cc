@@ -45,8 +45,9 @@ ManagerCaller::ManagerCaller(Transport& transport, const std::vector<std::string
 
 ManagerCaller::~ManagerCaller() { close_connections(); }
 
-void ManagerCaller::request_map(MapVersion known_version) {
-  send_frame(managers_[transport_.generate_random() % managers_.size()], encode_message(MapRequest{known_version}));
+void ManagerCaller::request_map(const ClusterMap& known_map) {
+  const MapRequest request{known_map.version, known_map.cluster_id};
+  send_frame(managers_[transport_.generate_random() % managers_.size()], encode_message(request));
 }
 
 void ManagerCaller::close_connections() {

@@ -33,8 +33,8 @@ class ManagerCaller final : private ConnectionHandler {
   }
   void cancel_call(uint64_t call_id) { calls_.erase(call_id); }
 
-  /// Asks a random manager, once, for a map newer than `known_version`.
-  void request_map(MapVersion known_version);
+  /// Asks a random manager, once, for a map that is newer than `known_map` or of another cluster.
+  void request_map(const ClusterMap& known_map);
   void close_connections();
 
   /// Returns a suffix for timeout messages that names the last failed attempt of a pending call, if there is one.

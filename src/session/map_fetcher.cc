@@ -32,7 +32,7 @@ void MapFetcher::poll_map() {
   next_poll_time_ = transport_.get_time() + kPollInterval;
 
   if (++poll_count_ % kPollsPerManagerPoll == 0 && managers_ != nullptr) {
-    managers_->request_map(known_version);
+    managers_->request_map(routes_.get_map());
   } else {
     routes_.send_to_random_peer(encode_message(MapRequest{known_version}));
   }

@@ -60,6 +60,7 @@ struct MapNotice {
 struct MapRequest {
   static constexpr FrameType kType = FrameType::kMapRequest;
   MapVersion known_version = 0;
+  ClusterId cluster_id{};  // Only to a manager, which also answers if its cluster is another.
 };
 
 struct MapUpdate {

@@ -98,6 +98,15 @@ TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   EXPECT_EQ(call_manager<TableResponse>(TableRequest{1, TableAction::kGet, {"item"}}).tables.size(), 1);
 }
 
+TEST_F(ManagerNodeTest, SendsItsMapToAClientOfAnotherCluster) {
+  transport.deliver_frame(client, encode_message(MapRequest{map.version, map.cluster_id}));
+  EXPECT_FALSE(take_messages<MapUpdate>().contains(client));
+  transport.deliver_frame(client, encode_message(MapRequest{map.version + 5, ClusterId{2}}));
+  EXPECT_TRUE(take_messages<MapUpdate>().contains(client));
+  run_for(1s);
+  EXPECT_TRUE(node->get_status().store_status.is_ok());
+}
+
 TEST_F(ManagerNodeTest, RollbackReissuesNoEpoch) {
   const auto snapshot = store.records;
   servers[0].id = ServerId{11};
