@@ -46,8 +46,8 @@ ConfigurationFile::ConfigurationFile(DataDirectory& directory, uint32_t thread_i
 void ConfigurationFile::store_changes(const ClusterMap& map, const Registry& registry) {
   const Version version{map.cluster_id, map.version, registry.get_version()};
   if (version == stored_version_ || std::exchange(is_writing_, true)) return;
-  directory_.get_file_system().replace_file(path_,
-                                            encode_record_file(encode_message(StoredConfiguration{map, registry})),
+  const StoredConfiguration configuration{map, {registry.get_highest_owner(), registry.get_changes()}};
+  directory_.get_file_system().replace_file(path_, encode_record_file(encode_message(configuration)),
                                             std::bind_front(&ConfigurationFile::handle_write, this, version));
 }
 

@@ -12,7 +12,7 @@ namespace chainps {
 struct StoredConfiguration {
   static constexpr FrameType kType = FrameType::kStoredConfiguration;
   ClusterMap map;
-  Registry registry;
+  RegistryUpdate registry;
 };
 
 /// Returns the newest configuration that the threads of earlier processes stored in `directory`. It logs and skips

@@ -21,7 +21,7 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
       map_(std::move(options_.inherited_configuration.map)),
       map_frame_(encode_message(MapUpdate{map_})),
       is_map_inherited_(map_.version > 0),
-      registry_(std::move(options_.inherited_configuration.registry)),
+      registry_(options_.inherited_configuration.registry),
       directory_(file_system, options_.data_directory, transport, map_, options_.info.id),
       configuration_file_(directory_, options_.thread_index, std::bind_front(&ServerNode::handle_stored_map, this)),
       links_(transport, *this, options_.info.id, options_.thread_index),
@@ -97,7 +97,7 @@ void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& fra
   } else if (const auto update = decode_message<RegistryUpdate>(frame)) {
     registry_.apply_update(*update);
   } else if (const auto query = decode_message<RegistryRequest>(frame)) {
-    transport_.send_frame(connection, encode_message(registry_.make_update(query->known)));
+    for (Buffer& reply : registry_.encode_updates(query->known)) transport_.send_frame(connection, std::move(reply));
   } else {
     adopt_map(frame);
   }

@@ -17,6 +17,7 @@ constexpr uint32_t kMaxServerThreadCount = 4096;
 constexpr size_t kMaxQueuedBytes = 32 * kMiB;
 /// How long a new manager waits for the first heartbeats of all servers before it settles for those of some.
 constexpr Duration kStartupPeriod = 1s;
+constexpr Duration kRegistryLoadInterval = 1s;
 
 bool is_valid_heartbeat(const ServerHeartbeat& heartbeat) {
   return heartbeat.server.id != ServerId{} && heartbeat.thread_index < heartbeat.server.thread_count &&
@@ -38,7 +39,9 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
       recoveries_(transport, options.manager_index, options.manager_addresses.size()),
       tick_timer_(transport, [this] { handle_tick(); }),
       decision_timer_(transport, [this] { reconfigure_cluster(); }),
-      answer_timer_(transport, [this] { answer_opened_sessions(); }) {
+      answer_timer_(transport, [this] { answer_opened_sessions(); }),
+      registry_timer_(transport, [this] { load_registry(); }) {
+  registry_timer_.fire_within(0ms);
   tick_timer_.fire_within(kHeartbeatInterval);
 }
 
@@ -69,7 +72,7 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   channels_.answer_heartbeat(connection, heartbeat);
   if (channels_.is_rejected(connection)) return;
   publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version);
-  registry_.highest_owner = std::max(registry_.highest_owner, heartbeat.registry.highest_owner);
+  registry_.apply_update({.highest_owner = heartbeat.registry.highest_owner});
   recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
   recoveries_.record_reports(heartbeat.abandoned_workers, RecoveryGoal::kResolvePushes, get_map());
   if (detector_.record_heartbeat(std::move(heartbeat), transport_.get_time())) decision_timer_.fire_within(0ms);
@@ -174,6 +177,17 @@ void ManagerNode::handle_tick() {
   reconfigure_cluster();
 }
 
+void ManagerNode::load_registry() {
+  owners_.load_highest_owner([this](const Status& status) {
+    if (!status.is_ok()) return registry_timer_.fire_within(kHeartbeatInterval);
+    // Any request synchronizes the catalog with the store.
+    catalog_.handle_request({.action = TableAction::kGet}, [this](const TableResponse& response) {
+      const bool has_failed = response.status.code == StatusCode::kUnavailable;
+      registry_timer_.fire_within(has_failed ? kHeartbeatInterval : kRegistryLoadInterval);
+    });
+  });
+}
+
 void ManagerNode::handle_new_map(bool is_proposer) {
   channels_.set_map(get_map());
   if (is_proposer) channels_.broadcast_map();
@@ -273,7 +287,7 @@ Status ManagerNode::check_readiness() const {
   // No data is left to protect, and a new worker needs the map to learn that.
   if (std::ranges::all_of(get_map().ranges, &RangeConfig::is_lost)) return {};
   const auto has_newer_registry = [&](const ServerHeartbeat& heartbeat) {
-    return !registry_.get_version().includes(heartbeat.registry);
+    return !registry_.includes_version(heartbeat.registry);
   };
   if (!is_up_to_date(has_newer_registry))
     return {StatusCode::kUnavailable, "the manager has not caught up with the servers"};

@@ -55,6 +55,8 @@ class ManagerNode : public ConnectionHandler {
   void handle_message(ConnectionId connection, const ServerActionRequest& request);
 
   void handle_tick();
+  /// The manager that wrote a record may fail before a server has a copy, so every manager reads them periodically.
+  void load_registry();
   void handle_new_map(bool is_proposer);
   void update_probes();
   [[nodiscard]] bool can_reconfigure() const;
@@ -87,6 +89,7 @@ class ManagerNode : public ConnectionHandler {
   Timer tick_timer_;
   Timer decision_timer_;
   Timer answer_timer_;
+  Timer registry_timer_;
 };
 
 }  // namespace chainps

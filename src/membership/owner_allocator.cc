@@ -1,7 +1,5 @@
 #include "membership/owner_allocator.h"
 
-#include <algorithm>
-
 #include "membership/stored_record.h"
 
 namespace chainps {
@@ -11,23 +9,35 @@ void OwnerAllocator::allocate_owner(Callback callback) {
   if (waiting_.size() == 1) reserve_numbers();
 }
 
+void OwnerAllocator::load_highest_owner(std::function<void(const Status&)> callback) {
+  store_.read_record(kOwnersKey,
+                     [this, callback = std::move(callback)](const Status& status, const std::string& record) {
+                       OwnerNumber stored_owner = 0;
+                       callback(merge_record(status, record, stored_owner));
+                     });
+}
+
 void OwnerAllocator::reserve_numbers() {
   // The random gap keeps the numbers unique even after a rollback of the store that this manager cannot detect.
   constexpr uint64_t kMaxGap = uint64_t{1} << 28;
-  const OwnerNumber highest_owner = registry_.highest_owner + transport_.generate_random() % kMaxGap + waiting_.size();
+  const OwnerNumber highest_owner =
+      registry_.get_highest_owner() + transport_.generate_random() % kMaxGap + waiting_.size();
   store_.compare_and_swap(kOwnersKey, stored_record_, encode_record(highest_owner),
                           std::bind_front(&OwnerAllocator::handle_result, this, waiting_.size()));
 }
 
+Status OwnerAllocator::merge_record(const Status& status, const std::string& record, OwnerNumber& stored_owner) {
+  if (Status outcome = decode_record(kOwnersKey, status, record, stored_owner); !outcome.is_ok()) return outcome;
+  if (stored_owner == kOwnerDuringRestore)
+    return {StatusCode::kUnavailable, "the restore of a checkpoint has not finished"};
+  stored_record_ = record;
+  registry_.apply_update({.highest_owner = stored_owner});
+  return {};
+}
+
 void OwnerAllocator::handle_result(size_t count, const Status& status, const std::string& record) {
   OwnerNumber stored_owner = 0;
-  Status outcome = decode_record(kOwnersKey, status, record, stored_owner);
-  if (stored_owner == kOwnerDuringRestore)
-    outcome = {StatusCode::kUnavailable, "the restore of a checkpoint has not finished"};
-  if (outcome.is_ok()) {
-    stored_record_ = record;
-    registry_.highest_owner = std::max(registry_.highest_owner, stored_owner);
-  }
+  const Status outcome = merge_record(status, record, stored_owner);
   if (status.is_ok() || !outcome.is_ok()) {
     for (; count > 0; --count) {
       waiting_.front()(outcome, outcome.is_ok() ? stored_owner - count + 1 : 0);

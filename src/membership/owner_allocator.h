@@ -20,9 +20,12 @@ class OwnerAllocator {
 
   /// On success, `owner` is higher than every number that any manager issued before this call.
   void allocate_owner(Callback callback);
+  /// Adds the stored number to the registry.
+  void load_highest_owner(std::function<void(const Status&)> callback);
 
  private:
   void reserve_numbers();
+  Status merge_record(const Status& status, const std::string& record, OwnerNumber& stored_owner);
   void handle_result(size_t count, const Status& status, const std::string& record);
 
   Transport& transport_;

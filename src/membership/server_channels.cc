@@ -47,8 +47,9 @@ void ServerChannels::broadcast_map() {
 }
 
 void ServerChannels::broadcast_highest_owner() {
-  if (std::exchange(broadcast_owner_, registry_.highest_owner) == registry_.highest_owner) return;
-  const Buffer frame = encode_message(RegistryUpdate{registry_.highest_owner});
+  const OwnerNumber highest_owner = registry_.get_highest_owner();
+  if (std::exchange(broadcast_owner_, highest_owner) == highest_owner) return;
+  const Buffer frame = encode_message(RegistryUpdate{highest_owner});
   for (const auto& [connection, channel] : channels_) {
     if (channel.is_first_thread && !channel.is_rejected) transport_.send_frame(connection, frame);
   }
@@ -71,10 +72,11 @@ void ServerChannels::request_map(ConnectionId connection, Channel& channel, MapV
 
 void ServerChannels::exchange_registry(ConnectionId connection, const RegistryVersion& server_version) {
   const RegistryVersion version = registry_.get_version();
-  if (!server_version.includes(version))
-    transport_.send_frame(connection, encode_message(registry_.make_update(server_version)));
-  if (version.change_count < server_version.change_count)
+  if (!registry_.has_prefix(server_version))
     transport_.send_frame(connection, encode_message(RegistryRequest{version}));
+  // Only the copy with more changes can tell what the other lacks.
+  if (version.change_count < server_version.change_count) return;
+  for (Buffer& frame : registry_.encode_updates(server_version)) transport_.send_frame(connection, std::move(frame));
 }
 
 }  // namespace chainps

@@ -83,21 +83,21 @@ void TableCatalog::handle_page(size_t page_index, const Status& status, const st
     return;
   }
   const size_t first_index = page_index * kChangesPerPage;
-  if (first_index + page.size() < stored_count_) {
+  if (is_rolled_back(first_index, page)) {
     write_log("etcd has lost table definitions; restoring them");
     stored_count_ = 0;
+    stored_keys_.clear();
     read_page(0);
     return;
   }
   stored_count_ = first_index + page.size();
-  registry_.apply_update({.first_index = first_index, .changes = page});
+  for (const CatalogChange& change : page) stored_keys_.insert(change.get_key());
+  registry_.apply_update({.changes = page});
 
   if (page.size() >= kChangesPerPage) {
     read_page(page_index + 1);
-  } else if (stored_count_ < registry_.changes.size()) {
-    const size_t count = std::min(kChangesPerPage, registry_.changes.size() - first_index);
-    const auto known = std::span(registry_.changes).subspan(first_index, count);
-    write_page(page_index, record, {known.begin(), known.end()});
+  } else if (append_lost_changes(page)) {
+    write_page(page_index, record, page);
   } else if (const auto change = answer_calls()) {
     page.push_back(*change);
     write_page(page_index, record, page);
@@ -106,11 +106,24 @@ void TableCatalog::handle_page(size_t page_index, const Status& status, const st
   }
 }
 
+bool TableCatalog::is_rolled_back(size_t first_index, const std::vector<CatalogChange>& page) const {
+  const size_t seen_count = stored_count_ - first_index;
+  const auto was_seen = [this](const CatalogChange& change) { return stored_keys_.contains(change.get_key()); };
+  return page.size() < seen_count || !std::ranges::all_of(std::span(page).first(seen_count), was_seen);
+}
+
+bool TableCatalog::append_lost_changes(std::vector<CatalogChange>& page) const {
+  if (stored_keys_.size() == registry_.get_changes().size()) return false;
+  for (const CatalogChange& change : registry_.get_changes()) {
+    if (page.size() < kChangesPerPage && !stored_keys_.contains(change.get_key())) page.push_back(change);
+  }
+  return true;
+}
+
 std::optional<CatalogChange> TableCatalog::answer_calls() {
-  for (; indexed_count_ < registry_.changes.size(); ++indexed_count_) {
-    const TableRecord& table = registry_.changes[indexed_count_].table;
-    latest_indexes_[table.spec.name] = indexed_count_;
-    used_ids_.insert(table.id);
+  for (; indexed_count_ < registry_.get_changes().size(); ++indexed_count_) {
+    const CatalogChange& change = registry_.get_changes()[indexed_count_];
+    if (!change.is_drop) creation_indexes_[change.table.spec.name].push_back(indexed_count_);
   }
   while (batch_size_ > 0) {
     if (auto change = plan_change(calls_.front().request)) return change;
@@ -126,9 +139,16 @@ void TableCatalog::finish_call(TableResponse response) {
   --batch_size_;
 }
 
-const CatalogChange* TableCatalog::find_latest_change(const std::string& name) const {
-  const auto entry = latest_indexes_.find(name);
-  return entry == latest_indexes_.end() ? nullptr : &registry_.changes[entry->second];
+const TableRecord* TableCatalog::find_table(const std::string& name) const {
+  const auto entry = creation_indexes_.find(name);
+  if (entry == creation_indexes_.end()) return nullptr;
+  const TableRecord* found = nullptr;
+  for (const size_t index : entry->second) {
+    const TableRecord& table = registry_.get_changes()[index].table;
+    // If an undetected rollback let two tables take one name, every manager selects the lower id.
+    if (found == nullptr || is_dropped(*found) || (!is_dropped(table) && table.id < found->id)) found = &table;
+  }
+  return found;
 }
 
 // The id derives from the definition, so a creation that is repeated after an undetected rollback of the store finds
@@ -136,35 +156,35 @@ const CatalogChange* TableCatalog::find_latest_change(const std::string& name) c
 TableId TableCatalog::select_table_id(const TableSpec& spec) const {
   for (uint64_t seed = 0;; ++seed) {
     const auto id = static_cast<TableId>(1 + hash_encoded_value(spec, seed) % INT32_MAX);
-    if (!used_ids_.contains(id)) return id;
+    if (!registry_.has_change({{id}})) return id;
   }
 }
 
 std::optional<CatalogChange> TableCatalog::plan_change(const TableRequest& request) const {
-  const CatalogChange* latest = find_latest_change(request.spec.name);
-  const bool exists = latest != nullptr && !latest->is_drop;
+  const TableRecord* table = find_table(request.spec.name);
+  const bool exists = table != nullptr && !is_dropped(*table);
   if (request.action == TableAction::kCreate && !exists) {
     return CatalogChange{{select_table_id(request.spec), request.spec}};
   }
-  if (request.action == TableAction::kDrop && exists) return CatalogChange{.table = latest->table, .is_drop = true};
+  if (request.action == TableAction::kDrop && exists) return CatalogChange{.table = *table, .is_drop = true};
   return std::nullopt;
 }
 
 TableResponse TableCatalog::make_response(const TableRequest& request) const {
   TableResponse response;
   if (request.action == TableAction::kList) {
-    for (const auto& [name, index] : latest_indexes_) {
-      if (!registry_.changes[index].is_drop) response.tables.push_back(registry_.changes[index].table);
+    for (const auto& [name, indexes] : creation_indexes_) {
+      if (const TableRecord& table = *find_table(name); !is_dropped(table)) response.tables.push_back(table);
     }
     return response;
   }
   // A repeated drop succeeds, because its caller may not have learned the table's id the first time.
-  const CatalogChange* latest = find_latest_change(request.spec.name);
-  if (latest == nullptr || (latest->is_drop && request.action != TableAction::kDrop)) {
+  const TableRecord* table = find_table(request.spec.name);
+  if (table == nullptr || (is_dropped(*table) && request.action != TableAction::kDrop)) {
     return {.status = make_status(StatusCode::kNotFound, "table '{}' does not exist", request.spec.name)};
   }
-  if (request.action == TableAction::kCreate) response.status = compare_specs(latest->table.spec, request.spec);
-  if (response.status.is_ok()) response.tables = {latest->table};
+  if (request.action == TableAction::kCreate) response.status = compare_specs(table->spec, request.spec);
+  if (response.status.is_ok()) response.tables = {*table};
   return response;
 }
 

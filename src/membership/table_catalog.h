@@ -15,8 +15,8 @@ namespace chainps {
 
 /// Serves linearizable table requests from an append-only log of changes.
 ///
-/// The store holds the log in pages, so a request costs the same whatever the number of tables. Pages that the
-/// store has lost are rewritten from the registry.
+/// The store holds the log in pages, so a request costs the same whatever the number of tables. Changes that the
+/// store has lost are appended again from the registry.
 class TableCatalog {
  public:
   using Callback = std::function<void(const TableResponse& response)>;
@@ -35,10 +35,16 @@ class TableCatalog {
   void read_page(size_t page_index);
   void write_page(size_t page_index, const std::string& expected_record, const std::vector<CatalogChange>& page);
   void handle_page(size_t page_index, const Status& status, const std::string& record);
+  /// Whether the page that starts at `first_index` has lost a change that this manager saw in it.
+  [[nodiscard]] bool is_rolled_back(size_t first_index, const std::vector<CatalogChange>& page) const;
+  /// Fills `page` with changes of the registry that the store lacks. Returns false if there is none.
+  bool append_lost_changes(std::vector<CatalogChange>& page) const;
   /// Answers the calls of the batch, up to the first that needs a change. Returns that change.
   std::optional<CatalogChange> answer_calls();
   void finish_call(TableResponse response);
-  [[nodiscard]] const CatalogChange* find_latest_change(const std::string& name) const;
+  [[nodiscard]] bool is_dropped(const TableRecord& table) const { return registry_.has_change({{table.id}, true}); }
+  /// Returns the table called `name`, else the last dropped one, else null.
+  [[nodiscard]] const TableRecord* find_table(const std::string& name) const;
   [[nodiscard]] TableId select_table_id(const TableSpec& spec) const;
   [[nodiscard]] std::optional<CatalogChange> plan_change(const TableRequest& request) const;
   [[nodiscard]] TableResponse make_response(const TableRequest& request) const;
@@ -48,9 +54,9 @@ class TableCatalog {
   std::deque<Call> calls_;
   size_t batch_size_ = 0;     // The leading calls, which arrived before the current read of the log began.
   size_t stored_count_ = 0;   // The changes that this manager has seen in the store.
-  size_t indexed_count_ = 0;  // The changes that `latest_indexes_` and `used_ids_` reflect.
-  std::map<std::string, size_t> latest_indexes_;
-  std::set<TableId> used_ids_;
+  size_t indexed_count_ = 0;  // The changes that `creation_indexes_` reflects.
+  std::set<uint64_t> stored_keys_;
+  std::map<std::string, std::vector<size_t>> creation_indexes_;  // By table name, into Registry::get_changes().
 };
 
 }  // namespace chainps

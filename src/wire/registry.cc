@@ -3,20 +3,33 @@
 #include <algorithm>
 #include <span>
 
+#include "base/hash.h"
+#include "wire/codec.h"
+
 namespace chainps {
 
-RegistryUpdate Registry::make_update(const RegistryVersion& known) const {
-  constexpr size_t kMaxChangeCount = 1024;
-  const size_t first_index = std::min<size_t>(known.change_count, changes.size());
-  const auto missing = std::span(changes).subspan(first_index, std::min(kMaxChangeCount, changes.size() - first_index));
-  return {highest_owner, first_index, {missing.begin(), missing.end()}};
+bool Registry::has_prefix(const RegistryVersion& version) const {
+  return version.change_count <= changes_.size() && prefix_digests_[version.change_count] == version.change_digest;
+}
+
+std::vector<Buffer> Registry::encode_updates(const RegistryVersion& known) const {
+  constexpr size_t kMaxChangesPerFrame = 1024;
+  std::vector<Buffer> frames;
+  if (known.highest_owner < highest_owner_) frames.push_back(encode_message(RegistryUpdate{highest_owner_}));
+  for (auto missing = std::span(changes_).subspan(has_prefix(known) ? known.change_count : 0); !missing.empty();) {
+    const auto part = missing.first(std::min(kMaxChangesPerFrame, missing.size()));
+    frames.push_back(encode_message(RegistryUpdate{.changes = {part.begin(), part.end()}}));
+    missing = missing.subspan(part.size());
+  }
+  return frames;
 }
 
 void Registry::apply_update(const RegistryUpdate& update) {
-  highest_owner = std::max(highest_owner, update.highest_owner);
-  if (update.first_index > changes.size()) return;
-  for (size_t index = changes.size() - update.first_index; index < update.changes.size(); ++index) {
-    changes.push_back(update.changes[index]);
+  highest_owner_ = std::max(highest_owner_, update.highest_owner);
+  for (const CatalogChange& change : update.changes) {
+    if (!keys_.insert(change.get_key()).second) continue;
+    changes_.push_back(change);
+    prefix_digests_.push_back(prefix_digests_.back() + mix_bits(change.get_key()));
   }
 }
 

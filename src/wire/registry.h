@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "wire/request.h"
@@ -11,21 +12,21 @@ struct CatalogChange {
   TableRecord table;
   bool is_drop = false;
 
+  /// Identifies the change. A table id is created once and dropped at most once.
+  [[nodiscard]] uint64_t get_key() const { return 2 * uint64_t{to_underlying(table.id)} + (is_drop ? 1 : 0); }
+
   bool operator==(const CatalogChange&) const = default;
 };
 
 struct RegistryVersion {
   OwnerNumber highest_owner = 0;
   uint64_t change_count = 0;
-
-  [[nodiscard]] bool includes(const RegistryVersion& other) const {
-    return highest_owner >= other.highest_owner && change_count >= other.change_count;
-  }
+  uint64_t change_digest = 0;  // Independent of the order of the changes.
 
   bool operator==(const RegistryVersion&) const = default;
 };
 
-/// From a manager to a server, which answers with Registry::make_update(known).
+/// From a manager to a server, which answers with Registry::encode_updates(known).
 struct RegistryRequest {
   static constexpr FrameType kType = FrameType::kRegistryRequest;
   RegistryVersion known;
@@ -34,20 +35,40 @@ struct RegistryRequest {
 struct RegistryUpdate {
   static constexpr FrameType kType = FrameType::kRegistryUpdate;
   OwnerNumber highest_owner = 0;
-  uint64_t first_index = 0;
   std::vector<CatalogChange> changes;
 };
 
-/// What the managers have issued apart from maps: owner numbers, and the append-only log of the table catalog.
+/// What the managers have issued apart from maps: owner numbers, and the changes of the table catalog.
 /// Thread 0 of each server keeps a copy, from which the managers restore a store that was rolled back.
-struct Registry {
-  OwnerNumber highest_owner = 0;
-  std::vector<CatalogChange> changes;
+///
+/// The changes are a set that only grows, so two copies merge without loss even if a rollback made them diverge.
+class Registry {
+ public:
+  Registry() = default;
+  explicit Registry(const RegistryUpdate& content) { apply_update(content); }
 
-  [[nodiscard]] RegistryVersion get_version() const { return {highest_owner, changes.size()}; }
-  /// Returns a bounded prefix of what a registry of version `known` lacks.
-  [[nodiscard]] RegistryUpdate make_update(const RegistryVersion& known) const;
+  [[nodiscard]] OwnerNumber get_highest_owner() const { return highest_owner_; }
+  /// In the order in which this copy learned them.
+  [[nodiscard]] const std::vector<CatalogChange>& get_changes() const { return changes_; }
+  [[nodiscard]] bool has_change(const CatalogChange& change) const { return keys_.contains(change.get_key()); }
+  [[nodiscard]] RegistryVersion get_version() const {
+    return {highest_owner_, changes_.size(), prefix_digests_.back()};
+  }
+  /// Whether the changes of a copy with `version` are a prefix of get_changes(), in any order.
+  [[nodiscard]] bool has_prefix(const RegistryVersion& version) const;
+  [[nodiscard]] bool includes_version(const RegistryVersion& version) const {
+    return highest_owner_ >= version.highest_owner && has_prefix(version);
+  }
+  /// Returns RegistryUpdate frames with everything that a copy with version `known` may lack.
+  [[nodiscard]] std::vector<Buffer> encode_updates(const RegistryVersion& known) const;
+
   void apply_update(const RegistryUpdate& update);
+
+ private:
+  OwnerNumber highest_owner_ = 0;
+  std::vector<CatalogChange> changes_;
+  std::vector<uint64_t> prefix_digests_{0};  // Element i covers the first i changes.
+  std::set<uint64_t> keys_;
 };
 
 }  // namespace chainps

@@ -1,5 +1,6 @@
 #include "simulation.h"
 
+#include "base/containers.h"
 #include "base/test_hooks.h"
 #include "checkers/checkers.h"
 #include "cluster/descriptions.h"
@@ -200,6 +201,16 @@ void Simulation::read_final_state() {
   for (TrackedRow& row : history.rows) rows.push_back(&row);
   history.final_pull = &auditor.pull(rows);
   wait_for_success(*history.final_pull);
+  check_catalog(auditor);
+}
+
+void Simulation::check_catalog(Worker& auditor) {
+  std::vector<TableRecord> listed_tables;
+  const auto record_table = [&](const TableRecord& table) { listed_tables.push_back(table); };
+  wait_for_success(auditor.request_tables(TableAction::kList, {}, record_table));
+  for (const TableRecord* table : workload.get_tracked_tables()) {
+    if (!contains_value(listed_tables, *table)) throw Violation("table catalog: '{}' is missing", table->spec.name);
+  }
 }
 
 }  // namespace chainps::simulation

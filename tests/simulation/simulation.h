@@ -72,6 +72,7 @@ class Simulation {
   void wait_for_ranges(std::string_view description, const std::function<bool(const RangeConfig&)>& condition);
   void wait_for_loss_errors();
   void read_final_state();
+  void check_catalog(Worker& auditor);
 
   bool checks_latency_;
   FrameMonitor frame_monitor_;

@@ -61,6 +61,10 @@ TEST(Checkpoint, HoldsATableThatTheCatalogHasLost) {
         store.restore_snapshot(snapshot);
         for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
         EXPECT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({})), StatusCode::kOk);
+        // Creating a lost table again finds its rows.
+        Worker& worker = scenario.open_worker("creator");
+        for (const TableRecord* table : std::vector(scenario.workload.get_tracked_tables()))
+          scenario.wait_for_success(scenario.workload.create_table(worker, table->spec));
       },
       30);
 }

@@ -124,11 +124,14 @@ TEST(Partition, ARangeWithoutAReplacementAnswersRetry) {
 
 TEST(Partition, AWorkerReplacesAHalfOpenHandshakeWithTheHead) {
   run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    head.pause();  // Its kernel still accepts the connection.
     const Worker& worker = scenario.workload.start_worker("late");
-    const RuleId rule = scenario.network.add_rule({.sources = {&scenario.get_member(kHead).get_host()},
-                                                   .destinations = {&worker.get_host()},
-                                                   .effect = RuleEffect::kRefuse});
-    scenario.train_for(100ms);
+    scenario.train_for(50ms);
+    const RuleId rule = scenario.network.add_rule(
+        {.sources = {&head.get_host()}, .destinations = {&worker.get_host()}, .effect = RuleEffect::kRefuse});
+    head.resume();
+    scenario.train_for(10ms);
     scenario.network.remove_rule(rule);
   });
 }

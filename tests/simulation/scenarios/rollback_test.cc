@@ -2,6 +2,7 @@
 #include "membership/stored_record.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
+#include "workload/row_encoding.h"
 
 namespace chainps::simulation {
 namespace {
@@ -18,6 +19,18 @@ SimulatedServer& make_stale_server(Scenario& scenario) {
   scenario.wait_for_repair();
   scenario.expect_progress();
   return server;
+}
+
+void restart_managers(Cluster& cluster) {
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
+}
+
+void create_table(Scenario& scenario, Worker& worker, const std::string& name) {
+  scenario.wait_for_success(scenario.workload.create_table(worker, make_tracked_table_spec(name)));
+}
+
+void expect_table(Scenario& scenario, Worker& worker, const std::string& name) {
+  scenario.wait_for_success(worker.request_tables(TableAction::kGet, {name}, [](const TableRecord& /*table*/) {}));
 }
 
 TEST(Rollback, TheDisksRestoreTheMapAndTheRegistryAfterAPowerLoss) {
@@ -62,7 +75,7 @@ TEST(Rollback, AStaleServerThatReturnsFirstChangesNothing) {
     SimulatedServer& stale_server = make_stale_server(scenario);
     cut_power(scenario.cluster, scenario.scheduler.get_random());
     store.restore_snapshot(snapshot);
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    restart_managers(scenario.cluster);
     scenario.cluster.restart_server(stale_server);
     scenario.scheduler.run_for(5s);
     EXPECT_EQ(store.records.at(kMapKey), snapshot.at(kMapKey));
@@ -80,7 +93,7 @@ TEST(Rollback, ManagersWaitForAMapThatOnlyASilentServerHasReported) {
 
     scenario.hold_frames([](const Buffer& frame) { return get_frame_type(frame) == FrameType::kMapUpdate; });
     store.restore_snapshot(snapshot);
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    restart_managers(scenario.cluster);
     scenario.scheduler.run_for(3 * kHeartbeatInterval);
     for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
       if (server != &stale_server) server->pause();
@@ -89,6 +102,56 @@ TEST(Rollback, ManagersWaitForAMapThatOnlyASilentServerHasReported) {
     scenario.scheduler.run_for(5s);
     EXPECT_EQ(store.records.at(kMapKey), snapshot.at(kMapKey));
     EXPECT_EQ(scenario.cluster.get_manager(0).node.get_status().store_status.code, StatusCode::kDataLoss);
+  });
+}
+
+TEST(Rollback, ManagersWaitForAMapThatOnlyWorkersHaveReported) {
+  SimulationOptions options = make_rollback_options(5);
+  options.workload.worker_count = 16;  // Each asks a random manager for a map.
+  run_scenario(options, [](Scenario& scenario) {
+    VirtualStore& store = scenario.cluster.get_store();
+    const VirtualStore::Records snapshot = store.records;
+    SimulatedServer& stale_server = make_stale_server(scenario);
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    store.restore_snapshot(snapshot);
+    restart_managers(scenario.cluster);
+    scenario.cluster.restart_server(stale_server);
+    scenario.train_for(5s);
+    EXPECT_EQ(scenario.cluster.get_manager(0).node.get_status().store_status.code, StatusCode::kDataLoss);
+  });
+}
+
+TEST(Rollback, AnEarlierPowerLossCostsNoOwnerNumberOrTable) {
+  run_scenario(make_rollback_options(3), [](Scenario& scenario) {
+    VirtualStore& store = scenario.cluster.get_store();
+    const VirtualStore::Records snapshot = store.records;
+    const RuleId rule = scenario.hold_frames(match_frames(FrameType::kRegistryUpdate));
+    create_table(scenario, scenario.open_worker("writer"), "new");
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    scenario.network.remove_rule(rule);
+    restore_power(scenario.cluster);
+    scenario.wait_for_repair();
+
+    store.restore_snapshot(snapshot);
+    expect_table(scenario, scenario.open_worker("writer"), "new");
+  });
+}
+
+TEST(Rollback, TheCatalogMergesTheTablesFromBeforeAndAfterIt) {
+  run_scenario(make_rollback_options(3), [](Scenario& scenario) {
+    VirtualStore& store = scenario.cluster.get_store();
+    const VirtualStore::Records snapshot = store.records;
+    const RuleId rule = scenario.hold_frames(match_frames(FrameType::kRegistryUpdate));
+    // Each worker prefers a random manager, so in most seeds the second manager does not know the first table.
+    Worker& first = scenario.open_worker("first");
+    Worker& second = scenario.open_worker("second");
+    create_table(scenario, first, "before");
+    store.restore_snapshot(snapshot);
+    create_table(scenario, second, "after");
+    scenario.network.remove_rule(rule);
+    scenario.train_for(1s);
+    expect_table(scenario, first, "after");
+    expect_table(scenario, second, "before");
   });
 }
 

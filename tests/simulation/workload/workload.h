@@ -46,6 +46,7 @@ class Workload {
 
   /// Once the call succeeds, all workers use the table. A response that contradicts an earlier one is a Violation.
   const Call& create_table(Worker& worker, const TableSpec& spec);
+  [[nodiscard]] const std::vector<const TableRecord*>& get_tracked_tables() const { return tracked_tables_; }
   /// The latest untracked table, which may have been dropped, or null.
   [[nodiscard]] const TableRecord* get_scratch_table() const { return scratch_table_; }
 

@@ -48,7 +48,7 @@ struct ManagerNodeTest : testing::Test {
     for (const auto& [connection, request] : take_messages<MapRequest>())
       transport.deliver_frame(connection, encode_message(MapUpdate{map}));
     for (const auto& [connection, request] : take_messages<RegistryRequest>()) {
-      transport.deliver_frame(connection, encode_message(registry.make_update(request.known)));
+      for (const Buffer& frame : registry.encode_updates(request.known)) transport.deliver_frame(connection, frame);
     }
   }
 
@@ -86,8 +86,9 @@ TEST_F(ManagerNodeTest, BootstrapsAndPreparesTheSpare) {
 TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   const ClusterMap original = map;
   call_manager<OpenSessionResponse>(OpenSessionRequest{});
-  EXPECT_GT(registry.highest_owner, 0);
-  const OwnerNumber highest_owner = registry.highest_owner += 1000;
+  EXPECT_GT(registry.get_highest_owner(), 0);
+  const OwnerNumber highest_owner = registry.get_highest_owner() + 1000;
+  registry.apply_update({.highest_owner = highest_owner});
   call_manager<TableResponse>(TableRequest{1, TableAction::kCreate, {"item", 4}});
   store.records.clear();
   restart_manager();

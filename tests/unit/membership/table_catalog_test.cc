@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "unit/membership/fake_store.h"
+#include "wire/codec.h"
 
 namespace chainps {
 namespace {
@@ -20,6 +21,10 @@ struct CatalogManager {
   void create_tables(int first_name, int last_name) {
     for (int name = first_name; name <= last_name; ++name)
       ASSERT_NE(get_table_id(TableAction::kCreate, std::to_string(name)), 0);
+  }
+  void merge_registry(const Registry& source) {
+    for (const Buffer& frame : source.encode_updates(registry.get_version()))
+      dispatch_message<RegistryUpdate>(frame, [this](const RegistryUpdate& update) { registry.apply_update(update); });
   }
 
   FakeStore& store;
@@ -41,7 +46,7 @@ TEST_F(TableCatalogTest, CreationIsIdempotentAcrossManagers) {
   const uint32_t user = second.get_table_id(TableAction::kCreate, "user");
   EXPECT_NE(second.get_table_id(TableAction::kCreate, "item"), user);
   EXPECT_EQ(first.get_table_id(TableAction::kGet, "user"), user);
-  EXPECT_EQ(first.registry.changes.size(), 2);
+  EXPECT_EQ(first.registry.get_changes().size(), 2);
 }
 
 TEST_F(TableCatalogTest, UndetectedWipeChangesNoId) {
@@ -87,11 +92,21 @@ TEST_F(TableCatalogTest, RestoresAStoreThatWasRolledBack) {
 TEST_F(TableCatalogTest, RestoresAWipedStoreFromAServersRegistry) {
   first.create_tables(1, 1500);
   store.records.clear();
-  while (!second.registry.get_version().includes(first.registry.get_version())) {
-    second.registry.apply_update(first.registry.make_update(second.registry.get_version()));
-  }
+  second.merge_registry(first.registry);
   second.create_tables(1499, 1501);
   EXPECT_EQ(CatalogManager{store}.call_catalog(TableAction::kList).tables.size(), 1501);
+}
+
+TEST_F(TableCatalogTest, DivergedRegistriesMergeAndAgreeOnEachName) {
+  first.create_tables(1, 3);
+  store.records.clear();
+  second.call_catalog(TableAction::kCreate, "3", 8);
+  second.create_tables(4, 5);
+  first.merge_registry(second.registry);
+  second.merge_registry(first.registry);
+  EXPECT_EQ(first.registry.get_version(), second.registry.get_version());
+  EXPECT_EQ(first.get_table_id(TableAction::kGet, "3"), second.get_table_id(TableAction::kGet, "3"));
+  EXPECT_EQ(CatalogManager{store}.call_catalog(TableAction::kList).tables.size(), 5);
 }
 
 }  // namespace
