@@ -11,6 +11,7 @@ namespace chainps {
 namespace {
 
 constexpr size_t kDiskBlockBytes = 4 * kKiB;
+constexpr size_t kMinDirectBytes = 256 * kKiB;
 
 std::span<std::byte> get_aligned_buffer() {
   struct alignas(kDiskBlockBytes) AlignedBytes : std::array<std::byte, kMiB> {};
@@ -23,7 +24,6 @@ std::span<std::byte> get_aligned_buffer() {
 DirectFile::DirectFile(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
   create_parent_directories(path_);
   file_ = open_file(path_, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode);
-  fcntl(file_.get(), F_SETFL, O_DIRECT);  // A file system that refuses it gets the same writes, buffered.
 }
 
 void DirectFile::append_buffers(std::span<const Buffer> buffers) {
@@ -36,31 +36,28 @@ void DirectFile::append_buffers(std::span<const Buffer> buffers) {
       buffer.remove_prefix(byte_count);
       used_bytes += byte_count;
       if (used_bytes < aligned.size()) continue;
-      write_blocks(aligned.data(), used_bytes);
+      write_bytes(aligned);
       offset_ += std::exchange(used_bytes, 0);
     }
   }
   const size_t whole_block_bytes = used_bytes - used_bytes % kDiskBlockBytes;
-  write_blocks(aligned.data(), whole_block_bytes);
+  write_bytes(aligned.first(whole_block_bytes));
   offset_ += whole_block_bytes;
   partial_block_.assign(aligned.data() + whole_block_bytes, aligned.data() + used_bytes);
 }
 
 void DirectFile::sync_file() {
-  if (!partial_block_.empty()) {
-    const std::span<std::byte> block = get_aligned_buffer().first(kDiskBlockBytes);
-    std::fill(std::ranges::copy(partial_block_, block.begin()).out, block.end(), std::byte{0});
-    write_blocks(block.data(), block.size());
-    if (ftruncate(file_.get(), static_cast<off_t>(offset_ + partial_block_.size())) != 0) {
-      throw_errno("cannot truncate {}", path_.native());
-    }
-  }
+  write_bytes(partial_block_);
   if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
+  posix_fadvise(file_.get(), 0, static_cast<off_t>(offset_), POSIX_FADV_DONTNEED);
   if (!std::exchange(is_name_durable_, true)) sync_directories();
 }
 
-void DirectFile::write_blocks(const std::byte* blocks, size_t byte_count) const {
-  write_file_range(file_, path_, offset_, {blocks, byte_count});
+void DirectFile::write_bytes(std::span<const std::byte> bytes) {
+  const bool is_direct = bytes.size() >= kMinDirectBytes;
+  // A file system that refuses O_DIRECT gets the same writes, buffered.
+  if (std::exchange(is_direct_, is_direct) != is_direct) fcntl(file_.get(), F_SETFL, is_direct ? O_DIRECT : 0);
+  write_file_range(file_, path_, offset_, bytes);
 }
 
 // Any ancestor may be new, and the thread or process that created it may not have synced it yet.

@@ -8,7 +8,8 @@
 
 namespace chainps {
 
-/// A new file that is appended to with O_DIRECT, so that it fills neither the page cache nor the writeback queue.
+/// A new file whose large appends use O_DIRECT, so that it fills neither the page cache nor the writeback queue. Small
+/// appends stay in the page cache until the next sync, which then needs fewer disk operations in series.
 /// The methods block, and throw an Error that names the path.
 class DirectFile {
  public:
@@ -20,13 +21,15 @@ class DirectFile {
   void sync_file();
 
  private:
-  void write_blocks(const std::byte* blocks, size_t byte_count) const;
+  /// Writes at `offset_`.
+  void write_bytes(std::span<const std::byte> bytes);
   void sync_directories() const;
 
   std::filesystem::path path_;
   FileDescriptor file_;
   uint64_t offset_ = 0;                   // Of `partial_block_`.
   std::vector<std::byte> partial_block_;  // The end of the content.
+  bool is_direct_ = false;
   bool is_name_durable_ = false;
 };
 
