@@ -3,76 +3,35 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <condition_variable>
-#include <deque>
-#include <mutex>
+#include <atomic>
 
-#include "base/hash.h"
 #include "os/direct_file.h"
 
 namespace chainps {
+namespace {
 
-class ThreadedFileSystem::Worker {
- public:
-  using Callback = std::function<void(const Status&)>;
-
-  explicit Worker(EventLoop& loop) : loop_(loop), thread_(std::bind_front(&Worker::run_jobs, this)) {}
-
-  /// Runs `operation` on this thread, then `callback` on the loop with the error that it threw, if any.
-  void submit_job(std::function<void()> operation, Callback callback = {}) {
-    const std::scoped_lock lock(mutex_);
-    jobs_.push_back({std::move(operation), std::move(callback)});
-    condition_.notify_one();
+Status catch_file_error(const std::function<void()>& operation) {
+  try {
+    operation();
+    return {};
+  } catch (const Error& error) {
+    return error.get_status();
+  } catch (const std::filesystem::filesystem_error& error) {
+    return {StatusCode::kIoError, error.what()};
   }
+}
 
-  static Status catch_error(const std::function<void()>& operation) {
-    try {
-      operation();
-      return {};
-    } catch (const Error& error) {
-      return error.get_status();
-    } catch (const std::filesystem::filesystem_error& error) {
-      return {StatusCode::kIoError, error.what()};
-    }
-  }
-
- private:
-  struct Job {
-    std::function<void()> operation;
-    Callback callback;
-  };
-
-  std::optional<Job> wait_for_job(const std::stop_token& stop_token) {
-    std::unique_lock lock(mutex_);
-    if (!condition_.wait(lock, stop_token, [this] { return !jobs_.empty(); })) return std::nullopt;
-    Job job = std::move(jobs_.front());
-    jobs_.pop_front();
-    return job;
-  }
-
-  void run_jobs(const std::stop_token& stop_token) {
-    while (std::optional<Job> job = wait_for_job(stop_token)) {
-      Status status = catch_error(job->operation);
-      if (job->callback) loop_.post(std::bind_front(std::move(job->callback), std::move(status)));
-    }
-  }
-
-  EventLoop& loop_;
-  std::mutex mutex_;
-  std::condition_variable_any condition_;
-  std::deque<Job> jobs_;
-  std::jthread thread_;
-};
+}  // namespace
 
 class ThreadedFileSystem::Output final : public OutputFile {
  public:
-  Output(Worker& worker, const std::string& path) : worker_(worker) {
-    worker.submit_job([state = state_, path] { state->run_unless_failed([&] { state->file.emplace(path); }); });
+  Output(ThreadedFileSystem& owner, const std::string& path) : owner_(owner), path_(path) {
+    owner_.submit_job(path_, [state = state_, path] { state->run_unless_failed([&] { state->file.emplace(path); }); });
   }
 
   ~Output() override {
     state_->is_closed = true;
-    worker_.submit_job([state = state_] { state->file.reset(); });
+    owner_.submit_job(path_, [state = state_] { state->file.reset(); });
   }
 
   void append_bytes(Buffer bytes) override {
@@ -84,7 +43,8 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
   void sync_bytes(std::function<void(const Status&)> callback) override {
     submit_batch();
-    worker_.submit_job(
+    owner_.submit_job(
+        path_,
         [state = state_] {
           state->run_unless_failed([&] { state->file->sync_file(); });
           throw_if_error(state->status);
@@ -101,12 +61,12 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
   struct State {
     void run_unless_failed(const std::function<void()>& operation) {
-      if (status.is_ok() && !is_closed) status = Worker::catch_error(operation);
+      if (status.is_ok() && !is_closed) status = catch_file_error(operation);
     }
 
     std::atomic<bool> is_closed = false;
     std::atomic<size_t> queued_bytes = 0;
-    // Only the worker uses these.
+    // Only jobs use these.
     std::optional<DirectFile> file;
     Status status;
   };
@@ -124,13 +84,14 @@ class ThreadedFileSystem::Output final : public OutputFile {
     if (batch_.empty()) return;
     const size_t byte_count = std::exchange(batch_bytes_, 0);
     state_->queued_bytes += byte_count;
-    worker_.submit_job([state = state_, batch = std::exchange(batch_, {}), byte_count] {
+    owner_.submit_job(path_, [state = state_, batch = std::exchange(batch_, {}), byte_count] {
       state->run_unless_failed([&] { state->file->append_buffers(batch); });
       state->queued_bytes -= byte_count;
     });
   }
 
-  Worker& worker_;
+  ThreadedFileSystem& owner_;
+  std::string path_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
   std::vector<Buffer> batch_;
   size_t batch_bytes_ = 0;
@@ -139,19 +100,20 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
 class ThreadedFileSystem::Input final : public InputFile {
  public:
-  Input(Worker& worker, const std::string& path) : worker_(worker) { state_->path = path; }
+  Input(ThreadedFileSystem& owner, std::string path) : owner_(owner), path_(std::move(path)) {}
 
   ~Input() override {
     state_->is_closed = true;
-    worker_.submit_job([state = state_] { state->file = {}; });
+    owner_.submit_job(path_, [state = state_] { state->file = {}; });
   }
 
   void read_bytes(std::function<void(const Status&, Buffer)> callback) override {
     const auto bytes = std::make_shared<Buffer>();
-    worker_.submit_job(
-        [state = state_, bytes] {
-          if (!state->file) state->file = chainps::open_file(state->path, O_RDONLY);
-          *bytes = read_file_range(state->file, state->path, state->offset, kMiB);
+    owner_.submit_job(
+        path_,
+        [state = state_, path = path_, bytes] {
+          if (!state->file) state->file = chainps::open_file(path, O_RDONLY);
+          *bytes = read_file_range(state->file, path, state->offset, kMiB);
           state->offset += bytes->size();
         },
         [state = state_, bytes, callback = std::move(callback)](const Status& status) {
@@ -162,36 +124,36 @@ class ThreadedFileSystem::Input final : public InputFile {
  private:
   struct State {
     bool is_closed = false;
-    // Only the worker uses these.
-    std::filesystem::path path;
+    // Only jobs use these.
     FileDescriptor file;
     uint64_t offset = 0;
   };
 
-  Worker& worker_;
+  ThreadedFileSystem& owner_;
+  std::string path_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
-ThreadedFileSystem::ThreadedFileSystem(EventLoop& loop) : loop_(loop) {}
-ThreadedFileSystem::~ThreadedFileSystem() = default;
-
-ThreadedFileSystem::Worker& ThreadedFileSystem::get_worker(const std::string& path) {
-  std::unique_ptr<Worker>& worker = workers_[hash_string(path) % workers_.size()];
-  if (!worker) worker = std::make_unique<Worker>(loop_);
-  return *worker;
+void ThreadedFileSystem::submit_job(const std::string& path, std::function<void()> operation,
+                                    std::function<void(const Status&)> callback) {
+  pool_.submit_job(path, [this, operation = std::move(operation), callback = std::move(callback)]() mutable {
+    Status status = catch_file_error(operation);
+    if (callback) loop_.post(std::bind_front(std::move(callback), std::move(status)));
+  });
 }
 
 std::unique_ptr<OutputFile> ThreadedFileSystem::create_file(const std::string& path) {
-  return std::make_unique<Output>(get_worker(path), path);
+  return std::make_unique<Output>(*this, path);
 }
 
 std::unique_ptr<InputFile> ThreadedFileSystem::open_file(const std::string& path) {
-  return std::make_unique<Input>(get_worker(path), path);
+  return std::make_unique<Input>(*this, path);
 }
 
 void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
-  get_worker(path).submit_job(
+  submit_job(
+      path,
       [path, content = std::move(content)] {
         create_parent_directories(path);
         write_file_atomically(path, {reinterpret_cast<const char*>(content.data()), content.size()}, kPrivateFileMode);
@@ -200,13 +162,14 @@ void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
 }
 
 void ThreadedFileSystem::remove_file(const std::string& path) {
-  get_worker(path).submit_job([path] { std::filesystem::remove(path); });
+  submit_job(path, [path] { std::filesystem::remove(path); });
 }
 
 void ThreadedFileSystem::list_directory(const std::string& path,
                                         std::function<void(const Status&, std::vector<std::string>)> callback) {
   const auto names = std::make_shared<std::vector<std::string>>();
-  get_worker(path).submit_job(
+  submit_job(
+      path,
       [path, names] {
         if (!std::filesystem::exists(path)) return;
         for (const auto& entry : std::filesystem::directory_iterator(path)) names->push_back(entry.path().filename());

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <array>
 #include <memory>
 
 #include "net/event_loop.h"
+#include "os/file_job_pool.h"
 #include "wire/file_system.h"
 
 namespace chainps {
@@ -12,8 +12,7 @@ namespace chainps {
 /// Destroy it after `loop` has stopped and before `loop` is destroyed.
 class ThreadedFileSystem final : public FileSystem {
  public:
-  explicit ThreadedFileSystem(EventLoop& loop);
-  ~ThreadedFileSystem() override;
+  explicit ThreadedFileSystem(EventLoop& loop) : loop_(loop) {}
 
   std::unique_ptr<OutputFile> create_file(const std::string& path) override;
   std::unique_ptr<InputFile> open_file(const std::string& path) override;
@@ -23,15 +22,15 @@ class ThreadedFileSystem final : public FileSystem {
                       std::function<void(const Status&, std::vector<std::string>)> callback) override;
 
  private:
-  class Worker;
   class Output;
   class Input;
 
-  /// One thread serves all operations on a path, which keeps them in order.
-  Worker& get_worker(const std::string& path);
+  /// Runs `operation` in the background, then `callback` on the loop with the error that it threw, if any.
+  void submit_job(const std::string& path, std::function<void()> operation,
+                  std::function<void(const Status&)> callback = {});
 
   EventLoop& loop_;
-  std::array<std::unique_ptr<Worker>, 8> workers_;
+  FileJobPool pool_;
 };
 
 }  // namespace chainps

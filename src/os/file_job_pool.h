@@ -1,0 +1,35 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace chainps {
+
+/// Runs blocking file operations on threads that start on demand. The jobs of one path run in order, and never wait
+/// behind those of another path unless all threads are busy. Thread-safe. The destructor runs the remaining jobs.
+class FileJobPool {
+ public:
+  /// `job` must not throw.
+  void submit_job(const std::string& path, std::function<void()> job);
+
+ private:
+  static constexpr size_t kMaxThreadCount = 32;
+
+  using JobQueues = std::map<std::string, std::deque<std::function<void()>>>;
+
+  void run_jobs(const std::stop_token& stop_token);
+
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  JobQueues queues_;                              // Of the paths with a waiting or running job.
+  std::deque<JobQueues::iterator> ready_queues_;  // Those without a running job.
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace chainps

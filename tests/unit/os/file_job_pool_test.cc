@@ -1,0 +1,40 @@
+#include "os/file_job_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <numeric>
+
+namespace chainps {
+namespace {
+
+TEST(FileJobPool, RunsTheJobsOfEachPathInOrderBeforeItIsDestroyed) {
+  std::vector<int> expected_order(200);
+  std::iota(expected_order.begin(), expected_order.end(), 0);
+  std::vector<std::vector<int>> orders(50);
+  {
+    FileJobPool pool;
+    for (const int job_index : expected_order) {
+      for (size_t path_index = 0; path_index < orders.size(); ++path_index) {
+        pool.submit_job(std::to_string(path_index),
+                        [&order = orders[path_index], job_index] { order.push_back(job_index); });
+      }
+    }
+  }
+  for (const std::vector<int>& order : orders) EXPECT_EQ(order, expected_order);
+}
+
+TEST(FileJobPool, BlockedPathsDoNotDelayAnother) {
+  std::promise<void> last_job;
+  const std::shared_future<void> last_job_done = last_job.get_future();
+  FileJobPool pool;
+  for (int path_index = 0; path_index < 20; ++path_index) {
+    pool.submit_job(std::to_string(path_index), [last_job_done] {
+      EXPECT_EQ(last_job_done.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+    });
+  }
+  pool.submit_job("last", [&] { last_job.set_value(); });
+}
+
+}  // namespace
+}  // namespace chainps
