@@ -44,6 +44,15 @@ SCENARIOS = {
     ],
 }
 
+# The faults that strike while a checkpoint is written at the standard load.
+CHECKPOINT_START_S = 7
+CHECKPOINT_SCENARIOS = {
+    "checkpoint": "faults=[]",
+    "checkpoint_server_crash": 'faults=[{at_s=8.5,action="kill",target="head"}]',
+    "checkpoint_worker_crashes": 'faults=[{at_s=8.5,action="kill",target="workers",count=10},'
+    '{at_s=9.5,action="restart",target="workers",count=10,duration_s=0.5}]',
+}
+
 
 def run_chainps(*arguments: object) -> str:
     return subprocess.run(["chainps", *map(str, arguments)], capture_output=True, text=True, check=True).stdout
@@ -106,11 +115,11 @@ def print_rate(operation: str, checkpoint: Path, duration_s: float) -> None:
 
 def measure_checkpoint(directory: Path, checkpoint: Path, history: Path, settings: list[str]) -> None:
     with ThreadPoolExecutor() as executor, start_cluster(directory / "saved", "--servers=8", "--spares=1") as cluster:
-        settings = ["duration_s=30", "faults=[]", *settings]
+        settings = ["duration_s=30", *settings]
         bench = executor.submit(run_bench, directory, "standard", settings, cluster, "--history", history)
         while not bench.done() and count_rows(cluster) < STANDARD_REPLICA_ROW_COUNT:
             time.sleep(0.2)
-        time.sleep(7)
+        time.sleep(CHECKPOINT_START_S)
         start_time = time.time()
         run_chainps("checkpoint", cluster, "--output", checkpoint)
         duration_s = time.time() - start_time
@@ -119,6 +128,11 @@ def measure_checkpoint(directory: Path, checkpoint: Path, history: Path, setting
     rss_bytes = [byte_count for _, byte_count in report["timeline"]["server_rss_bytes"]]
     print(f"peak growth of server memory: {(max(rss_bytes) - rss_bytes[0]) / 1e9:.2f} GB")
     start_s = start_time - report["timeline"]["start_unix_s"]
+    for fault in report["faults"]:
+        delay_s = fault["at_s"] - start_s
+        print(f"{fault['action']} {fault['target']}: {delay_s:.1f} s after the checkpoint began")
+        if not 0 < delay_s < duration_s:
+            raise SystemExit("the fault missed the checkpoint")
     for name, interval in {"before": (0, start_s), "during": (start_s, start_s + duration_s)}.items():
         if periods := get_push_timeline(report, "p99", *interval):
             print(
@@ -131,14 +145,13 @@ def measure_restore(directory: Path, checkpoint: Path, history: Path) -> None:
     start_time = time.time()
     with start_cluster(directory / "restored", "--servers=5", "--restore", checkpoint) as cluster:
         print_rate("restore", checkpoint, time.time() - start_time)
-        run_chainps("bench-check", history, cluster, "--restored")
-    print("the restored rows match the history")
+        print(run_chainps("bench-check", history, cluster, "--restored").splitlines()[-1].strip())
 
 
 def run_scenario(name: str, directory: Path, extra_settings: list[str], print_timeline: bool) -> None:
-    if name == "checkpoint":
+    if name in CHECKPOINT_SCENARIOS:
         checkpoint, history = directory / "checkpoint", directory / "history"
-        measure_checkpoint(directory, checkpoint, history, extra_settings)
+        measure_checkpoint(directory, checkpoint, history, [CHECKPOINT_SCENARIOS[name], *extra_settings])
         measure_restore(directory, checkpoint, history)
         return
     workload, *settings = SCENARIOS[name]
@@ -151,7 +164,7 @@ def run_scenario(name: str, directory: Path, extra_settings: list[str], print_ti
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=[*SCENARIOS, "checkpoint"])
+    parser.add_argument("scenario", choices=[*SCENARIOS, *CHECKPOINT_SCENARIOS])
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for chainps bench")
     parser.add_argument("--timeline", action="store_true", help="print latency from 2 s before the fault to 4 s after")
     arguments = parser.parse_args()

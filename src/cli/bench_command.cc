@@ -86,6 +86,15 @@ bench::Report check_history(const std::filesystem::path& cluster_file, bench::Hi
   }
 }
 
+/// The outage that made a restore necessary also ends the run's calls, which says nothing about the checkpoint.
+void discard_outage_errors(bench::History& history) {
+  if (!history.errors.empty()) {
+    bench::print_progress("Ignoring {} errors of the run; the first: {}", history.errors.size(), history.errors[0]);
+  }
+  history.errors.clear();
+  for (bench::WorkerHistory& worker : history.workers) worker.counters.unanswered_count = 0;
+}
+
 bench::Report run_workload(bench::Workload workload, BenchArguments arguments) {
   if (!arguments.assignments.empty())
     workload = bench::parse_workload(bench::override_keys(workload.text, arguments.assignments), "--set");
@@ -150,8 +159,9 @@ void add_check_command(CLI::App& app, const std::shared_ptr<BenchArguments>& arg
   add_keep_tables_option(command, *arguments);
   command.callback([arguments] {
     prepare_output_file(arguments->report_file);
-    publish_report(check_history(arguments->testbed.cluster_file,
-                                 bench::merge_history_files(arguments->checked_history_files), arguments->check),
+    bench::History history = bench::merge_history_files(arguments->checked_history_files);
+    if (arguments->check.is_restored) discard_outage_errors(history);
+    publish_report(check_history(arguments->testbed.cluster_file, std::move(history), arguments->check),
                    arguments->report_file);
   });
 }

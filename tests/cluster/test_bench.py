@@ -55,6 +55,18 @@ def test_fault_without_a_target_fails_the_run(tmp_path):
     assert "target = joiner" in error
 
 
+def test_check_of_a_restored_cluster_ignores_the_errors_of_the_run(cluster, tmp_path):
+    cluster.start()
+    history, checkpoint = tmp_path / "history", tmp_path / "checkpoint"
+    workload = cluster.write_workload(duration_s=1, faults=[{"at_s": 0.5, "action": "kill", "target": "joiner"}])
+    cluster.run_command("bench", workload, "--history", history, expect_success=False)
+    cluster.run_command("checkpoint", "--output", checkpoint)
+    cluster.stop("--discard")
+    cluster.start("--restore", checkpoint)
+    cluster.run_command("bench-check", history, "--keep-tables", expect_success=False)
+    cluster.run_command("bench-check", history, "--restored")
+
+
 def test_shards_are_merged_and_checked_run_after_run(cluster, tmp_path):
     cluster.start()
     workload = cluster.write_workload(workers=5, duration_s=1)
