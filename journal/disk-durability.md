@@ -15,6 +15,34 @@ Separately, a joiner's log was limited by memory, so a slow copy could stall its
 | Unreadable files | Report the range lost: that is final for workers, and the cause may be a wrong permission | Wait, say why, and try again after a restart |
 | A joiner log that cannot spill | Evict the joiner (built first): the restarted copy can meet a full disk again | RETRY while the copy finishes |
 
+## How it works
+
+**Writing.** Each member appends an entry to its replica's file and forwards it at once. A file has at most one sync in
+flight, and the next one covers everything that arrived meanwhile. Each member tells its successor the last index that it
+and all its predecessors have synced. The tail applies and answers only up to there, and only what every joiner has
+echoed. A joiner syncs an entry to its joiner log before the echo, unless the range still has all its members. It
+reports that it has caught up only once its own snapshot is synced.
+
+**Compaction.** A replica's file is a copy stream: the sessions, then chunks of rows interleaved with entries, then more
+entries. Once it is 16 MiB larger than twice that snapshot, the server writes a new one beside it, one range per thread at
+a time, and then deletes the old one. After a split, each part continues in a file of its own until it is compacted.
+
+**Reading.** A restarted server is a new, empty server. It reports the id of its data directory, and the map keeps crashed
+members as standbys until their range is repaired. If a range has no reachable member, the managers start an ordinary
+rebuild, in which the new server stands in for the crashed one with the same directory. It loads that server's newest
+complete snapshot, replays the joiner logs of any later epochs, and syncs a snapshot of its own before it becomes the only
+member. The old files stay until the range has all its members again, so a recovery may be interrupted at any point.
+
+**Files.** `disk-id` holds the directory's id. `configuration-THREAD` holds a thread's latest map and the table definitions; a
+member acknowledges nothing in an epoch until its map is there.
+The others are named `CLUSTER-MAP_VERSION-NUMBER-SERVER-FIRST-LAST.KIND`, in
+hexadecimal, where `FIRST` and `LAST` bound the range's arc and `KIND` is `snapshot`, `continuation` or `joiner-log`. They
+use the [record format of checkpoints](../docs/checkpoints.md). After each sync, a marker record states the synced length. An
+invalid record is corruption if a marker behind it covers it, and otherwise a torn end.
+
+With `"memory"`, the data directory is created only if a joiner's log exceeds 2 GiB per thread. The rest of that log goes to
+the disk, and the range's requests wait for its syncs until the copy ends.
+
 ## Cost
 
 `chainps bench workloads/durability.toml` with `--set durability=...`, `workers=...` and `duration_s=5`, in a build with test

@@ -2,7 +2,7 @@
 """Checks the files of history_recorder against the guarantees. Needs only the standard library.
 
 Each worker owns two columns of every row: the number of its pushes that the row includes, and the sum of their weights.
-Each push also adds 1 to marker rows of its own, which show whether it was applied. See docs/history-check.md.
+Each push also adds 1 to marker rows of its own, which show whether it was applied. See README.md.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-// Records what a worker sends and receives through the public client, for check_history.py. See docs/history-check.md.
+// Records what a worker sends and receives through the public client, for check_history.py. See README.md.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
