@@ -33,7 +33,7 @@ std::filesystem::path find_etcd_executable() {
     if (access(candidate.c_str(), X_OK) == 0 && is_regular_file(candidate)) return absolute(candidate);
   }
   throw_error(StatusCode::kNotFound,
-              "etcd is not on PATH; install version 3.4 or later with 'apt install etcd-server', with "
+              "etcd is not on PATH; install version 3.4 to 3.6 with 'apt install etcd-server', with "
               "'conda install -c conda-forge etcd' or from https://github.com/etcd-io/etcd/releases");
 }
 
