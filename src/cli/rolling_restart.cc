@@ -4,7 +4,7 @@
 #include "cli/commands.h"
 #include "cli/drain.h"
 #include "cli/options.h"
-#include "launcher/etcd.h"
+#include "launcher/etcd_membership.h"
 #include "launcher/local_cluster.h"
 #include "membership/ring_decision.h"
 
@@ -18,6 +18,16 @@ const ServerRecord* find_server_process(const ClusterMap& map, const LocalNode& 
   return find_element(map.servers, std::pair(node.name, static_cast<uint32_t>(node.process.pid)), get_process);
 }
 
+/// Whether the member votes and has caught up with a quorum.
+bool is_etcd_serving(ClusterFile cluster, const LocalNode& node) {
+  std::erase_if(cluster.etcd_endpoints, [&](const std::string& url) { return !url.ends_with(node.address); });
+  try {
+    return !EtcdMembership(cluster, 0).list_members().empty();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 /// Waits until `node` does its job and no replica remains to be moved. Returns the map at that time.
 ClusterMap wait_for_node(ClusterFile cluster, const LocalNode& node) {
   if (node.role == NodeRole::kManager) cluster.managers = {node.address};
@@ -25,7 +35,7 @@ ClusterMap wait_for_node(ClusterFile cluster, const LocalNode& node) {
   wait_for_moves(cluster, kRestartTimeout, node.name + " and a settled cluster", [&](const StatusResponse& status) {
     map = status.map;
     if (node.role == NodeRole::kServer && find_server_process(map, node) == nullptr) return false;
-    if (node.role == NodeRole::kEtcd && !is_etcd_serving(cluster, node.address)) return false;
+    if (node.role == NodeRole::kEtcd && !is_etcd_serving(cluster, node)) return false;
     return status.is_healthy && status.store_status.is_ok() && is_settled(map);
   });
   return map;

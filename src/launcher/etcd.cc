@@ -101,13 +101,4 @@ bool is_etcd_leader(const ClusterFile& cluster, const std::string& client_addres
   }
 }
 
-bool is_etcd_serving(const ClusterFile& cluster, const std::string& client_address) {
-  EtcdConnection connection(cluster, "https://" + client_address);
-  try {
-    return connection.post_request("/v3/kv/range", {{"key", "AA=="}}, 500ms).contains("header");
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 }  // namespace chainps

@@ -37,7 +37,5 @@ void configure_etcd(const std::vector<EtcdAddresses>& members, const std::filesy
 
 /// False also if the member does not answer promptly.
 [[nodiscard]] bool is_etcd_leader(const ClusterFile& cluster, const std::string& client_address);
-/// Returns whether the member serves linearizable reads, for which it must have caught up with a quorum.
-[[nodiscard]] bool is_etcd_serving(const ClusterFile& cluster, const std::string& client_address);
 
 }  // namespace chainps
