@@ -9,6 +9,7 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "bench/random_faults.h"
+#include "launcher/cluster_record.h"
 #include "os/toml_reader.h"
 #include "ring/cluster_map.h"
 
@@ -28,7 +29,7 @@ constexpr std::string_view kPhaseNames[] = {"spread", "aligned"};
 constexpr std::string_view kAtomicityNames[] = {"push", "range"};
 
 constexpr double kMaxSeconds = 30 * 24 * 3600;
-constexpr int64_t kMaxProcessCount = 1'000'000;
+constexpr int64_t kMaxWorkerCount = 1'000'000;
 
 TableWorkload read_name_and_optimizer(TomlReader& reader, const Workload& workload) {
   TableWorkload table{.name = reader.read_string("name")};
@@ -68,9 +69,8 @@ TableWorkload read_tensor(TomlReader& reader, const Workload& workload) {
 }
 
 uint32_t get_max_victim_count(FaultTarget target, const Workload& workload) {
-  constexpr uint32_t kControlPlaneNodeCount = 3;
   if (target == FaultTarget::kWorkers) return workload.worker_count;
-  if (target == FaultTarget::kManager || target == FaultTarget::kEtcdLeader) return kControlPlaneNodeCount;
+  if (target == FaultTarget::kManager || target == FaultTarget::kEtcdLeader) return kLocalManagerCount;
   return target <= FaultTarget::kTail ? workload.replica_count : workload.server_count + workload.spare_count;
 }
 
@@ -85,18 +85,19 @@ Fault read_fault(TomlReader& reader, const Workload& workload) {
 }
 
 void read_cluster_keys(TomlReader& reader, Workload& workload) {
-  workload.replica_count = reader.read_integer("replicas", 1, 3, workload.replica_count);
-  workload.server_count = reader.read_integer("servers", workload.replica_count, kMaxProcessCount);
+  workload.replica_count = reader.read_integer("replicas", 1, kMaxReplicaCount, workload.replica_count);
+  workload.server_count = reader.read_integer("servers", workload.replica_count, kMaxRangeCount);
   workload.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, workload.encryption);
   workload.durability = reader.read_enum<Durability>("durability", kDurabilityNames, workload.durability);
-  workload.spare_count = reader.read_integer("spare_servers", 0, kMaxProcessCount, 0);
+  workload.spare_count = reader.read_integer("spare_servers", 0, kMaxSpareCount, 0);
   workload.range_count = reader.read_integer("ranges", 1, kMaxRangeCount, workload.range_count);
-  workload.server_thread_count = reader.read_integer("server_threads", 1, 1024, workload.server_thread_count);
+  workload.server_thread_count =
+      reader.read_integer("server_threads", 1, kMaxServerThreadCount, workload.server_thread_count);
 }
 
 void read_worker_keys(TomlReader& reader, Workload& workload) {
-  workload.worker_count = reader.read_integer("workers", 1, kMaxProcessCount);
-  workload.workers_per_process = reader.read_integer("workers_per_process", 1, kMaxProcessCount, 0);
+  workload.worker_count = reader.read_integer("workers", 1, kMaxWorkerCount);
+  workload.workers_per_process = reader.read_integer("workers_per_process", 1, kMaxWorkerCount, 0);
   workload.coalesce = reader.read_boolean("coalesce", workload.coalesce);
   workload.atomicity = reader.read_enum<Atomicity>("atomicity", kAtomicityNames, workload.atomicity);
   workload.bfloat16 = reader.read_boolean("bfloat16", workload.bfloat16);

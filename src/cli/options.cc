@@ -18,9 +18,6 @@ void add_mode_option(CLI::App& command, const std::string& name, Mode& mode,
 
 }  // namespace
 
-constexpr uint32_t kMaxThreadCount = 256;
-constexpr uint32_t kMaxReplicaCount = 3;
-
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {
   return command.add_option("--cluster", cluster_file, "The cluster's cluster.toml")->type_name("FILE")->required();
 }
@@ -50,7 +47,7 @@ void add_ring_options(CLI::App& command, uint32_t& server_count, uint32_t& range
 }
 
 void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint64_t& memory_limit_bytes) {
-  add_count_option(command, "--threads", thread_count, 1, kMaxThreadCount,
+  add_count_option(command, "--threads", thread_count, 1, kMaxServerThreadCount,
                    "Event loop threads per server (default: derived from the machine's cores)")
       ->default_str("");
   command

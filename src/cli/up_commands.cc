@@ -15,8 +15,6 @@
 namespace chainps {
 namespace {
 
-constexpr uint32_t kMaxSpareCount = 1024;
-
 struct UpArguments {
   std::string data_directory;
   LocalClusterOptions options{.is_temporary = false, .is_owner_dedicated = true};

@@ -13,6 +13,10 @@
 
 namespace chainps {
 
+inline constexpr uint32_t kMaxSpareCount = 1024;
+/// A local cluster has as many etcd members.
+inline constexpr uint32_t kLocalManagerCount = 3;
+
 struct LocalClusterOptions {
   uint32_t server_count = 3;
   uint32_t spare_count = 0;

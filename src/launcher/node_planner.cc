@@ -7,9 +7,6 @@
 namespace chainps {
 namespace {
 
-constexpr size_t kEtcdMemberCount = 3;
-constexpr size_t kManagerCount = 3;
-
 uint64_t choose_memory_limit(const LocalClusterOptions& options) {
   if (options.memory_limit_bytes != 0) return options.memory_limit_bytes;
   return get_default_memory_limit() / options.server_count;
@@ -22,7 +19,7 @@ std::string make_metrics_argument(const std::string& address) {
 }  // namespace
 
 std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& options) {
-  std::vector<EtcdAddresses> members(kEtcdMemberCount);
+  std::vector<EtcdAddresses> members(kLocalManagerCount);
   for (EtcdAddresses& member : members) member = {reserve_address(), reserve_address()};
   create_directory(data_directory_ / kLogDirectoryName);
   ClusterFile cluster{.encryption = options.encryption,
@@ -34,13 +31,13 @@ std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& opti
   configure_etcd(members, data_directory_ / kEtcdDirectoryName, cluster);
 
   std::vector<LocalNode> nodes;
-  nodes.reserve(kEtcdMemberCount + kManagerCount + options.server_count + options.spare_count);
-  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+  nodes.reserve(members.size() + kLocalManagerCount + options.server_count + options.spare_count);
+  for (size_t index = 0; index < members.size(); ++index) {
     nodes.push_back(make_node(NodeRole::kEtcd, get_etcd_member_name(index), members[index].client_address,
                               {options.executable, "etcd", "--cluster", data_directory_ / kClusterFileName,
                                fmt::format("--index={}", index)}));
   }
-  for (size_t index = 0; index < kManagerCount; ++index) {
+  for (size_t index = 0; index < kLocalManagerCount; ++index) {
     nodes.push_back(plan_manager(options, index));
     cluster.managers.push_back(nodes.back().address);
   }

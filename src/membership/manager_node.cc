@@ -12,7 +12,6 @@
 namespace chainps {
 namespace {
 
-constexpr uint32_t kMaxServerThreadCount = 4096;
 /// A peer that sends requests but has left this much unread is disconnected.
 constexpr size_t kMaxQueuedBytes = 32 * kMiB;
 /// How long a new manager waits for the first heartbeats of all servers before it settles for those of some.

@@ -8,7 +8,7 @@ namespace chainps {
 Status validate_manager_settings(const ManagerSettings& settings) {
   constexpr StatusCode kCode = StatusCode::kInvalidArgument;
   constexpr Duration kMinFailureTimeout = 4 * kHeartbeatInterval;
-  if (settings.replica_count < 1 || settings.replica_count > 3) {
+  if (settings.replica_count < 1 || settings.replica_count > kMaxReplicaCount) {
     return make_status(kCode, "replica_count is {}, expected 1, 2 or 3", settings.replica_count);
   }
   if (settings.server_count < settings.replica_count) {

@@ -14,6 +14,8 @@
 namespace chainps {
 
 inline constexpr uint32_t kMaxRangeCount = 4096;
+inline constexpr uint32_t kMaxReplicaCount = 3;
+inline constexpr uint32_t kMaxServerThreadCount = 256;
 
 enum class Durability : uint8_t {
   kMemory,
