@@ -54,6 +54,8 @@ target_compile_options(chainps_manager PRIVATE -O1)
 set_target_properties(chainps_manager PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 set_source_files_properties(src/base/fmt_library.cc src/manager/etcd_connection.cc
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+# GCC warns that ThreadSanitizer ignores the fence around each Asio handler. No data here depends on those fences.
+target_compile_options(chainps_manager PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 
 include(cmake/install.cmake)
 add_subdirectory(python)
