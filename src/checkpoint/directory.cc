@@ -13,8 +13,7 @@ namespace chainps {
 
 CheckpointDirectory::CheckpointDirectory(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
   const std::filesystem::path manifest_path = path_ / kManifestName;
-  const std::string content = read_file(manifest_path);
-  manifest_ = decode_manifest_file(Buffer::copy_from(std::as_bytes(std::span(content))), manifest_path.native());
+  manifest_ = decode_manifest_file(read_file_bytes(manifest_path), manifest_path.native());
 }
 
 RangeReader CheckpointDirectory::open_copy(const RangeFile& file) const {

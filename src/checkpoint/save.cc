@@ -2,7 +2,6 @@
 
 #include <fmt/chrono.h>
 
-#include "base/log.h"
 #include "checkpoint/coordinator.h"
 #include "checkpoint/remote_files.h"
 #include "client/blocking_calls.h"

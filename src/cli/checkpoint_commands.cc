@@ -1,6 +1,5 @@
 #include <memory>
 
-#include "base/log.h"
 #include "checkpoint/remote_files.h"
 #include "cli/commands.h"
 #include "cli/options.h"

@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "os/file.h"
+#include "os/resources.h"
 
 namespace chainps {
 namespace {

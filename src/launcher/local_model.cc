@@ -1,9 +1,9 @@
 #include "launcher/local_model.h"
 
-#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "checkpoint/save.h"
 #include "os/file.h"
 #include "os/unix_time.h"
@@ -116,10 +116,6 @@ std::string format_local_restore_command(const std::filesystem::path& data_direc
                                          const std::string& checkpoint_directory) {
   return fmt::format("chainps up --data-dir {} --restore {}", quote_shell_word(data_directory),
                      quote_shell_word(checkpoint_directory));
-}
-
-std::string quote_shell_word(const std::string& word) {
-  return "'" + boost::replace_all_copy(word, "'", R"('\'')") + "'";
 }
 
 }  // namespace chainps

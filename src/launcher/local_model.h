@@ -54,6 +54,5 @@ class LocalModel {
 /// Returns the command that starts a local cluster from `checkpoint_directory`.
 std::string format_local_restore_command(const std::filesystem::path& data_directory,
                                          const std::string& checkpoint_directory);
-std::string quote_shell_word(const std::string& word);
 
 }  // namespace chainps

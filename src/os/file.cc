@@ -1,7 +1,6 @@
 #include "os/file.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -44,6 +43,11 @@ std::string read_file(const std::filesystem::path& path) {
     content.append(chunk.data(), size);
   }
   return content;
+}
+
+Buffer read_file_bytes(const std::filesystem::path& path) {
+  const std::string content = read_file(path);
+  return Buffer::copy_from(std::as_bytes(std::span(content)));
 }
 
 Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
@@ -96,13 +100,6 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
   }
   const FileDescriptor directory = open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY);
   if (fsync(directory.get()) != 0) throw_errno("cannot sync the directory of {}", path.native());
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace chainps

@@ -51,6 +51,7 @@ inline constexpr std::string_view kTemporaryFileExtension = ".chainps-tmp";
 /// open(2) with O_CLOEXEC.
 FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mode = kPublicFileMode);
 std::string read_file(const std::filesystem::path& path);
+Buffer read_file_bytes(const std::filesystem::path& path);
 /// Returns fewer than `byte_count` bytes only at the end of the file.
 Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
                        size_t byte_count);
@@ -61,8 +62,5 @@ void create_parent_directories(const std::filesystem::path& path);
 void create_output_directory(const std::filesystem::path& path);
 /// After a crash or a power loss, `path` has either its old content or `content`. Returns once `content` is durable.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode = kPublicFileMode);
-
-/// Raises the soft RLIMIT_NOFILE to the hard limit.
-void raise_descriptor_limit();
 
 }  // namespace chainps

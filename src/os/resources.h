@@ -22,4 +22,7 @@ size_t get_default_memory_limit();
 /// ranges of a crashed server. Every client connects to every thread, so there are at most 4.
 uint32_t get_default_thread_count(uint32_t server_count);
 
+/// Raises the soft RLIMIT_NOFILE to the hard limit.
+void raise_descriptor_limit();
+
 }  // namespace chainps

@@ -45,10 +45,7 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
   }
   std::ranges::sort(options_.file_names);
   if (durability != Durability::kDisk) return;
-  configuration_ = load_configuration(options_, [](const std::string& file_path) {
-    const std::string content = read_file(file_path);
-    return Buffer::copy_from(std::as_bytes(std::span(content)));
-  });
+  configuration_ = load_configuration(options_, read_file_bytes);
 }
 
 }  // namespace chainps

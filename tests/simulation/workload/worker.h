@@ -28,7 +28,6 @@ class Worker : public VirtualProcess {
   [[nodiscard]] const WorkerRecord& get_record() const { return record_; }
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] size_t get_pending_call_count() const { return pending_call_count_; }
-  void set_last_step(uint64_t step) { last_step_ = step; }
 
   /// `handle_table` receives each table of a successful response.
   const Call& request_tables(TableAction action, const TableSpec& spec, const TableHandler& handle_table);

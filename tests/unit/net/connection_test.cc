@@ -5,6 +5,7 @@
 #include <random>
 
 #include "network_fixture.h"
+#include "os/resources.h"
 
 namespace chainps {
 namespace {

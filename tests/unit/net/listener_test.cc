@@ -2,6 +2,7 @@
 
 #include "catch_error.h"
 #include "network_fixture.h"
+#include "os/resources.h"
 
 namespace chainps {
 namespace {
