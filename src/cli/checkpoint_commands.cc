@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <memory>
 
 #include "checkpoint/remote_files.h"
