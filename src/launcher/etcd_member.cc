@@ -1,5 +1,6 @@
 #include "launcher/etcd_member.h"
 
+#include <poll.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -54,6 +55,33 @@ bool are_all_members_empty(const ClusterFile& cluster) {
     loop.run_iteration(kJoinRetryInterval);
   }
   return true;
+}
+
+/// Whether the machine at `address` accepts or refuses a TCP connection.
+bool is_reachable(const SocketAddress& address) try {
+  const Socket socket = Socket::connect_to(address);
+  pollfd event{.fd = socket.get_descriptor(), .events = POLLOUT};
+  if (poll(&event, 1, kProbeTimeout / 1ms) != 1) return false;
+  std::byte byte{};
+  std::ignore = socket.receive_bytes({{&byte, 1}});  // Throws the error of the connection attempt.
+  return true;
+} catch (const ConnectionFailure& failure) {
+  return failure.get_reason() != CloseReason::kBroken;
+}
+
+bool is_peer_reachable(const std::string& peer_address) try {
+  return std::ranges::any_of(resolve_address(HostPort::parse(peer_address)), is_reachable);
+} catch (const Error&) {
+  return false;
+}
+
+/// An isolated member cannot tell whether the others have a quorum, and could not form one itself.
+void wait_for_reachable_peer(const ClusterFile& cluster, size_t member_index) {
+  std::vector<std::string> peers = cluster.etcd_peers;
+  std::erase(peers, cluster.etcd_peers[member_index]);
+  if (peers.empty() || std::ranges::any_of(peers, is_peer_reachable)) return;
+  write_log("etcd member {} waits until the machine of another member is reachable", member_index);
+  while (std::ranges::none_of(peers, is_peer_reachable)) std::this_thread::sleep_for(kJoinRetryInterval);
 }
 
 /// Calls `action` with each other member's view of the membership, until a call does not throw kUnavailable.
@@ -135,12 +163,12 @@ void promote_when_caught_up(const ClusterFile& cluster, size_t member_index, Pro
   }
 }
 
-/// Runs `task` in a grandchild, because etcd would not reap a child. The caller must have no other thread.
-void run_in_daemon(const std::function<void()>& task) {
+/// etcd would not reap a child. The grandchild stays in its process group. The caller must have no other thread.
+void run_in_grandchild(const std::function<void()>& task) {
   const pid_t child = fork();
   if (child < 0) throw_errno("cannot fork");
   if (child == 0) {
-    if (daemon(/*nochdir=*/1, /*noclose=*/1) == 0) task();
+    if (fork() == 0) task();
     _exit(EXIT_SUCCESS);
   }
   waitpid(child, nullptr, 0);
@@ -160,10 +188,11 @@ void run_etcd_member(const ClusterFile& cluster, size_t member_index, const std:
   }
   std::ignore = find_etcd_executable();  // Fails before the membership changes.
   check_stopped(cluster, member_index);
+  wait_for_reachable_peer(cluster, member_index);
   const std::vector<size_t> other_indexes = wait_for_admission(cluster, member_index, data_directory);
   // A member that resumes from its data may still be a learner too.
   if (cluster.etcd_peers.size() > 1) {
-    run_in_daemon([&, process = get_current_process()] { promote_when_caught_up(cluster, member_index, process); });
+    run_in_grandchild([&, process = get_current_process()] { promote_when_caught_up(cluster, member_index, process); });
   }
   replace_current_process(make_etcd_command(cluster, member_index, data_directory, other_indexes));
 }

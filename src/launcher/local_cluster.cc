@@ -69,7 +69,7 @@ void spawn_node(LocalNode& node, bool is_detached) {
 }
 
 void kill_and_wait(std::span<const LocalNode> nodes) {
-  for (const LocalNode& node : nodes) send_signal(node.process, SIGKILL);
+  for (const LocalNode& node : nodes) kill_process_group(node.process);
   for (const LocalNode& node : nodes) wait_for_exit(node.process);
 }
 

@@ -157,6 +157,10 @@ void send_signal(ProcessId process, int signal_number) {
   if (is_running(process)) kill(process.pid, signal_number);
 }
 
+void kill_process_group(ProcessId leader) {
+  if (is_running(leader)) killpg(leader.pid, SIGKILL);
+}
+
 void wait_for_exit(ProcessId process) {
   constexpr Duration kTimeout = 120s;
   if (poll_until([&] { return !is_running(process); }, kTimeout, 1ms)) return;

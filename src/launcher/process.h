@@ -36,6 +36,8 @@ ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime);
 [[nodiscard]] bool is_running(ProcessId process);
 /// Does nothing if `process` has exited.
 void send_signal(ProcessId process, int signal_number);
+/// `leader` must come from spawn_process(), which gives each process a group of its own.
+void kill_process_group(ProcessId leader);
 /// Throws kTimeout if `process` still runs after two minutes.
 void wait_for_exit(ProcessId process);
 

@@ -1,5 +1,6 @@
 """Clusters made by `chainps init`, with one directory in place of each machine."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -151,6 +152,30 @@ def test_two_empty_members_do_not_outvote_the_one_with_data(deployment):
         lambda: all("has no data and waits" in deployment.managers[index].log_file.read_text() for index in (0, 1))
     )
     assert not any(deployment.get_etcd_directory(index).exists() for index in (0, 1))
+
+
+def try_listen(address):
+    """Returns None while a dying process still holds the port."""
+    with contextlib.suppress(OSError):
+        return socket.create_server(address, backlog=0)
+    return None
+
+
+def test_isolated_member_does_not_resume_from_its_data(deployment):
+    deployment.start_nodes(host="127.0.0.1")
+    deployment.wait_for_voters()
+    deployment.kill_managers(0, 1, 2)
+    with contextlib.ExitStack() as sockets:
+        for peer in read_cluster_file(deployment.source_file)["etcd_peers"][1:]:
+            # Linux drops the connection attempts to a listener whose backlog is full.
+            address = ("127.0.0.1", int(peer.split(":")[1]))
+            sockets.enter_context(wait_until(lambda address=address: try_listen(address)))
+            sockets.enter_context(socket.create_connection(address))
+        deployment.start_manager(0)
+        wait_until(lambda: "waits until the machine" in deployment.managers[0].log_file.read_text())
+    for index in (1, 2):
+        deployment.start_manager(index)
+    deployment.wait_for_voters()
 
 
 def test_second_start_does_not_remove_a_running_member(deployment):
