@@ -135,7 +135,7 @@ def check_read_your_writes(history):
                 case "push_result":
                     acknowledged_step = event["step"]
                 case "pull":
-                    required_step = acknowledged_step
+                    required_step = event.get("pushed_step", acknowledged_step)  # A push_pull reflects its own push.
                 case "pull_result":
                     for row, worker, count, _ in history.iterate_cells(event):
                         if worker == reader and count < bisect_right(history.steps[row, worker], required_step):

@@ -101,15 +101,44 @@ class Worker {
       std::this_thread::sleep_for(Seconds(options_.step_interval_s));
       // Depending on its index, a worker has one to three pushes in flight. It then pulls the rows of the last.
       std::vector<chainps::Future> pushes;
-      while (pushes.size() <= options_.worker_index % 3) pushes.push_back(start_push(ids = draw_ids()));
-      for (const chainps::Future& push : pushes) {
-        push.wait();
-        history_.record_event("push_result", {{"step", push.get_step()}});
+      while (pushes.size() < options_.worker_index % 3) pushes.push_back(start_push(draw_ids()));
+      ids = draw_ids();
+      if (options_.worker_index % 2 == 1) {
+        push_and_pull(ids, pushes);
+      } else {
+        pushes.push_back(start_push(ids));
+        wait_for_pushes(pushes);
       }
     }
   }
 
  private:
+  void wait_for_pushes(const std::vector<chainps::Future>& pushes) const {
+    for (const chainps::Future& push : pushes) {
+      push.wait();
+      history_.record_event("push_result", {{"step", push.get_step()}});
+    }
+  }
+
+  /// Pulls the pushed rows, which are previews, and others. `pushes` are those already in flight.
+  void push_and_pull(const Ids& ids, std::vector<chainps::Future>& pushes) {
+    Ids pulled_ids;
+    std::ranges::set_union(ids, draw_ids(), std::back_inserter(pulled_ids));
+    pulled_values_.resize(pulled_ids.size() * rows_.get_spec().dim);
+    const std::vector<chainps::TablePush> push = prepare_push(ids);
+    history_.record_event("pull", {{"pushed_step", step_}});
+    const auto futures = client_.push_pull_async(push, {{rows_, pulled_ids, pulled_values_}}, {.step = step_});
+    pushes.push_back(futures.push);
+    wait_for_pushes(pushes);
+    futures.pull.wait();
+    history_.record_event("pull_result", {{"ids", pulled_ids}, {"values", pulled_values_}});
+  }
+
+  chainps::Future start_push(const Ids& ids) {
+    const std::vector<chainps::TablePush> push = prepare_push(ids);
+    return client_.push_async(push, {.step = step_});
+  }
+
   Ids draw_ids() {
     Ids ids(kRowsPerCall);
     std::ranges::sample(make_ids(kRowCount), ids.begin(), kRowsPerCall, random_);
@@ -117,22 +146,26 @@ class Worker {
   }
 
   /// Adds 1 and a random weight to this worker's two columns of `ids`, and 1 to marker rows that no other push touches.
-  chainps::Future start_push(const Ids& ids) {
+  /// The result is valid until the next call.
+  std::vector<chainps::TablePush> prepare_push(const Ids& ids) {
     const int weight = std::uniform_int_distribution(1, kMaxWeight)(random_);
     const size_t dim = rows_.get_spec().dim;
-    std::vector<float> gradients(ids.size() * dim);
-    for (size_t index = size_t{2} * options_.worker_index; index < gradients.size(); index += dim) {
-      gradients[index] = -1;
-      gradients[index + 1] = static_cast<float>(-weight);
+    gradients_.assign(ids.size() * dim, 0);
+    for (size_t index = size_t{2} * options_.worker_index; index < gradients_.size(); index += dim) {
+      gradients_[index] = -1;
+      gradients_[index + 1] = static_cast<float>(-weight);
     }
-    const Ids marker_ids = make_ids(kMarkersPerPush, random_());
-    const std::vector<float> marker_gradients(kMarkersPerPush, -1);
-    history_.record_event("push", {{"step", ++step_}, {"ids", ids}, {"weight", weight}, {"marker_ids", marker_ids}});
-    return client_.push_async({{rows_, ids, gradients}, {markers_, marker_ids, marker_gradients}}, {.step = step_});
+    marker_ids_ = make_ids(kMarkersPerPush, random_());
+    history_.record_event("push", {{"step", ++step_}, {"ids", ids}, {"weight", weight}, {"marker_ids", marker_ids_}});
+    return {{rows_, ids, gradients_}, {markers_, marker_ids_, marker_gradients_}};
   }
 
   const Options& options_;
   const HistoryFile& history_;
+  std::vector<float> gradients_;
+  Ids marker_ids_;
+  std::vector<float> marker_gradients_ = std::vector<float>(kMarkersPerPush, -1);
+  std::vector<float> pulled_values_;  // Outlives `client_`, which writes to it.
   chainps::Client client_;
   chainps::Table rows_;
   chainps::Table markers_;

@@ -119,6 +119,7 @@ def test_workers_are_killed_during_their_pushes(tmp_path):
         ("lose_update", {"exactly_once", "read_your_writes"}),
         ("double_update", {"exactly_once", "pulled_values"}),
         ("backward_pull", {"read_your_writes", "monotonic_reads"}),
+        ("no_preview", {"read_your_writes"}),
     ],
 )
 def test_seeded_server_bug_is_detected(tmp_path, monkeypatch, bug, expected_checks):
