@@ -45,7 +45,24 @@ manager have exactly the state and the messages of a run in which A and B crashe
 over. Requiring a majority of the servers for each map would tell the runs apart, but three servers would then no longer survive
 two crashes. One neighbouring case was closable: a manager forgot a newer version as soon as the server that reported it fell
 silent. It now remembers the highest version, proposes nothing below it, and says so in `status`. Managers do not exchange
-versions directly, because any server that both reach relays them.
+versions directly, because any server that both reach relays them. A stalled worker's map requests count as reports too, so
+running workers usually turn the remaining case into a refusal. Each asks a random manager, so that is no guarantee.
+
+## A rollback lost tables
+
+There were two causes, each reproduced by a scenario.
+
+- Managers read the owner record and the catalog only for a client. If a power loss kept a new record from the servers' disks,
+  etcd held the only copy indefinitely. Every manager now reads both at start and once a second.
+- A manager that had not heard of a lost table appended the next one at the same position. Copies were compared by length, so
+  they never converged. The changes are now a set, keyed by table id and compared by a digest that ignores their order. A copy
+  that is no prefix of another receives all of it.
+
+Rejected: answering a creation only once a server has stored it adds a heartbeat interval to each table. Letting a worker retry
+above the owner number that superseded it would also let a delayed predecessor displace its successor.
+
+A lower owner number cannot corrupt data, because ballots fence the sessions: it only fails `connect`. An equal number would mix
+two workers' replies, which the random gap makes about as likely as 2^-28 per pair, and only after an undetected rollback.
 
 ## A rollback together with a power loss
 

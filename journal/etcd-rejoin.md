@@ -32,6 +32,14 @@ After 7,200 writes, when the learner needs a snapshot, it still voted after 0.2 
 5.9 s (four restarts). That matches the timeout with which etcd repeats a new member's announcement. Managers use the
 other members meanwhile.
 
+## An isolated start
+
+At first, 3 s without an answer counted as "no quorum". A machine that was restored from an image, and whose network came up
+late, then resumed its old directory beside two healthy members. A member now first waits until another member's machine
+accepts or refuses a TCP connection. That costs no availability, since a quorum needs such a machine. Requiring an answer
+from etcd itself would deadlock after a power loss, when all three wait. A firewall that refuses connections, or two paused
+members, still look like a lost quorum.
+
 ## What remains
 
 A directory that is rolled back while no quorum exists is trusted after 3 s, since no member can tell. etcd may then

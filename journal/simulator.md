@@ -55,6 +55,9 @@ unreached lines handle invalid input.
 | A range was declared lost, which stops every worker, while the end of a copy was in flight. It was repaired 10 ms later. | 1 in 120,000 | Wait until each joiner states that its source crashed. |
 | `sync()` polled forever if a range was lost after it had answered the barrier. | 1 in 100,000 | Poll the lost range, which fails the call. |
 | With every member crashed and one evicted server silent, managers neither published the loss nor answered workers. | 1 in 130,000 | Do not wait to hear an evicted server. |
+| `connect` failed with `kSuperseded` if a rollback followed a power loss that had kept an owner number from the servers. | 11 in 1,000,000 | Managers read the record periodically. |
+| A joiner's first disk snapshot never ended: each step counted frame headers against the bytes of newly created rows. The first guess, the copy window, was wrong. | 2 in 1,000,000 | Count only row bytes. |
+| A firewall reset a head's answer to a handshake, and the client waited for the 5 s handshake timeout. It showed in `verify`, which was wrongly suspected. | 1 in 1,000,000 | Reconnect once if a request times out behind a handshake older than 500 ms. |
 
 A rollback while the newest map was known only to unreachable nodes forked the map in 3 of 20,000 seeds. That is not
 fixed: the fault now waits until the map has spread, and the documentation states the assumption.
@@ -63,15 +66,3 @@ fixed: the fault now waits until the map has spread, and the documentation state
 
 A seed takes 8 to 10 ms of one core. Most seeds use a failure timeout of 200 or 300 ms and a sparse workload, with a burst
 of calls directly before each fault.
-
-## Open failures
-
-On commit 5e165b8, 14 of seeds 1 to 1,000,008 fail. None loses, doubles or misreads an update. The causes are not verified.
-
-| Failure | Seeds | Likely cause |
-|---|---|---|
-| A worker's `connect` fails with `kSuperseded` | 45298, 91976 and nine more | After an etcd rollback, restarted managers issue a lower owner number. They could read the owner record and the catalog at start-up. |
-| `verify` takes 2.5 s | 146521 | It waits for the digest of a paused, evicted member. |
-| A move's copy is unfinished after 50 s | 119705, 767748 | Unknown; possibly the adaptive copy window. |
-
-A rollback can also remove a new table from the catalog. Its rows remain, and checkpoints include them.
