@@ -18,7 +18,7 @@ from chainps._arguments import (
     convert_string,
     convert_timeout,
 )
-from chainps.errors import ArgumentTypeError, Error
+from chainps.errors import ArgumentTypeError, Error, InvalidArgumentError
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
@@ -49,6 +49,8 @@ def connect(
         bfloat16: Rounds gradients and pulled rows to 8 significant bits in transit, which halves their bytes. Arrays
             and stored rows remain float32.
     """
+    if worker_id == "":
+        raise InvalidArgumentError("worker_id must not be empty; None selects an anonymous worker")
     native = _native.Client.connect(
         os.fsencode(check_type("cluster_file", cluster_file, str | os.PathLike, "a path")),
         "" if worker_id is None else convert_string("worker_id", worker_id),

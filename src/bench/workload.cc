@@ -169,8 +169,8 @@ std::string override_keys(const std::string& text, const std::vector<std::string
     try {
       for (auto&& [key, value] : toml::parse(assignment)) document.insert_or_assign(key, value);
     } catch (const toml::parse_error& error) {
-      throw_error(StatusCode::kInvalidArgument, "--set {}: expected KEY=VALUE in TOML: {}", assignment,
-                  error.description());
+      throw_error(StatusCode::kInvalidArgument, "--set {}: expected KEY=VALUE in TOML, with strings in quotes: {}",
+                  assignment, error.description());
     }
   }
   return (std::ostringstream() << document).str();

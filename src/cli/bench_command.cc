@@ -60,8 +60,9 @@ void add_keep_tables_option(CLI::App& command, BenchArguments& arguments) {
                    "Leave the run's tables in the cluster after the check");
 }
 
-/// An output file is written last, so a missing directory must not be what loses a long run.
+/// An output file is written last, so a wrong path must not be what loses a long run.
 void prepare_output_file(const std::filesystem::path& file) {
+  if (is_directory(file)) throw_error(StatusCode::kInvalidArgument, "output file {:?} is a directory", file.native());
   if (file.has_parent_path()) create_parent_directories(file);
 }
 

@@ -17,6 +17,15 @@ int report_error(const std::exception& error, int exit_code) {
   return exit_code;
 }
 
+/// An empty value usually comes from an unset shell variable, and must not act like an omitted option.
+void reject_empty_values(CLI::App& command) {
+  const auto check_value = [](const std::string& value) { return value.empty() ? "the value is empty" : ""; };
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_expected_min() > 0) option->check(check_value);
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+}
+
 int run_command_line(int argc, char** argv) {
   CLI::App app("A sharded, chain-replicated parameter server.", "chainps");
   app.set_version_flag("--version", "chainps " CHAINPS_VERSION);
@@ -30,6 +39,7 @@ int run_command_line(int argc, char** argv) {
   add_verify_command(app);
   add_checkpoint_commands(app);
   add_bench_command(app);
+  reject_empty_values(app);
   try {
     app.parse(argc, argv);
     // Checked here because CLI11's own check would not name a misspelt subcommand.

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import shlex
 import socket
 import struct
 
@@ -21,6 +22,8 @@ from harness import TIMEOUT_S, get_error, run_chainps, write_workload
         ("up --data-dir data --ranges 5000", "--ranges 5000"),
         ("up --data-dir data --memory-limit 8XB", "--memory-limit xb"),
         ("up --data-dir data --detach --servers 2", "server_count 2"),
+        ("up --data-dir data --restore ''", "--restore empty"),
+        ("demo --report .", "is a directory"),
         ("down --data-dir missing", "missing"),
         ("local kill server-0 --data-dir missing", "missing"),
         ("status --cluster missing.toml", "missing.toml"),
@@ -28,7 +31,7 @@ from harness import TIMEOUT_S, get_error, run_chainps, write_workload
     ],
 )
 def test_bad_command_line(tmp_path, command_line, expected_words):
-    error = get_error(*command_line.split(), cwd=tmp_path).lower()
+    error = get_error(*shlex.split(command_line), cwd=tmp_path).lower()
     assert all(word in error for word in expected_words.split()), error
     assert list(tmp_path.iterdir()) == []
 

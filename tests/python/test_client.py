@@ -203,3 +203,8 @@ def test_bfloat16_rounds_gradients_as_pytorch_does(cluster, table):
     with cluster.connect(bfloat16=True) as rounding_client:
         rounding_client.get_table(table.name).push(range(101), gradients)
     assert_array_equal(-table.pull(range(101)), gradients.bfloat16().float().numpy())
+
+
+def test_empty_worker_id_is_not_anonymous(cluster):
+    with pytest.raises(chainps.InvalidArgumentError, match="worker_id"):
+        cluster.connect("")
