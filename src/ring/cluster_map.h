@@ -104,6 +104,7 @@ struct RangeConfig {
   Epoch epoch = 0;
   ServerId owner{};               // Owns the token at arc.last.
   uint32_t thread_key = 0;        // Selects the server thread. Both halves of a split inherit it.
+  bool is_reversed = false;       // The target chain runs counterclockwise, and ends at the owner.
   std::vector<ServerId> members;  // Head first. Empty in a rebuild epoch.
   std::vector<ServerId> joiners;
   std::vector<Standby> standbys;             // Joiners keep their logs while this is not empty.

@@ -72,7 +72,13 @@ ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_co
   for (uint32_t index = 0; index < range_count; ++index) {
     const size_t owner_index = get_owner_index(index, range_count, map.ring.size());
     const ServerId owner = map.ring[owner_index];
-    map.ranges.push_back({.id = RangeId{index}, .arc = get_even_arc(index, range_count), .epoch = 1, .owner = owner});
+    // The path between two machines may carry less than either machine can, so a server uses both of its neighbours.
+    const bool is_reversed = index / map.ring.size() % 2 == 1;
+    map.ranges.push_back({.id = RangeId{index},
+                          .arc = get_even_arc(index, range_count),
+                          .epoch = 1,
+                          .owner = owner,
+                          .is_reversed = is_reversed});
   }
   // A server holds the ranges of consecutive owners, so its thread keys are consecutive and fill its threads evenly.
   uint32_t thread_key = 0;
@@ -104,6 +110,7 @@ std::vector<ServerId> get_target_chain(const ClusterMap& map, const RangeConfig&
     if (chain.size() == map.replica_count) break;
     if (server.state == ServerState::kDraining) chain.push_back(server.info.id);
   }
+  if (range.is_reversed) std::ranges::reverse(chain);
   return chain;
 }
 

@@ -125,18 +125,19 @@ def list_servers(status, state):
 
 
 def is_in_ring_order(status):
-    """Checks that each chain is the first three serving servers clockwise from the range's owner."""
+    """Checks that each chain is the first three serving servers clockwise from its owner, or their reverse."""
     ring = status["ring"]
     serving = {server["id"] for server in status["servers"] if server["state"] == "serving"}
 
-    def get_expected_chain(owner):
+    def list_expected_chains(owner):
         index = ring.index(owner)
-        return [server for server in ring[index:] + ring[:index] if server in serving][:3]
+        chain = [server for server in ring[index:] + ring[:index] if server in serving][:3]
+        return chain, chain[::-1]
 
     return (
         status["healthy"]
         and serving <= set(ring)
-        and all(entry["members"] == get_expected_chain(entry["owner"]) for entry in status["ranges"])
+        and all(entry["members"] in list_expected_chains(entry["owner"]) for entry in status["ranges"])
         and not any(entry["standbys"] for entry in status["ranges"])
     )
 

@@ -24,7 +24,7 @@ std::vector<int> count_tails_during_repair(uint32_t range_count) {
 
 TEST(ChainOrder, PredecessorDoesNotInheritAllTailWork) {
   EXPECT_EQ(count_tails_during_repair(8), (std::vector{2, 1, 0, 1, 1}));     // In ring order: 1, 2, 0, 1, 1.
-  EXPECT_EQ(count_tails_during_repair(64), (std::vector{13, 11, 0, 8, 8}));  // In ring order: 8, 16, 0, 8, 8.
+  EXPECT_EQ(count_tails_during_repair(64), (std::vector{11, 9, 0, 9, 11}));  // In ring order: 8, 12, 0, 12, 8.
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ void expect_even_roles(const ClusterMap& map) {
   EXPECT_LE(get_spread(heads), 1);
   EXPECT_LE(get_spread(tails), 1);
   EXPECT_LE(get_spread(replicas), 1);
-  for (const auto& [server, next] : successors) EXPECT_EQ(next.size(), 1);
+  for (const auto& [server, next] : successors) EXPECT_LE(next.size(), 2);
 }
 
 ClusterMap create_map_with_domains(const std::string& domains) {
@@ -78,6 +78,15 @@ TEST(Placement, ReplicasFillThreadsEvenly) {
     }
     EXPECT_EQ(get_spread(counts), 0);
   }
+}
+
+TEST(Placement, ServerSendsToBothNeighboursButEachThreadToOne) {
+  std::map<std::pair<uint32_t, ServerId>, int> range_counts;
+  for (const RangeConfig& range : create_initial_map(make_servers(8), 64, 3).ranges) {
+    const auto position = std::ranges::find(range.members, ServerId{2});
+    if (range.members.end() - position > 1) ++range_counts[{range.get_thread_index({.thread_count = 2}), position[1]}];
+  }
+  EXPECT_EQ(range_counts, (decltype(range_counts){{{0, ServerId{3}}, 8}, {{1, ServerId{1}}, 8}}));
 }
 
 TEST(Placement, EqualFailureDomainsKeepRolesEven) {
