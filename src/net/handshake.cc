@@ -38,10 +38,7 @@ Handshake::Handshake(Socket socket, ConnectionRole role, const Credentials& cred
       role_(role),
       secret_(credentials.secret),
       own_{{kMagic, kProtocolVersion, thread_index, to_underlying(credentials.encryption)}} {
-  if (role == ConnectionRole::kAcceptor) {
-    complete_own_hello();
-    send_bytes(view_bytes(own_.hello));
-  }
+  send_hello_if_connected();
 }
 
 bool Handshake::advance() try {
@@ -56,9 +53,10 @@ bool Handshake::advance() try {
   throw ConnectionFailure(CloseReason::kBroken);  // FIN from an unauthenticated peer is evidence of nothing.
 }
 
-void Handshake::complete_own_hello() {
-  const HostPort local_address = channel_.socket.get_local_address();
+void Handshake::send_hello_if_connected() {
   peer_address_ = channel_.socket.get_peer_address();
+  if (!is_connected()) return;
+  const HostPort local_address = channel_.socket.get_local_address();
   std::array addresses = {local_address.to_string(), peer_address_.to_string()};
   if (role_ == ConnectionRole::kAcceptor) std::swap(addresses[0], addresses[1]);
   const std::string path = fmt::format("path {} {}", addresses[0], addresses[1]);
@@ -66,9 +64,11 @@ void Handshake::complete_own_hello() {
   own_.hello.is_local = peer_address_.host == local_address.host || peer_address_.host.starts_with("127.") ? 1 : 0;
   own_.hello.path_digest = compute_hmac(secret_, std::as_bytes(std::span(path)));
   own_.hello.nonce = generate_secret();
+  send_bytes(view_bytes(own_.hello));
 }
 
 bool Handshake::exchange_hellos() {
+  if (!is_connected()) send_hello_if_connected();
   const bool is_connector = role_ == ConnectionRole::kConnector;
   const bool had_hello = received_bytes_ >= sizeof(Hello);
   const std::span missing_bytes = std::as_writable_bytes(std::span(&peer_, 1)).subspan(received_bytes_);
@@ -76,9 +76,8 @@ bool Handshake::exchange_hellos() {
   if (received_bytes_ >= offsetof(Hello, thread_index)) check_peer_protocol();
 
   if (!had_hello && received_bytes_ >= sizeof(Hello)) {
-    if (is_connector) complete_own_hello();
     own_.proof = derive_key(is_connector ? KeyPurpose::kConnectorProof : KeyPurpose::kAcceptorProof);
-    send_bytes(is_connector ? view_bytes(own_) : view_bytes(own_.proof));
+    send_bytes(view_bytes(own_.proof));
   }
   if (received_bytes_ < sizeof(AuthenticatedHello)) return false;
 

@@ -14,21 +14,25 @@ inline constexpr uint32_t kLivenessThreadIndex = UINT32_MAX;
 
 /// Authenticates both ends of a new connection with the cluster's secret:
 ///
-///     acceptor -> connector   Hello
-///     connector -> acceptor   Hello, HMAC-SHA256(secret, 0 | connector's Hello | acceptor's Hello)
+///     both                    Hello
+///     connector -> acceptor   HMAC-SHA256(secret, 0 | connector's Hello | acceptor's Hello)
 ///     acceptor -> connector   HMAC-SHA256(secret, 1 | ...)
 ///     both, if encrypted      TLS handshake with the pre-shared key HMAC-SHA256(secret, 2 | ...)
 ///
 /// The proofs cover both `encryption` settings, so nobody on the path can turn TLS off. Each message fits in an empty
 /// send buffer, so a handshake waits only for input.
+///
+/// The connector does not wait for the acceptor's Hello: if the last packet of TCP's own handshake is lost, only data
+/// from the connector completes the connection in less than a second.
 class Handshake {
  public:
   /// An acceptor ignores `thread_index`.
   Handshake(Socket socket, ConnectionRole role, const Credentials& credentials, uint32_t thread_index = 0);
 
-  /// Call it when the socket is readable. Returns true once complete, and throws a ConnectionFailure.
+  /// Call it when the socket has connected or is readable. Returns true once complete, and throws a ConnectionFailure.
   bool advance();
 
+  [[nodiscard]] bool is_connected() const { return peer_address_.port != 0; }
   [[nodiscard]] Channel& get_channel() { return channel_; }
   /// The thread index that the connector named.
   [[nodiscard]] uint32_t get_thread_index() const { return get_hello(ConnectionRole::kConnector).thread_index; }
@@ -53,7 +57,7 @@ class Handshake {
   enum class KeyPurpose : uint8_t { kConnectorProof, kAcceptorProof, kTls };
 
   [[nodiscard]] const Hello& get_hello(ConnectionRole role) const { return role == role_ ? own_.hello : peer_.hello; }
-  void complete_own_hello();
+  void send_hello_if_connected();
   bool exchange_hellos();
   void check_peer_protocol() const;
   void send_bytes(std::span<const std::byte> bytes);

@@ -5,10 +5,13 @@ namespace chainps {
 uint64_t HandshakePool::add_handshake(Handshake handshake, Callback callback) {
   const uint64_t token = next_token_++;
   const int descriptor = handshake.get_channel().socket.get_descriptor();
+  const bool is_connected = handshake.is_connected();
   entries_.emplace(token, Entry{std::move(handshake), std::move(callback), TimePoint::clock::now()});
   if (!poller_.add_descriptor(descriptor, token)) {
     const ConnectionFailure failure(CloseReason::kBroken, "epoll cannot watch another socket");
     finish_handshake(token, &failure);
+  } else if (!is_connected) {
+    poller_.set_events(descriptor, token, EPOLLOUT);
   }
   return token;
 }
@@ -23,8 +26,11 @@ bool HandshakePool::cancel_if_unconnected(uint64_t token) {
 
 void HandshakePool::handle_event(uint64_t token) {
   const auto entry = entries_.find(token);
+  if (entry == entries_.end()) return;
+  Handshake& handshake = entry->second.handshake;
+  if (!handshake.is_connected()) poller_.set_events(handshake.get_channel().socket.get_descriptor(), token, EPOLLIN);
   try {
-    if (entry == entries_.end() || !entry->second.handshake.advance()) return;
+    if (!handshake.advance()) return;
   } catch (const ConnectionFailure& failure) {
     finish_handshake(token, &failure);
     return;

@@ -40,6 +40,8 @@ Socket Socket::create_for(const SocketAddress& address) {
   result.set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   result.set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   result.set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
+  // With few packets in flight only a timeout recovers a loss. Doubling it would make three losses cost 1.4 s.
+  result.set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // The pacing timers of BBR cost CPU time. Linux permits Reno to every user.
   if (!result.set_option(IPPROTO_TCP, TCP_CONGESTION, "cubic")) result.set_option(IPPROTO_TCP, TCP_CONGESTION, "reno");
   return result;
@@ -90,6 +92,8 @@ void Socket::close_early_on_exit(int rank) {
       open_close_on_fork_descriptor([&] { return fcntl(descriptor_, F_DUPFD_CLOEXEC, lowest_descriptor); });
   if (copy >= 0) release_close_on_fork_descriptor(std::exchange(descriptor_, copy));
 }
+
+void Socket::delay_acknowledgement() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
 
 size_t Socket::receive_bytes(const ReceiveRegions& regions) const {
   std::array<iovec, 2> vectors = {

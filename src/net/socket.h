@@ -57,6 +57,8 @@ class Socket {
   /// Linux closes the sockets of a dying process from the highest descriptor down, which takes about 20 us each.
   /// Moves this socket into the highest `rank` descriptors, if one is free.
   void close_early_on_exit(int rank);
+  /// Lets the next write carry the ACK of what is read next. Linux resets this whenever no write follows within 40 ms.
+  void delay_acknowledgement();
 
   /// Makes one system call. Returns 0 if no byte is available, and throws a ConnectionFailure at the end of the stream.
   [[nodiscard]] size_t receive_bytes(const ReceiveRegions& regions) const;

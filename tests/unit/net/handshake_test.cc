@@ -1,3 +1,5 @@
+#include <netinet/tcp.h>
+
 #include "network_fixture.h"
 
 namespace chainps {
@@ -120,6 +122,16 @@ TEST_F(HandshakeTest, WrongVersionIsLogged) {
   connect_through_proxy(Encryption::kRemote);
   wait_for_log(fmt::format("protocol version {}, expected {}", kProtocolVersion ^ 2, kProtocolVersion));
   EXPECT_TRUE(server.connections.empty());
+}
+
+TEST_F(HandshakeTest, ConnectorDoesNotWaitForTheHelloOfTheAcceptor) {
+  // With this option Linux discards the connector's first ACK, as a lossy network might.
+  const int deferral_s = 3600;
+  ASSERT_EQ(
+      setsockopt(proxy.listening.get_descriptor(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &deferral_s, sizeof(deferral_s)), 0);
+  connect_through_proxy(Encryption::kRemote);
+  run_until([&] { return !server.frames.empty() || !client.close_reasons.empty(); });
+  EXPECT_EQ(server.frames.size(), 1);
 }
 
 TEST_F(HandshakeTest, OtherProtocolIsMalformed) {
