@@ -4,12 +4,16 @@ namespace chainps {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
-constexpr uint64_t kPollsPerManagerPoll = 8;
+constexpr size_t kMinPollsPerManagerPoll = 8;
 
 }  // namespace
 
 MapFetcher::MapFetcher(Transport& transport, RouteTable& routes, ManagerCaller* managers)
-    : transport_(transport), routes_(routes), managers_(managers), timer_(transport, [this] { poll_map(); }) {}
+    : transport_(transport),
+      routes_(routes),
+      managers_(managers),
+      poll_number_(transport.generate_random() >> 1),
+      timer_(transport, [this] { poll_map(); }) {}
 
 void MapFetcher::handle_announcement(ConnectionId sender, MapVersion version) {
   const MapVersion known_version = routes_.get_map().version;
@@ -31,10 +35,15 @@ void MapFetcher::poll_map() {
   if (is_outdated) timer_.fire_within(kPollInterval);
   next_poll_time_ = transport_.get_time() + kPollInterval;
 
-  if (++poll_count_ % kPollsPerManagerPoll == 0 && managers_ != nullptr) {
+  // Asking a manager costs it a handshake just when it must evict a server. A larger cluster has more clients, so each
+  // of them asks less often.
+  const std::vector<ConnectionId> connections = routes_.list_peer_connections();
+  const size_t polls_per_manager_poll = std::max(kMinPollsPerManagerPoll, connections.size());
+  if (++poll_number_ % polls_per_manager_poll == 0 && managers_ != nullptr) {
     managers_->request_map(routes_.get_map());
-  } else {
-    routes_.send_to_random_peer(encode_message(MapRequest{known_version}));
+  } else if (!connections.empty()) {
+    const ConnectionId connection = connections[transport_.generate_random() % connections.size()];
+    transport_.send_frame(connection, encode_message(MapRequest{known_version}));
   }
 }
 

@@ -26,7 +26,7 @@ class MapFetcher {
   MapVersion announced_version_ = 0;
   TimePoint next_poll_time_;
   bool is_poll_scheduled_ = false;
-  uint64_t poll_count_ = 0;
+  uint64_t poll_number_;  // Starts at a random value, so that clients do not ask the managers at the same time.
   Timer timer_;
 };
 

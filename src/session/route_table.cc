@@ -98,14 +98,14 @@ void RouteTable::close_connections() {
   for (Route& route : routes_) route.head_connection = {};
 }
 
-void RouteTable::send_to_random_peer(const Buffer& frame) {
-  std::vector<ConnectionId> candidates;
+std::vector<ConnectionId> RouteTable::list_peer_connections() const {
+  std::vector<ConnectionId> connections;
   for (const auto& [key, peer] : peers_) {
     if (!peer.connections.empty() && connections_.at(peer.connections.front()).is_open) {
-      candidates.push_back(peer.connections.front());
+      connections.push_back(peer.connections.front());
     }
   }
-  if (!candidates.empty()) transport_.send_frame(candidates[transport_.generate_random() % candidates.size()], frame);
+  return connections;
 }
 
 void RouteTable::send_to_all_peers(const Buffer& frame) {

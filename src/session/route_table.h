@@ -73,8 +73,8 @@ class RouteTable {
   bool remove_connection(ConnectionId connection);
   void close_connections();
 
-  /// Sends `frame` to one random peer that has an open connection.
-  void send_to_random_peer(const Buffer& frame);
+  /// Returns one open connection for each peer that has any.
+  [[nodiscard]] std::vector<ConnectionId> list_peer_connections() const;
   void send_to_all_peers(const Buffer& frame);
 
  private:

@@ -96,8 +96,9 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
     case ReplyCode::kWrongRoute:
       return dispatch_body<MapVersion>(body, [&](MapVersion version) {
         map_fetcher_.handle_announcement(connection, version);
-        const bool is_from_head = connection == routes_.get_route(request.range_index).head_connection;
-        if (request.is_in_flight() && is_from_head) schedule_retry(request);
+        // A server spreads its replies over all connections of a client.
+        const auto& members = routes_.get_route(request.range_index).members;
+        if (request.is_in_flight() && members.front() == &routes_.get_peer(connection)) schedule_retry(request);
       });
     case ReplyCode::kStaleBallot:
       return dispatch_body<Ballot>(body, [&](const Ballot&) {

@@ -38,6 +38,18 @@ TEST_F(RouterTest, ResendsAfterLosingTheConnectionToTheHeadOrTheTail) {
   }
 }
 
+TEST_F(RouterTest, RetriesAWrongRouteThatArrivesOnAnotherConnectionToTheHead) {
+  map_ = make_test_map(4);
+  start_session({.coalesce = false});
+  answer_open_request(5);
+  auto requests = take_requests(Operation::kFence, 4);
+  ASSERT_EQ(requests[0].address, requests[1].address);
+  requests[0].connection = requests[1].connection;
+  send_reply(requests[0], ReplyCode::kWrongRoute, map_.version - 1);
+  transport_.advance_time(10ms);
+  EXPECT_EQ(take_request(Operation::kFence).header.request_id, requests[0].header.request_id);
+}
+
 TEST_F(RouterTest, BacksOffWhileARangeAnswersRetry) {
   pull_rows({lower_id_});
   for (int millisecond = 0; millisecond < 2000; ++millisecond) {
