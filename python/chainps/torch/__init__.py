@@ -1,5 +1,10 @@
 """PyTorch modules whose parameters are on the servers, and the optimizer that pushes their gradients."""
 
+import torch
+
+if torch.__version__ < "2.1":
+    raise ImportError(f"chainps.torch requires PyTorch 2.1 or later, got {torch.__version__}")
+
 from chainps.torch.collection import EmbeddingCollection
 from chainps.torch.dense import Dense
 from chainps.torch.embedding import Embedding, EmbeddingBag
