@@ -43,37 +43,55 @@ invalid record is corruption if a marker behind it covers it, and otherwise a to
 With `"memory"`, the data directory is created only if a joiner's log exceeds 2 GiB per thread. The rest of that log goes to
 the disk, and the range's requests wait for its syncs until the copy ends.
 
+## A run that fell behind
+
+A 20 s run at 640 pairs/s per server once reached a push p99 of 3.5 s, although the disk saturated only at about 3,800. The
+first suspects were compaction and the removal of old files. Both were wrong: the run repeated with a p99 of 84 ms, while
+a 6 s run, too short to compact, reached 1.9 s as compilers wrote to the same disk.
+
+The limit was latency, not throughput. A step is a push and then a pull, and each waits for the slowest of 48 files. Once
+that takes 100 ms, a worker needs more than its step interval and falls behind at any load. The median was already 40 ms.
+Samples of the I/O threads' kernel stacks, and the code, gave two reasons:
+
+1. A sync was seven disk operations in series: direct writes of the whole blocks and of the padded last block, a truncation
+   that read that block back and wrote it again, two metadata writes and the flush. Appends under 256 KiB are now buffered.
+2. A server's twelve files were hashed to eight threads, so a push waited for the longest queue. Each busy file now gets a
+   thread, up to 32.
+
+| Version | Push p50, ms | Push p99, ms | Server CPU per pair, ms |
+|---|---|---|---|
+| Before | 38, 44, 27 | 94, 112, 84 | 1.3 |
+| With buffered appends | 20, 18, 19 | 61, 87, 76 | 1.4 |
+| Also with a thread per file | 12, 12, 14 | 33, 46, 68 | 1.7 |
+| Before, beside `dd` writing 0.8 to 1 GB/s | 78, 56 | 251, 202 | 0.9 |
+| With both changes, beside `dd` | 31, 24 | 329, 218 | 1.1 |
+
+These are alternating runs of 6 s. Faster syncs are more frequent, which costs CPU time at this low load. Another writer
+on the disk still sets the tail latency, so a server should have its disk to itself.
+
 ## Cost
 
-`chainps bench workloads/durability.toml` with `--set durability=...`, `workers=...` and `duration_s=5`, in a build with test
-hooks. All four servers shared one virtual ext4 disk, which unrelated builds and tests were also using. Bytes written are
-the servers' `write_bytes` in `/proc`. No run had a violation or an eviction.
+`chainps bench workloads/durability.toml`, with `--set 'durability="memory"'` or `--set workers=400`, three runs each. All four
+servers shared one virtual ext4 disk without a journal, and unrelated builds ran on other cores. Bytes written are the
+servers' `write_bytes` in `/proc`. No run had a violation or an eviction.
 
-| Workers | Mode | Pairs/s per server | Push p50, ms | Push p99, ms | Written by all servers, MB/s |
-|---|---|---|---|---|---|
-| 32, three runs | memory | 640 | 2.3, 2.4, 1.8 | 9, 16, 7 | 0 |
-| 32, two runs | disk | 640 | 54, 41 | 83, 74 | 107 |
-| 32, one run of 20 s | disk | 531 of 640 | 226 | 3,522 | 97 |
-| 128 | disk | 2,560 | 87 | 189 | 403 |
-| 400 | disk | 3,772 of 8,000 | 1,465 | 2,797 | 530 |
-| 400 | memory | 8,000 | 3.3 | 9 | 0 |
+| Workers | Mode | Pairs/s per server | Push p50, ms | Push p99, ms | Server CPU per pair, us | Written, MB/s |
+|---|---|---|---|---|---|---|
+| 32, 3 s | memory | 640 | 1.3, 1.2, 1.3 | 2.1, 2.2, 2.3 | 250 | 0 |
+| 32, 20 s | disk | 640 | 13, 12, 12 | 31, 45, 46 | 1,700 | 129 |
+| 400, 5 s | memory | all 8,000 | 3.4, 3.8, 2.7 | 8.9, 7.9, 6.5 | 84 | 0 |
+| 400, 5 s | disk | 4,327, 4,600, 5,257 | saturated | saturated | 160 | not measured |
 
-Disk mode saturates at about 3,800 pairs/s per server, with 172 us of server CPU per pair; memory mode carries 8,000 with
-74 us and is not saturated. Pulls take as long as pushes. The servers write 1.4 to 1.7 times the three copies of the
-gradients. The 20 s run fell behind at a load far below that saturation; whether other users of the disk or the longer run
-caused it was not established. One untested suspect is compaction: at about 2 MB/s per file, the 5 s runs of that load ended
-before the first one. Each removes a file of over 16 MiB on an I/O thread that also syncs other files. Against that, the run with
-128 workers wrote enough to compact, and kept up.
+The servers write twice the three copies of the gradients, counting pulls, snapshots and each sync's partial block. Before the
+two changes, disk mode saturated at 4,416, 4,514 and 4,091 pairs/s, so they gain little capacity.
 
 An append of 8 KiB plus `fdatasync`, by 32 threads with one file each, took these medians on the same disk:
 
 | Write pattern | Two runs, ms |
 |---|---|
-| `O_DIRECT`, then a truncation to the exact length (in use) | 5.2, 4.6 |
-| Buffered | 3.1, 2.6 |
+| `O_DIRECT`, then a truncation to the exact length | 5.2, 4.6 |
+| Buffered (in use) | 3.1, 2.6 |
 | `O_DIRECT` over blocks that were written before | 1.3, 1.4 |
-
-So most of a push's latency is not one sync. It waits for the slowest of 48 files, which queue for eight I/O threads per server.
 
 ## What it would take to be the default
 

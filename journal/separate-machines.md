@@ -90,5 +90,5 @@ opened is the next thing to try.
   recorded no history, the replicas were identical after the restart.
 - **A checkpoint** of 290 MB, on the servers' own disks, was confirmed under load just before all servers and managers lost
   power. The workers stayed up, to write their histories. After `gather` and `restore`, `bench-check --restored` counted no
-  violation. Its verdict was still a failure, because it repeats the errors that the workers got during the outage.
+  violation. Its verdict was still a failure, because it repeated the workers' errors of the outage; it now ignores those.
   An earlier checkpoint of 2.5 GB was restored in 48 s, but could not be checked without shard 0's history.
