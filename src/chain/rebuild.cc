@@ -108,7 +108,8 @@ void RebuildTarget::request_batch(bool is_first) {
 }
 
 bool RebuildTarget::is_reading_from(const Link& link) const {
-  return phase_ == ReplicaPhase::kCopying && standby_ && !steps_.empty() && steps_.front().link.get() == &link;
+  // kSourceCrashed is final, even if the last batch is in flight: a manager may have declared the range lost.
+  return get_phase() == ReplicaPhase::kCopying && standby_ && !steps_.empty() && steps_.front().link.get() == &link;
 }
 
 void RebuildTarget::handle_link_open(Link& link) {

@@ -100,5 +100,26 @@ TEST(Crash, AStandbyIsRebuiltAfterBothOtherMembersDieDuringTheCopy) {
                });
 }
 
+TEST(Crash, ARebuildDoesNotFinishAfterItsRangeWasDeclaredLost) {
+  const SimulationOptions options{.cluster = {.range_count = 1, .limits = {.copy_window_bytes = 1}},
+                                  .workload = {.initial_row_count = 1000}};
+  run_scenario(options, [](Scenario& scenario) {
+    SimulatedServer& standby = scenario.get_member(kMiddle);
+    standby.pause();
+    scenario.wait_for_eviction(standby);
+    SimulatedServer& source = scenario.get_joiner();
+    scenario.network.add_rule(
+        {.effect = RuleEffect::kDelay, .delay = 200ms, .frame_filter = match_frames(FrameType::kJoinerLogBatch)});
+    scenario.crash_members();
+    standby.resume();
+    scenario.wait_for_delivery(match_frames(FrameType::kJoinerLogRequest));
+    scenario.scheduler.run_for(10ms);
+    source.crash(CrashKind::kPowerLoss);
+    scenario.cluster.restart_server(source);
+    scenario.train_for(1s);
+    EXPECT_TRUE(scenario.get_range().is_lost);
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
