@@ -37,7 +37,9 @@ void CommitSender::require_commit(const RequestHeader& fragment) {
   routes.for_each_range(fragment.arc, [&](uint32_t range_index) {
     RangeProgress& progress = routes.get_route(range_index).progress;
     progress.required_commit = get_router().get_commit().sequence;
-    if (fragment.fragment_index == 0) return;
+    const bool is_request_due =
+        progress.confirmed_commit < progress.notified_commit && progress.confirmation_deadline == TimePoint{};
+    if (fragment.fragment_index == 0 && !is_request_due) return;
     // Applying several fragments may take several log entries, and a notice makes only one.
     progress.notified_commit = progress.required_commit;
     progress.confirmation_deadline = {};

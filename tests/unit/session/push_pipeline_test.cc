@@ -66,6 +66,14 @@ TEST_F(PushPipelineTest, APauseBetweenStepsCostsOneNoticeAndNoRequest) {
   expect_no_request();
 }
 
+TEST_F(PushPipelineTest, CommitsSeveralFragmentsByRequestAlthoughASmallPushFollows) {
+  push_rows({find_id(0), find_id(1)}, 1, /*fragment_bytes=*/1);
+  push_rows({lower_id_}, 2);
+  answer_requests(kStage, 3);
+  transport_.advance_time(10ms);
+  EXPECT_EQ(take_request(kCommit).header.commit, (Commit{2, 2}));
+}
+
 TEST_F(PushPipelineTest, FailsARefusedPushAfterRecoveryAndResendsLaterOnes) {
   push_rows({lower_id_, upper_id_}, 1);
   push_rows({lower_id_}, 2);
