@@ -101,10 +101,10 @@ void ReplicaStore::continue_snapshot() {
     next_->request_sync(log_.get_last_index());
     return;
   }
-  // As many bytes as pushes have created are added to the step, so the scan ends at any rate of row creation.
+  // Twice the bytes that pushes have created are added to the step, so the scan gains as fast as the table grows.
   const uint64_t created_bytes = tables.get_created_bytes();
   const uint64_t step_bytes = server_.limits.snapshot_step_bytes;
-  const uint64_t due_bytes = step_bytes + created_bytes - std::exchange(compensated_bytes_, created_bytes);
+  const uint64_t due_bytes = step_bytes + 2 * (created_bytes - std::exchange(compensated_bytes_, created_bytes));
   LogWriter& writer = *next_;
   for (uint64_t row_bytes = 0; next_ && row_bytes < due_bytes;) {
     if (const auto chunk = scan_.take_chunk(tables, std::min<size_t>(step_bytes, 32 * kKiB))) {
