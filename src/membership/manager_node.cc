@@ -177,7 +177,7 @@ void ManagerNode::handle_tick() {
 }
 
 void ManagerNode::load_registry() {
-  owners_.load_highest_owner([this](const Status& status) {
+  owners_.load_highest_owner([this](const Status& status, OwnerNumber /*owner*/) {
     if (!status.is_ok()) return registry_timer_.fire_within(kHeartbeatInterval);
     // Any request synchronizes the catalog with the store.
     catalog_.handle_request({.action = TableAction::kGet}, [this](const TableResponse& response) {
@@ -247,21 +247,26 @@ void ManagerNode::answer_opened_sessions() {
 
 bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const {
   const TimePoint now = transport_.get_time();
-  bool hears_any = false;
   bool have_all_reported = true;
   bool have_all_failed = get_map().version > 0;
   for (const auto& [id, server] : detector_.get_servers()) {
     if (!server.crash_reason.empty()) continue;
     const bool is_heard = server.is_heard_within(settings_.failure_timeout, now);
     if (is_heard && std::ranges::any_of(server.threads, is_ahead, &ThreadView::heartbeat)) return false;
-    // A server that the map does not list may have learned all that it knows from this manager.
     if (get_map().version > 0 && !server.state) continue;
-    hears_any = hears_any || is_heard;
     have_all_reported = have_all_reported && (server.has_reported() || !server.is_available());
     have_all_failed = have_all_failed && !server.is_available();
   }
-  if (!hears_any) return have_all_failed || have_most_disks_returned();
+  if (!hears_listed_server()) return have_all_failed || have_most_disks_returned();
   return have_all_reported || now - start_time_ >= kStartupPeriod;
+}
+
+bool ManagerNode::hears_listed_server() const {
+  return std::ranges::any_of(detector_.get_servers(), [this](const auto& entry) {
+    const ServerView& server = entry.second;
+    return (server.state || get_map().version == 0) &&
+           server.is_heard_within(settings_.failure_timeout, transport_.get_time()) && server.crash_reason.empty();
+  });
 }
 
 bool ManagerNode::have_most_disks_returned() const {
@@ -288,7 +293,7 @@ Status ManagerNode::check_readiness() const {
   const auto has_newer_registry = [&](const ServerHeartbeat& heartbeat) {
     return !registry_.includes_version(heartbeat.registry);
   };
-  if (!is_up_to_date(has_newer_registry))
+  if (!hears_listed_server() || !is_up_to_date(has_newer_registry))
     return {StatusCode::kUnavailable, "the manager has not caught up with the servers"};
   return {};
 }

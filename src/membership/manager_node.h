@@ -65,6 +65,8 @@ class ManagerNode : public ConnectionHandler {
   void answer_opened_sessions();
   /// The store may have been rolled back, so a manager acts only once it knows all that the servers know.
   [[nodiscard]] bool is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const;
+  /// A server that the map does not list may have learned all that it knows from this manager, and stores none of it.
+  [[nodiscard]] bool hears_listed_server() const;
   /// After a power loss, new processes know what the listed ones stored. A minority may all have missed the latest map.
   [[nodiscard]] bool have_most_disks_returned() const;
   /// Returns kUnavailable unless this manager may issue owner numbers and table ids.

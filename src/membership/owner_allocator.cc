@@ -9,12 +9,15 @@ void OwnerAllocator::allocate_owner(Callback callback) {
   if (waiting_.size() == 1) reserve_numbers();
 }
 
-void OwnerAllocator::load_highest_owner(std::function<void(const Status&)> callback) {
-  store_.read_record(kOwnersKey,
-                     [this, callback = std::move(callback)](const Status& status, const std::string& record) {
-                       OwnerNumber stored_owner = 0;
-                       callback(merge_record(status, record, stored_owner));
-                     });
+void OwnerAllocator::load_highest_owner(Callback callback) {
+  auto handle_record = [this, callback = std::move(callback), known_owner = registry_.get_highest_owner()](
+                           const Status& status, const std::string& record) {
+    OwnerNumber stored_owner = 0;
+    const Status outcome = merge_record(status, record, stored_owner);
+    if (outcome.is_ok() && stored_owner < known_owner) return allocate_owner(callback);
+    callback(outcome, stored_owner);
+  };
+  store_.read_record(kOwnersKey, std::move(handle_record));
 }
 
 void OwnerAllocator::reserve_numbers() {

@@ -20,8 +20,8 @@ class OwnerAllocator {
 
   /// On success, `owner` is higher than every number that any manager issued before this call.
   void allocate_owner(Callback callback);
-  /// Adds the stored number to the registry.
-  void load_highest_owner(std::function<void(const Status&)> callback);
+  /// Adds the stored number to the registry, and raises the record if it was rolled back.
+  void load_highest_owner(Callback callback);
 
  private:
   void reserve_numbers();

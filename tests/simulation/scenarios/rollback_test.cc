@@ -137,6 +137,24 @@ TEST(Rollback, AnEarlierPowerLossCostsNoOwnerNumberOrTable) {
   });
 }
 
+TEST(Rollback, ToAMapOfCrashedServersIssuesNoOwnerNumberBeforeTheirDisksReturn) {
+  run_scenario(make_rollback_options(3), [](Scenario& scenario) {
+    VirtualStore& store = scenario.cluster.get_store();
+    scenario.crash_members();
+    scenario.train_for(1s);
+    const VirtualStore::Records snapshot = store.records;
+    restore_power(scenario.cluster);
+    scenario.open_worker("writer");
+    scenario.train_for(2 * kHeartbeatInterval);
+
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    store.restore_snapshot(snapshot);
+    restart_managers(scenario.cluster);
+    scenario.workload.start_worker("writer");
+    scenario.train_for(1s);
+  });
+}
+
 TEST(Rollback, TheCatalogMergesTheTablesFromBeforeAndAfterIt) {
   run_scenario(make_rollback_options(3), [](Scenario& scenario) {
     VirtualStore& store = scenario.cluster.get_store();
