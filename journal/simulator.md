@@ -58,6 +58,10 @@ unreached lines handle invalid input.
 | `connect` failed with `kSuperseded` if a rollback followed a power loss that had kept an owner number from the servers. | 11 in 1,000,000 | Managers read the record periodically. |
 | A joiner's first disk snapshot never ended: each step counted frame headers against the bytes of newly created rows. The first guess, the copy window, was wrong. | 2 in 1,000,000 | Count only row bytes. |
 | A firewall reset a head's answer to a handshake, and the client waited for the 5 s handshake timeout. It showed in `verify`, which was wrongly suspected. | 1 in 1,000,000 | Reconnect once if a request times out behind a handshake older than 500 ms. |
+| After a power loss, managers issued owner numbers and tables before they had listed a restarted server. A rollback then lost a table or failed `connect`. | 3 in 1,200,000 | Answer only while a listed server is heard. |
+| A rebuild reported its source crashed, so the range was declared lost. The last batch then arrived and completed it. | 2 in 1,200,000 | Make the report final, like a joiner's. |
+| A small push's commit notice replaced the request that a large push needs, which delayed `sync()` by 500 ms. | 1 in 1,200,000 | Keep the request due. |
+| A repair and a move, at one row per round trip and per disk sync, advanced but took over 60 s together. | 1 in 1,200,000 | A snapshot step adds twice the created bytes. This shortens the tail without bounding it. |
 
 A rollback while the newest map was known only to unreachable nodes forked the map in 3 of 20,000 seeds. That is not
 fixed: the fault now waits until the map has spread, and the documentation states the assumption.
