@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kFirstHandshakeTimeout = 500ms;
-/// The clients' connections to a new joiner are spread over this time.
-constexpr Duration kJoinerConnectPeriod = 1500ms;
+/// The connections that all clients need after a reconfiguration are opened over this time.
+constexpr Duration kConnectPeriod = 1500ms;
 
 }  // namespace
 
@@ -31,10 +31,7 @@ void RouteTable::adopt_map(const ClusterMap& map) {
     const auto [position, is_new] = peers_.try_emplace(key);
     Peer& peer = position->second;
     if (is_new) peer.endpoint = {server.address, key.second};
-    if (is_new && range.has_joiner(id)) {
-      peer.reconnect_time =
-          transport_.get_time() + Duration(transport_.generate_random() % kJoinerConnectPeriod.count());
-    }
+    if (is_new && range.has_joiner(id)) peer.reconnect_time = draw_connect_time();
     return &peer;
   };
   std::vector<Route> routes;
@@ -51,6 +48,9 @@ void RouteTable::adopt_map(const ClusterMap& map) {
     if (has_split) route.progress.sent_commit = route.progress.confirmed_commit;
     if (!route.members.empty() && contains_value(route.members.front()->connections, previous.head_connection)) {
       route.head_connection = std::exchange(previous.head_connection, {});
+      route.sharing_end_time = previous.sharing_end_time;
+    } else {
+      release_head_connection(route);
     }
   }
 
@@ -66,7 +66,11 @@ ConnectionId RouteTable::connect_route(Route& route) {
   };
   std::ranges::for_each(std::span(route.members).subspan(1), connect_peer);
   std::ranges::for_each(route.joiners, connect_peer);
-  if (route.head_connection == ConnectionId{}) route.head_connection = select_head_connection(*route.members.front());
+  if (route.sharing_end_time && *route.sharing_end_time <= transport_.get_time()) {
+    route.sharing_end_time.reset();
+    route.head_connection = {};
+  }
+  if (route.head_connection == ConnectionId{}) route.head_connection = select_head_connection(route);
   return route.head_connection;
 }
 
@@ -88,7 +92,7 @@ bool RouteTable::remove_connection(ConnectionId connection) {
   std::erase(peer->connections, connection);
   if (!was_open) peer->reconnect_time = transport_.get_time() + kReconnectDelay;
   for (Route& route : routes_) {
-    if (route.head_connection == connection) route.head_connection = {};
+    if (route.head_connection == connection) release_head_connection(route);
   }
   return was_open;
 }
@@ -123,10 +127,20 @@ ConnectionId RouteTable::open_connection(Peer& peer) {
   return connection;
 }
 
-// Without coalescing, a connection carries the requests of at most one range.
-ConnectionId RouteTable::select_head_connection(Peer& head) {
+TimePoint RouteTable::draw_connect_time() {
+  return transport_.get_time() + Duration(transport_.generate_random() % kConnectPeriod.count());
+}
+
+void RouteTable::release_head_connection(Route& route) {
+  route.head_connection = {};
+  if (!hello_.coalesce) route.sharing_end_time = draw_connect_time();
+}
+
+ConnectionId RouteTable::select_head_connection(const Route& route) {
+  Peer& head = *route.members.front();
+  const bool may_share = hello_.coalesce || route.sharing_end_time;
   for (const ConnectionId connection : head.connections) {
-    if (hello_.coalesce || find_element(routes_, connection, &Route::head_connection) == nullptr) return connection;
+    if (may_share || find_element(routes_, connection, &Route::head_connection) == nullptr) return connection;
   }
   return open_connection(head);
 }

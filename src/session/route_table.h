@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -38,6 +39,8 @@ class RouteTable {
     std::vector<Peer*> members;  // Head first.
     std::vector<Peer*> joiners;
     ConnectionId head_connection{};
+    /// Without coalescing, each range has its own connection. One that has lost it uses another range's until then.
+    std::optional<TimePoint> sharing_end_time;
     RangeProgress progress;
   };
 
@@ -87,7 +90,9 @@ class RouteTable {
   };
 
   ConnectionId open_connection(Peer& peer);
-  ConnectionId select_head_connection(Peer& head);
+  TimePoint draw_connect_time();
+  void release_head_connection(Route& route);
+  ConnectionId select_head_connection(const Route& route);
   void close_peer(Peer& peer);
 
   Transport& transport_;

@@ -50,6 +50,7 @@ void Router::handle_frame(ConnectionId connection, Buffer frame) {
 void Router::handle_close(ConnectionId connection, CloseReason /*reason*/) {
   const RouteTable::Peer* peer = &routes_.get_peer(connection);
   const bool was_open = routes_.remove_connection(connection);
+  if (was_open) map_fetcher_.schedule_poll();  // The next call should not be the one to discover a failover.
   requests_.for_each_request([&](PendingRequest& request) {
     if (!request.is_in_flight()) return;
     const RouteTable::Route& route = routes_.get_route(request.range_index);

@@ -182,5 +182,23 @@ TEST_F(RouterTest, UsesOneConnectionPerRangeOnlyWithoutCoalescing) {
   }
 }
 
+TEST_F(RouterTest, SharesAConnectionAfterAFailoverAndLaterOpensOnePerRange) {
+  open_session({.worker_name = "worker", .coalesce = false});
+  advance_epoch().members = {ServerId{2}, ServerId{3}};
+  send_message("s1", MapUpdate{map_});
+  for (const bool is_shared : {true, false}) {
+    pull_rows({lower_id_, upper_id_});
+    const auto requests = answer_requests(kPull, 2, 0.0F);
+    EXPECT_EQ(requests[0].connection == requests[1].connection, is_shared);
+    transport_.advance_time(2s);
+  }
+}
+
+TEST_F(RouterTest, RequestsTheNextMapWhenAnIdleConnectionCloses) {
+  transport_.break_connection(transport_.find_connection("s0"));
+  transport_.advance_time(1ms);
+  EXPECT_EQ(transport_.take_frames(FrameType::kMapRequest).size(), 1U);
+}
+
 }  // namespace
 }  // namespace chainps
