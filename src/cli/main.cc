@@ -63,5 +63,6 @@ int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then fails the write, like a full disk.
   chainps::raise_descriptor_limit();
+  chainps::reserve_descriptor_table();
   return chainps::run_command_line(argc, argv);
 }

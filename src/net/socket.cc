@@ -11,6 +11,7 @@
 
 #include "net/close_on_fork.h"
 #include "os/file.h"
+#include "os/resources.h"
 
 namespace chainps {
 namespace {
@@ -19,9 +20,6 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kUserTimeoutMilliseconds = 60'000;
-
-/// The kernel allocates 8 bytes for every descriptor up to the highest one in use.
-constexpr int kMaxDescriptorTableSize = 65'536;
 
 }  // namespace
 
@@ -87,7 +85,7 @@ Socket Socket::accept_connection() const {
 void Socket::close_orderly() { release_close_on_fork_descriptor(std::exchange(descriptor_, -1)); }
 
 void Socket::close_early_on_exit(int rank) {
-  const int lowest_descriptor = std::min(getdtablesize(), kMaxDescriptorTableSize) - rank;
+  const int lowest_descriptor = get_descriptor_table_size() - rank;
   const int copy =
       open_close_on_fork_descriptor([&] { return fcntl(descriptor_, F_DUPFD_CLOEXEC, lowest_descriptor); });
   if (copy >= 0) release_close_on_fork_descriptor(std::exchange(descriptor_, copy));

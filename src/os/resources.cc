@@ -1,5 +1,6 @@
 #include "os/resources.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -9,6 +10,7 @@
 #include <fstream>
 
 #include "os/cgroup.h"
+#include "os/file.h"
 
 namespace chainps {
 
@@ -44,6 +46,12 @@ void raise_descriptor_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int get_descriptor_table_size() { return std::min(getdtablesize(), 65'536); }
+
+void reserve_descriptor_table() {
+  const FileDescriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, get_descriptor_table_size() - 1));
 }
 
 }  // namespace chainps
