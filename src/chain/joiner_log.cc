@@ -12,11 +12,11 @@ bool JoinerLog::try_append_to_memory(const Buffer& frame) {
       server_.joiner_log_bytes + frame.size() > server_.limits.joiner_log_bytes) {
     return false;
   }
-  if (segments_.empty() || segments_.back().used_bytes + frame.size() > segments_.back().storage.size()) {
-    segments_.push_back({Buffer::allocate(std::max(frame.size(), Buffer::kBlockBytes))});
+  if (segments_.empty() || segments_.back().used_bytes + frame.size() > Buffer::kBlockBytes) {
+    segments_.push_back({server_.memory.allocate_log_segment(std::max(frame.size(), Buffer::kBlockBytes))});
   }
   Segment& segment = segments_.back();
-  std::ranges::copy(frame.get_bytes(), segment.storage.data() + segment.used_bytes);
+  std::ranges::copy(frame.get_bytes(), segment.storage.get() + segment.used_bytes);
   segment.used_bytes += frame.size();
   segment.last_epoch = get_header<ChainHeader>(frame).epoch;
   server_.joiner_log_bytes += frame.size();
@@ -46,7 +46,7 @@ JoinerLogReader::JoinerLogReader(const JoinerLog& log, const Arc& arc)
   for (const DataFileName& name : directory.list_inherited_files(arc)) {
     if (name.kind == DataFileKind::kJoinerLog) parts_.push_back({directory.get_path(name)});
   }
-  for (const auto& segment : log.segments_) parts_.push_back({.frames = segment.storage.slice(0, segment.used_bytes)});
+  for (const auto& segment : log.segments_) parts_.push_back({.segment = segment});
   for (const auto& [file, epoch, is_synced] : log.files_) {
     if (is_synced) parts_.push_back({*file});
   }
@@ -62,7 +62,8 @@ void JoinerLogReader::read_next_part() {
     const Part part = parts_.empty() ? Part{} : parts_.front();
     if (!parts_.empty()) parts_.pop_front();
     if (part.path.empty()) {
-      std::exchange(callback_, {})({}, split_frames(part.frames));
+      std::exchange(callback_, {})(
+          {}, split_frames(Buffer::copy_from({part.segment.storage.get(), part.segment.used_bytes})));
       return;
     }
     record_probe("joiner_log_file_read");

@@ -31,7 +31,7 @@ class JoinerLog {
   friend class JoinerLogReader;
 
   struct Segment {
-    Buffer storage;
+    std::shared_ptr<std::byte[]> storage;
     size_t used_bytes = 0;
     Epoch last_epoch = 0;
   };
@@ -61,7 +61,7 @@ class JoinerLogReader {
   /// A file, or else a segment.
   struct Part {
     std::string path;
-    Buffer frames;
+    JoinerLog::Segment segment;
   };
 
   FileSystem& file_system_;

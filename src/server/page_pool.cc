@@ -69,7 +69,18 @@ PagePool::~PagePool() {
   munmap(mapping_.data(), mapping_.size());
 }
 
-std::byte* PagePool::allocate(size_t byte_count) {
+std::byte* PagePool::allocate(size_t byte_count) { return allocate_extent(byte_count, allocated_bytes_); }
+
+void PagePool::deallocate(std::byte* memory, size_t byte_count) {
+  deallocate_extent(memory, byte_count, allocated_bytes_);
+}
+
+std::shared_ptr<std::byte[]> PagePool::allocate_log_segment(size_t byte_count) {
+  return {allocate_extent(byte_count, log_bytes_),
+          [this, byte_count](std::byte* memory) { deallocate_extent(memory, byte_count, log_bytes_); }};
+}
+
+std::byte* PagePool::allocate_extent(size_t byte_count, std::atomic<size_t>& counter) {
   const size_t size = get_extent_size(byte_count);
   const Lock lock(mutex_);
   coalesce_freed_extents();
@@ -78,16 +89,16 @@ std::byte* PagePool::allocate(size_t byte_count) {
     add_resident_pages(take_unbacked_pages(size));  // The caller's first access faults them in.
     extent = free_.take_bytes(size);
   }
-  allocated_bytes_ += size;
+  counter += size;
   if (get_missing_page_count() > 0 || has_surplus_pages()) work_available_.notify_one();
   return base_ + extent->offset;
 }
 
-void PagePool::deallocate(std::byte* memory, size_t byte_count) {
+void PagePool::deallocate_extent(std::byte* memory, size_t byte_count, std::atomic<size_t>& counter) {
   const size_t size = get_extent_size(byte_count);
   const Lock lock(mutex_);
   freed_.push_back({static_cast<size_t>(memory - base_), size});
-  allocated_bytes_ -= size;
+  counter -= size;
   work_available_.notify_one();
 }
 
@@ -98,10 +109,10 @@ void PagePool::set_prefault_hint(size_t total_bytes) {
 }
 
 size_t PagePool::get_target_free_page_count() const {
-  const size_t reserve_bytes = get_reserve_bytes(allocated_bytes_);
+  const size_t reserve_bytes = get_reserve_bytes(allocated_bytes_ + log_bytes_);
   // The gaps in partly used pages count toward the hint, or prefaulting could take the pool past its limit.
   const size_t used_page_bytes = resident_bytes_ - free_.get_whole_page_count() * kHugePageBytes;
-  return std::max(reserve_bytes, subtract_saturating(hint_bytes_, used_page_bytes)) / kHugePageBytes;
+  return std::max(reserve_bytes, subtract_saturating(hint_bytes_ + log_bytes_, used_page_bytes)) / kHugePageBytes;
 }
 
 size_t PagePool::get_missing_page_count() const {

@@ -26,6 +26,7 @@ class PagePool final : public MemorySource {
 
   std::byte* allocate(size_t byte_count) override;
   void deallocate(std::byte* memory, size_t byte_count) override;
+  std::shared_ptr<std::byte[]> allocate_log_segment(size_t byte_count) override;
   [[nodiscard]] size_t get_allocated_bytes() const override { return allocated_bytes_; }
   [[nodiscard]] size_t get_limit_bytes() const override { return limit_bytes_; }
   void set_prefault_hint(size_t total_bytes) override;
@@ -36,6 +37,8 @@ class PagePool final : public MemorySource {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  std::byte* allocate_extent(size_t byte_count, std::atomic<size_t>& counter);
+  void deallocate_extent(std::byte* memory, size_t byte_count, std::atomic<size_t>& counter);
   void run_maintenance();
   void prefault_pages();
 
@@ -53,6 +56,7 @@ class PagePool final : public MemorySource {
   std::span<std::byte> mapping_;
   std::byte* base_;  // The first huge page boundary in mapping_. Extents are relative to it.
   std::atomic<size_t> allocated_bytes_ = 0;
+  std::atomic<size_t> log_bytes_ = 0;
   std::atomic<size_t> resident_bytes_ = 0;
 
   std::mutex mutex_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 
 namespace chainps {
 
@@ -15,6 +16,11 @@ class MemorySource {
   /// to creating rows, and the limit leaves headroom for the requests admitted before it was reached.
   virtual std::byte* allocate(size_t byte_count) = 0;
   virtual void deallocate(std::byte* memory, size_t byte_count) = 0;
+
+  /// Returns uninitialized memory for a log. Logs have their own limit, so it does not count in get_allocated_bytes().
+  virtual std::shared_ptr<std::byte[]> allocate_log_segment(size_t byte_count) {
+    return std::make_unique_for_overwrite<std::byte[]>(byte_count);
+  }
 
   [[nodiscard]] virtual size_t get_allocated_bytes() const = 0;
   [[nodiscard]] virtual size_t get_limit_bytes() const = 0;

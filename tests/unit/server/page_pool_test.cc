@@ -41,6 +41,15 @@ TEST(PagePoolTest, AllocatesPastTheLimitAndReportsIt) {
   EXPECT_FALSE(pool.is_full());
 }
 
+TEST(PagePoolTest, LogSegmentsDoNotCountAgainstTheLimitAndAreReleased) {
+  PagePool pool(kMiB);
+  auto segment = pool.allocate_log_segment(2 * kIdleBytes);
+  EXPECT_GE(pool.get_resident_bytes(), 2 * kIdleBytes);
+  EXPECT_FALSE(pool.is_full());
+  segment.reset();
+  EXPECT_TRUE(wait_until([&] { return pool.get_resident_bytes() <= kIdleBytes; }));
+}
+
 TEST(PagePoolTest, PrefaultsAheadOfDemand) {
   PagePool pool(kGiB);
   pool.allocate(8 * kMiB);
