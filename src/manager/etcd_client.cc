@@ -14,9 +14,10 @@ namespace base64 = boost::beast::detail::base64;
 using nlohmann::json;
 
 /// A request that a follower forwarded to a dead leader is never answered, so the first timeout is short. It grows
-/// while most members time out, so that an etcd on a slow disk remains usable.
+/// once most members have timed out for longer than an election takes, so that an etcd on a slow disk remains usable.
 constexpr Duration kMinTimeout = 300ms;
 constexpr Duration kMaxTimeout = 3s;
+constexpr uint32_t kTimeoutRoundsPerElection = 2;
 constexpr Duration kEtcdRetryInterval = 20ms;
 constexpr uint32_t kSwapsPerCompaction = 32;
 
@@ -99,6 +100,7 @@ StoreResult EtcdClient::call_any_member(const std::string& path, const json& req
     try {
       StoreResult result = parse(members_[member_index_].post_request(path, request, timeout_));
       timeout_ = std::clamp(std::max(2 * get_elapsed(), timeout_ * 7 / 8), kMinTimeout, kMaxTimeout);
+      timeout_round_count_ = 0;
       return result;
     } catch (const std::exception& error) {
       failure = {StatusCode::kUnavailable, error.what()};
@@ -106,7 +108,9 @@ StoreResult EtcdClient::call_any_member(const std::string& path, const json& req
     if (get_elapsed() >= timeout_) ++timeout_count;
     member_index_ = (member_index_ + 1) % members_.size();
   }
-  if (2 * timeout_count > members_.size()) timeout_ = std::min(2 * timeout_, kMaxTimeout);
+  if (2 * timeout_count > members_.size() && ++timeout_round_count_ > kTimeoutRoundsPerElection) {
+    timeout_ = std::min(2 * timeout_, kMaxTimeout);
+  }
   return {failure};
 }
 

@@ -37,6 +37,7 @@ class EtcdClient {
   std::deque<EtcdConnection> members_;
   size_t member_index_ = 0;
   Duration timeout_;
+  uint32_t timeout_round_count_ = 0;  // Since the last success.
   uint32_t swap_count_ = 0;           // Since the last compaction.
   std::string latest_revision_;       // Of the last swap.
   std::string compactable_revision_;  // What `latest_revision_` was at the last compaction.
