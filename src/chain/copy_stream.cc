@@ -1,6 +1,8 @@
 #include "chain/copy_stream.h"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 #include "base/test_hooks.h"
 #include "chain/stream_messages.h"
@@ -8,8 +10,16 @@
 namespace chainps {
 namespace {
 
-size_t count_streams(const ClusterMap& map, ServerId joiner) {
-  return std::ranges::count_if(map.ranges, [&](const RangeConfig& range) { return range.has_joiner(joiner); });
+/// Counts the links over which `joiner` receives copies.
+size_t count_copy_links(const ClusterMap& map, ServerId joiner) {
+  const ServerInfo& destination = map.find_server(joiner)->info;
+  std::set<std::tuple<ServerId, uint32_t, uint32_t>> links;
+  for (const RangeConfig& range : map.ranges) {
+    if (!range.has_joiner(joiner) || range.members.empty()) continue;
+    const ServerInfo& source = map.find_server(range.members.back())->info;
+    links.insert({source.id, range.get_thread_index(source), range.get_thread_index(destination)});
+  }
+  return links.size();
 }
 
 }  // namespace
@@ -19,7 +29,8 @@ CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, c
       messages_{config.id, config.epoch},
       log_(log),
       link_(server.acquire_link(config, joiner, LinkDirection::kDownstream)),
-      window_(server.limits.copy_window_bytes / count_streams(server.map, joiner)) {}
+      rank_(config.members.size(), config.id),
+      max_window_bytes_(server.limits.copy_window_bytes / count_copy_links(server.map, joiner)) {}
 
 void CopyStream::advance_stream() {
   if (is_broken_ || !link_->is_open()) return;
@@ -29,10 +40,16 @@ void CopyStream::advance_stream() {
     announced_applied_index_ = log_.get_applied_index();
     link_->send_frame(messages_.build_message(FrameType::kStreamApply, announced_applied_index_));
   }
-  if (!is_ended_ && !log_.get_state().tables.is_shared()) send_rows();
+  if (window_ && !log_.get_state().tables.is_shared()) send_rows();
+}
+
+void CopyStream::handle_link_close() {
+  is_broken_ = is_started_;
+  window_ = nullptr;
 }
 
 void CopyStream::send_snapshot() {
+  window_ = std::make_unique<CopyWindow>(link_->get_copy_queue(), rank_, max_window_bytes_);
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
   compensated_bytes_ = log_.get_state().tables.get_created_bytes();
   for (Buffer& message : build_snapshot_messages(messages_, log_)) link_->send_frame(std::move(message));
@@ -47,17 +64,17 @@ void CopyStream::send_rows() {
   const uint64_t created_bytes = log_.get_state().tables.get_created_bytes();
   while (compensated_bytes_ < created_bytes) {
     record_probe("row_created_during_copy");
-    const size_t byte_count = send_chunk(std::min(window_.get_chunk_bytes(), created_bytes - compensated_bytes_),
-                                         window_.get_sent_chunk_number());
+    const size_t byte_count = send_chunk(std::min(window_->get_chunk_bytes(), created_bytes - compensated_bytes_),
+                                         window_->get_sent_chunk_number());
     compensated_bytes_ = byte_count == 0 ? created_bytes : compensated_bytes_ + byte_count;
   }
-  while (!window_.is_full()) {
-    if (send_chunk(window_.get_chunk_bytes(), window_.get_sent_chunk_number() + 1) == 0) {
-      is_ended_ = true;
+  while (!window_->is_full()) {
+    if (send_chunk(window_->get_chunk_bytes(), window_->get_sent_chunk_number() + 1) == 0) {
+      window_ = nullptr;
       link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
       return;
     }
-    window_.record_chunk(transport_.get_time());
+    window_->record_chunk(transport_.get_time());
   }
 }
 
@@ -71,8 +88,8 @@ size_t CopyStream::send_chunk(size_t byte_limit, uint64_t chunk_number) {
 void CopyStream::handle_echo(const Buffer& echo) {
   const auto& header = get_header<ChainHeader>(echo);
   echoed_index_ = std::clamp(header.index, echoed_index_, sent_index_);
-  if (const auto chunk_number = decode_value<uint64_t>(get_chain_body(echo).get_bytes())) {
-    window_.record_echo(*chunk_number, transport_.get_time());
+  if (const auto chunk_number = decode_value<uint64_t>(get_chain_body(echo).get_bytes()); chunk_number && window_) {
+    window_->record_echo(*chunk_number, transport_.get_time());
   }
   is_joiner_full_ = header.is_memory_full != 0;
 }

@@ -16,7 +16,7 @@ class CopyStream {
   /// opened.
   void advance_stream();
   void handle_echo(const Buffer& echo);
-  void handle_link_close() { is_broken_ = is_started_; }
+  void handle_link_close();
 
   [[nodiscard]] bool uses_link(const Link& link) const { return link_.get() == &link; }
   [[nodiscard]] bool is_broken() const { return is_broken_; }
@@ -35,10 +35,11 @@ class CopyStream {
   ChainMessageBuilder messages_;
   const RangeLog& log_;
   std::shared_ptr<Link> link_;
-  CopyWindow window_;
+  CopyQueue::Rank rank_;
+  size_t max_window_bytes_;
+  std::unique_ptr<CopyWindow> window_;  // While rows remain to be sent.
 
   bool is_started_ = false;
-  bool is_ended_ = false;
   bool is_broken_ = false;
   bool is_joiner_full_ = false;
 

@@ -8,23 +8,32 @@ namespace chainps {
 namespace {
 
 constexpr size_t kMaxChunkBytes = 32 * kKiB;
-constexpr size_t kInitialWindowDivisor = 32;
+constexpr size_t kMinWindowDivisor = 32;
 constexpr Duration kMaxQueueingDelay = 10ms;
 
 }  // namespace
 
-CopyWindow::CopyWindow(size_t max_bytes)
-    : max_bytes_(std::max<size_t>(max_bytes, 1)), window_bytes_(max_bytes / kInitialWindowDivisor + 1) {}
+CopyWindow::CopyWindow(CopyQueue& queue, CopyQueue::Rank rank, size_t max_bytes)
+    : queue_(queue),
+      position_(queue.ranks.insert(rank)),
+      max_bytes_(std::max<size_t>(max_bytes, 1)),
+      min_bytes_(max_bytes / kMinWindowDivisor + 1) {
+  if (queue.ranks.size() == 1) restart_from_minimum();
+}
 
-size_t CopyWindow::get_chunk_bytes() const { return std::min(window_bytes_, kMaxChunkBytes); }
+size_t CopyWindow::get_window_bytes() const {
+  return is_first() ? queue_.window_bytes : min_bytes_ / queue_.ranks.size() + 1;
+}
+
+size_t CopyWindow::get_chunk_bytes() const { return std::min(get_window_bytes(), kMaxChunkBytes); }
 
 bool CopyWindow::is_full() const {
-  return sent_chunk_number_ - echoed_chunk_number_ >= window_bytes_ / get_chunk_bytes();
+  return sent_chunk_number_ - echoed_chunk_number_ >= get_window_bytes() / get_chunk_bytes();
 }
 
 void CopyWindow::record_chunk(TimePoint now) {
   ++sent_chunk_number_;
-  if (!sample_ && is_full()) sample_ = Sample{sent_chunk_number_, now};
+  if (!sample_ && is_first() && is_full()) sample_ = Sample{sent_chunk_number_, now};
 }
 
 void CopyWindow::record_echo(uint64_t chunk_number, TimePoint now) {
@@ -32,8 +41,18 @@ void CopyWindow::record_echo(uint64_t chunk_number, TimePoint now) {
   if (!sample_ || chunk_number < sample_->chunk_number) return;
   const Duration round_trip = now - sample_->send_time;
   sample_.reset();
-  min_round_trip_ = std::min(min_round_trip_, round_trip);
-  if (round_trip - min_round_trip_ < kMaxQueueingDelay) window_bytes_ = std::min(2 * window_bytes_, max_bytes_);
+  queue_.min_round_trip = std::min(queue_.min_round_trip, round_trip);
+  if (round_trip - queue_.min_round_trip < kMaxQueueingDelay) {
+    queue_.window_bytes = std::min(2 * queue_.window_bytes, max_bytes_);
+    return;
+  }
+  queue_.window_bytes -= queue_.window_bytes / 8;
+  if (queue_.window_bytes <= min_bytes_) restart_from_minimum();  // The remaining delay has another cause.
+}
+
+void CopyWindow::restart_from_minimum() {
+  queue_.window_bytes = min_bytes_;
+  queue_.min_round_trip = Duration::max();
 }
 
 }  // namespace chainps

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "chain/copy_window.h"
 #include "wire/chain_messages.h"
 #include "wire/control_messages.h"
 #include "wire/transport.h"
@@ -22,6 +23,7 @@ class Link {
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] size_t get_queued_bytes() const { return transport_.get_queued_bytes(connection_); }
+  [[nodiscard]] CopyQueue& get_copy_queue() { return copy_queue_; }
   /// Drops `frame` unless the link is open.
   void send_frame(Buffer frame) {
     if (!is_open_) return;
@@ -41,6 +43,7 @@ class Link {
   std::optional<TimePoint> unanswered_ping_time_;
   Duration round_trip_{};
   uint64_t recent_bytes_ = 0;  // Sent and received. Decays exponentially.
+  CopyQueue copy_queue_;
 };
 
 class LinkObserver {

@@ -16,7 +16,8 @@ struct CopyOutcome {
 
 /// Copies 64 MiB over a link that sends `bytes_per_us`, and echoes each chunk `round_trip` after it has been sent.
 CopyOutcome simulate_copy(int64_t bytes_per_us, Duration round_trip) {
-  CopyWindow window(3 * kMiB);
+  CopyQueue queue;
+  CopyWindow window(queue, {}, 3 * kMiB);
   CopyOutcome outcome;
   std::deque<TimePoint> echo_times;
   TimePoint now;
@@ -50,6 +51,39 @@ TEST(CopyWindow, GrowsToItsMaximumOnALongRoundTrip) {
   const CopyOutcome outcome = simulate_copy(1250, 100ms);
   EXPECT_GT(outcome.duration, 2100ms);
   EXPECT_LT(outcome.duration, 2700ms);
+}
+
+/// Fills `window` and echoes it after `round_trip`, `round_count` times. Returns the bytes of the last round.
+size_t run_round_trips(CopyWindow& window, int round_count, Duration round_trip) {
+  size_t sent_bytes = 0;
+  for (int round = 0; round < round_count; ++round) {
+    for (sent_bytes = 0; !window.is_full(); window.record_chunk({})) sent_bytes += window.get_chunk_bytes();
+    window.record_echo(window.get_sent_chunk_number(), TimePoint(round_trip));
+  }
+  return sent_bytes;
+}
+
+TEST(CopyWindow, ShrinksOnlyForAPersistentDelayThatShrinkingRemoves) {
+  CopyQueue queue;
+  CopyWindow window(queue, {}, kMiB);
+  EXPECT_EQ(run_round_trips(window, 10, 1ms), kMiB);
+  run_round_trips(window, 4, 50ms);
+  EXPECT_EQ(run_round_trips(window, 2, 1ms), kMiB);
+  EXPECT_LE(run_round_trips(window, 20, 50ms), kMiB / 8);
+  EXPECT_EQ(run_round_trips(window, 20, 50ms), kMiB);
+}
+
+TEST(CopyWindow, FavoursTheRangeWithFewestMembersAndThenPassesToTheNext) {
+  CopyQueue queue;
+  CopyWindow second(queue, {2, RangeId{0}}, kMiB);
+  {
+    CopyWindow first(queue, {1, RangeId{1}}, kMiB);
+    EXPECT_EQ(run_round_trips(first, 10, 1ms), kMiB);
+    const size_t waiting_bytes = run_round_trips(second, 10, 1ms);
+    EXPECT_GT(waiting_bytes, 0U);
+    EXPECT_LE(waiting_bytes, kMiB / 32);
+  }
+  EXPECT_EQ(run_round_trips(second, 1, 1ms), kMiB);
 }
 
 }  // namespace
