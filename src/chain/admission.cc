@@ -51,6 +51,12 @@ void Admission::refuse_held_requests() {
   for (const Buffer& request : take_held_requests()) server_.clients.refuse_request(request, {ReplyCode::kRetry});
 }
 
+void Admission::refuse_retained_entries() {
+  for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index) {
+    server_.clients.refuse_request(log_.get_entry(index), {ReplyCode::kRetry});
+  }
+}
+
 void Admission::detect_stall(bool is_synced) {
   const TimePoint now = server_.transport.get_time();
   const bool is_idle = is_synced && log_.get_retained_bytes() == 0;
@@ -60,10 +66,7 @@ void Admission::detect_stall(bool is_synced) {
     is_stall_reported_ = false;
   } else if (now - progress_time_ >= kStallTimeout && !std::exchange(is_stall_reported_, true)) {
     refuse_held_requests();
-    // These entries stay in the log. Their repeats will be duplicates.
-    for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index) {
-      server_.clients.refuse_request(log_.get_entry(index), {ReplyCode::kRetry});
-    }
+    refuse_retained_entries();
   }
 }
 

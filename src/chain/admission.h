@@ -20,6 +20,8 @@ class Admission {
   void hold_request(Buffer request);
   std::vector<Buffer> take_held_requests();
   void refuse_held_requests();
+  /// The entries stay in the log, so their repeats will be duplicates.
+  void refuse_retained_entries();
 
   /// Once the range has made no progress for a second, answers RETRY to its pending requests and to new ones.
   void detect_stall(bool is_synced);

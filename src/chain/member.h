@@ -28,6 +28,8 @@ class Member final : public Role {
   void handle_request(Buffer request);
   /// Call it before the epoch ends.
   void refuse_held_requests();
+  /// Call it before the head leaves the chain. Its successor may have dropped these entries, which nobody will resend.
+  void refuse_retained_entries() { admission_.refuse_retained_entries(); }
 
   void handle_tick() override;
   void relay_commit(const CommitNotice& notice) override;

@@ -37,6 +37,12 @@ std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {
   return replica;
 }
 
+void Replica::leave_chain() {
+  if (head_ == nullptr) return;
+  head_->refuse_held_requests();
+  head_->refuse_retained_entries();
+}
+
 bool Replica::separate_rows() {
   RangeLog* log = get_log();
   return log != nullptr && log->get_state().tables.separate_rows(server_.limits.separation_step_bytes);
@@ -53,6 +59,7 @@ void Replica::start_epoch(const RangeConfig& config) {
   const Standby* standby = config.find_standby(server_.id);
   const bool keeps_log =
       config.has_member(server_.id) || (standby != nullptr && standby->eviction_epoch > config_.epoch);
+  if (!config.has_member(server_.id)) leave_chain();
   end_role(keeps_log);
   CHAINPS_CHECK(standby_ || !keeps_log);
   if (keeps_log) server_.attach_store(*standby_, config.arc);

@@ -24,6 +24,8 @@ class Replica {
   void adopt_config(const RangeConfig& config);
   /// Ends this replica's role, and returns the replica that is to adopt `part`, a range split off from this one.
   std::unique_ptr<Replica> split_off(const RangeConfig& part);
+  /// A head answers RETRY to all that it has not completed, so that the clients look for the new head at once.
+  void leave_chain();
   /// Takes one step of separating the rows after a split. Returns whether work remains.
   bool separate_rows();
   /// Returns the sessions whose fragments have waited since the previous call.

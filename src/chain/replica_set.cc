@@ -20,6 +20,9 @@ void ReplicaSet::adopt_map() {
     const auto& replica = replicas_[config.id] = obtain_replica(previous, config);
     replica->adopt_config(config);
   }
+  for (const auto& [id, replica] : previous) {
+    if (replica) replica->leave_chain();
+  }
   has_adopted_ranges_ = !server_.map.ranges.empty();
   separation_timer_.fire_within(0s);
 }
