@@ -10,7 +10,8 @@ namespace chainps {
 namespace {
 
 constexpr Backoff kRefusalBackoff{2ms, 200ms};
-constexpr Duration kMinTimeout = 300ms;
+/// A silent server is usually evicted by then. An earlier duplicate would only add to the backlog of its failover.
+constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMaxTimeout = 5s;
 /// A timeout causes no duplicate while the connection to the head has more than this queued.
 constexpr size_t kMaxQueuedBytes = 256 * kKiB;
