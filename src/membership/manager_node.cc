@@ -117,6 +117,7 @@ void ManagerNode::handle_message(ConnectionId connection, const OpenSessionReque
 
 void ManagerNode::handle_message(ConnectionId connection, TableRequest& request) {
   const auto answer = [this, connection](const TableResponse& response) {
+    channels_.broadcast_registry();
     transport_.send_frame(connection, encode_message(response));
   };
   if (const Status status = check_readiness(); status.is_ok()) {
@@ -233,7 +234,7 @@ void ManagerNode::reconfigure_cluster() {
 // Each response encodes the whole map, so a large batch is spread over many loop iterations.
 void ManagerNode::answer_opened_sessions() {
   constexpr int kAnswersPerIteration = 16;
-  channels_.broadcast_highest_owner();
+  channels_.broadcast_registry();
   OpenSessionResponse response{.map = get_map()};
   for (int count = 0; count < kAnswersPerIteration && !opened_sessions_.empty(); ++count) {
     const OpenedSession& session = opened_sessions_.front();

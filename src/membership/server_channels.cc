@@ -46,12 +46,11 @@ void ServerChannels::broadcast_map() {
   for (auto& [connection, channel] : channels_) send_map(connection, channel);
 }
 
-void ServerChannels::broadcast_highest_owner() {
-  const OwnerNumber highest_owner = registry_.get_highest_owner();
-  if (std::exchange(broadcast_owner_, highest_owner) == highest_owner) return;
-  const Buffer frame = encode_message(RegistryUpdate{highest_owner});
-  for (const auto& [connection, channel] : channels_) {
-    if (channel.is_first_thread && !channel.is_rejected) transport_.send_frame(connection, frame);
+void ServerChannels::broadcast_registry() {
+  for (const Buffer& frame : registry_.encode_updates(std::exchange(broadcast_version_, registry_.get_version()))) {
+    for (const auto& [connection, channel] : channels_) {
+      if (channel.is_first_thread && !channel.is_rejected) transport_.send_frame(connection, frame);
+    }
   }
 }
 

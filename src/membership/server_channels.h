@@ -22,8 +22,8 @@ class ServerChannels {
   void set_map(const ClusterMap& map);
   /// Sends the map to all servers now, instead of in answer to their next heartbeats.
   void broadcast_map();
-  /// Likewise for the highest owner number, if it has grown.
-  void broadcast_highest_owner();
+  /// Likewise for what the registry has gained since the previous call.
+  void broadcast_registry();
   /// Returns the map as a MapUpdate.
   [[nodiscard]] const Buffer& get_map_frame() const { return map_frame_; }
   void set_prefault_hints(std::map<ServerId, uint64_t> hints) { prefault_hints_ = std::move(hints); }
@@ -48,7 +48,7 @@ class ServerChannels {
   ClusterId cluster_id_{};
   MapVersion map_version_ = 0;
   Buffer map_frame_;
-  OwnerNumber broadcast_owner_ = 0;
+  RegistryVersion broadcast_version_;
   TimePoint next_request_time_;
   std::map<ServerId, uint64_t> prefault_hints_;
 };
