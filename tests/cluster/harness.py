@@ -9,6 +9,7 @@ import subprocess
 import time
 import tomllib
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 TIMEOUT_S = 60
@@ -120,6 +121,10 @@ def write_workload(path, **overrides):
     return path
 
 
+def count_rows(status):
+    return sum(server["rows"] for server in status["servers"])
+
+
 def list_servers(status, state):
     return sorted(server["name"] for server in status["servers"] if server["state"] == state)
 
@@ -179,3 +184,16 @@ class Cluster:
         assert set(report["violations"].values()) == {0}
         assert report["steps_completed"] > 0
         return report
+
+    @contextlib.contextmanager
+    def run_training(self, **overrides):
+        """Runs the body while the workers of `run_bench` train. Yields the status at its start."""
+
+        def is_training(status):  # Only training adds rows to the prefilled ones.
+            return count_rows(status) > 3 * TABLES[0]["rows"]
+
+        with ThreadPoolExecutor() as executor:
+            bench = executor.submit(self.run_bench, **overrides)
+            yield self.wait_for_status(lambda status: bench.done() or is_training(status))
+            assert not bench.done(), bench.result()
+            bench.result()

@@ -21,12 +21,6 @@ def train_briefly(cluster):
     return check_counts(cluster)
 
 
-def kill_nodes(cluster, names):
-    remaining_count = len(list_pids(cluster.data_directory)) - len(names)
-    cluster.control_nodes("kill", *names)
-    wait_until(lambda: len(list_pids(cluster.data_directory)) == remaining_count)
-
-
 def list_automatic_checkpoints(cluster):
     return sorted(path.parent for path in cluster.data_directory.glob("checkpoints/auto-*/manifest.chainps"))
 
@@ -74,7 +68,7 @@ def test_down_under_load_keeps_every_acknowledged_push(cluster):
 def test_down_restarts_the_nodes_that_the_checkpoint_needs(cluster, role, durability):
     cluster.start("--durability", durability, servers=4)
     steps = train_briefly(cluster)
-    kill_nodes(cluster, [f"{role}-{index}" for index in range(3)])
+    cluster.control_nodes("kill", *[f"{role}-{index}" for index in range(3)])
     cluster.stop()
     assert not list_pids(cluster.data_directory)
     assert list_automatic_checkpoints(cluster)
@@ -85,7 +79,7 @@ def test_down_restarts_the_nodes_that_the_checkpoint_needs(cluster, role, durabi
 def test_down_after_a_lost_range_stops_the_cluster_and_reports_the_loss(cluster):
     cluster.start(spares=1)
     cluster.control_nodes("pause", "server-0", "server-1", "server-2")
-    kill_nodes(cluster, ["server-0", "server-1", "server-2"])
+    cluster.control_nodes("kill", "server-0", "server-1", "server-2")
     assert "model is lost" in run_chainps("down", "--data-dir", cluster.data_directory).stderr
     assert not list_pids(cluster.data_directory)
     assert "model is lost" in run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
@@ -200,7 +194,7 @@ def test_failed_restore_keeps_the_files_of_a_crashed_cluster(cluster, tmp_path, 
     flip_bit(max(checkpoint.glob(pattern)))
     cluster.start("--durability", "disk")
     steps = train_briefly(cluster)
-    kill_nodes(cluster, [f"{role}-{index}" for role in ["manager", "etcd", "server"] for index in range(3)])
+    cluster.control_nodes("kill", *[f"{role}-{index}" for role in ["manager", "etcd", "server"] for index in range(3)])
     error = get_error("up", "--detach", "--data-dir", cluster.data_directory, "--restore", checkpoint)
     assert str(checkpoint) in error
     cluster.start()

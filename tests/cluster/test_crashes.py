@@ -6,10 +6,9 @@ import os
 import signal
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import TABLES, is_in_ring_order, list_servers
+from harness import is_in_ring_order, list_servers
 
 ROLES = ["head", "middle", "tail"]
 
@@ -19,18 +18,9 @@ with_and_without_spares = pytest.mark.parametrize("has_spares", [True, False], i
 @contextlib.contextmanager
 def run_load(cluster):
     """Runs the body while workers train. Yields the servers of one chain by role."""
-
-    def is_training(status):  # Only training adds rows to the prefilled ones.
-        return sum(server["rows"] for server in status["servers"]) > 3 * TABLES[0]["rows"]
-
-    with ThreadPoolExecutor() as executor:
-        bench = executor.submit(cluster.run_bench)
-        status = cluster.wait_for_status(lambda status: bench.done() or is_training(status))
+    with cluster.run_training() as status:
         servers = {server["id"]: server for server in status["servers"]}
         yield {role: servers[member] for role, member in zip(ROLES, status["ranges"][0]["members"], strict=True)}
-        has_ended_early = bench.done()
-        bench.result()
-        assert not has_ended_early
 
 
 def check_crashes(cluster, roles, has_spares, interval_s=0.0, thread_count=1):

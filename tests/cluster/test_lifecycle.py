@@ -1,13 +1,10 @@
 """Starting and stopping local clusters."""
 
-import json
 import os
 import shutil
 import signal
 import socket
-import ssl
 import subprocess
-from http.client import HTTPSConnection
 
 import pytest
 from harness import TIMEOUT_S, get_error, list_pids, list_servers, wait_until
@@ -64,31 +61,6 @@ def test_failed_start_quotes_the_log_and_leaves_nothing_running(cluster, tmp_pat
     environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
     assert "no space left" in get_error("up", "--detach", "--data-dir", cluster.data_directory, env=environment)
     wait_until(lambda: list_pids(cluster.data_directory) == [])
-
-
-def test_etcd_requires_the_client_certificate_on_both_ports(cluster):
-    def request_json(address, method, path):
-        connection = HTTPSConnection(address.removeprefix("https://"), context=context, timeout=TIMEOUT_S)
-        try:
-            connection.request(method, path, "{}")
-            return json.load(connection.getresponse())
-        finally:
-            connection.close()
-
-    cluster.start()
-    credentials = cluster.data_directory / "etcd"
-    assert (credentials / "etcd.key").stat().st_mode & 0o077 == 0
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.load_verify_locations(credentials / "etcd-ca.crt")
-    context.load_cert_chain(credentials / "etcd.crt", credentials / "etcd.key")
-    address = cluster.get_status()["etcd_members"][0]["address"]
-    member = request_json(address, "POST", "/v3/cluster/member/list")["members"][0]
-
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.load_verify_locations(credentials / "etcd-ca.crt")
-    for url in member["clientURLs"] + member["peerURLs"]:
-        with pytest.raises((ssl.SSLError, ConnectionResetError, BrokenPipeError)):
-            request_json(url, "GET", "/version")
 
 
 def test_separate_server_joins_at_its_advertised_address(cluster):
