@@ -17,8 +17,8 @@ Socket Connection::detach_socket() {
 }
 
 size_t Connection::receive_frames(size_t byte_budget) {
-  // Saves one of the six packets of a push and pull. That gains nothing over loopback, where TLS is off.
-  if (channel_.tls && !is_chain_link()) channel_.socket.delay_acknowledgement();
+  // Otherwise a backlog, which delays replies beyond the ACK timer, would add a packet to every request.
+  if (!is_chain_link()) channel_.socket.delay_acknowledgement();
   size_t byte_count = 0;
   while (is_open()) {
     const auto [size, has_more] = channel_.receive_bytes(reader_.prepare_read(), byte_count < byte_budget);
