@@ -33,18 +33,45 @@ budget for 2x is at or below the roofline while each request and reply is its ow
 
 ## Local tuning
 
-capacity.toml at 12,500 pairs a second per server, one thread each, server CPU per pair in three rounds. The machine was
-busy, and its drift was larger than any difference, so none was kept.
+Separate runs could not resolve any of these changes, because the machine's speed drifts by 30% between them. A temporary
+build therefore switched variants every 300 ms within one run of capacity.toml, with each server pinned to a core, and
+counted the last 200 ms of each period. The table gives saturated throughput relative to no change (11,000 to 16,700
+pairs/s per core): the median and range of six runs on an otherwise idle machine.
 
-| Change | us per pair |
+| Change, alone | Throughput | Kept |
+|---|---|---|
+| Clear `TCP_QUICKACK` before each read from a client | 1.09 (0.99-1.18) | Yes |
+| Prefetch headers, sessions and connections per batch | 0.97 (0.92-1.10); 3% less CPU below saturation | No |
+| Edge-triggered epoll, serving a step's pull before new pushes | 0.99 (0.96-1.12) | No |
+| Read only 96 KiB from clients per iteration, so that less data is in flight | 0.93 (0.81-0.98) | No |
+| Acknowledge upstream every 20 ms | 1.00 (0.88-1.15) | No |
+| Prefetch one index bucket instead of two | 1.01 (0.93-1.12) | No |
+| Prefetch the gradients | 0.96 (0.84-1.06) | No |
+| Poll every 500 us, after any event | 0.94 (0.85-1.12) | No |
+
+An acknowledgement is a packet of its own once a reply is more than 40 ms late, so the first change helps only during a
+backlog, and costs about 1 us per pair otherwise.
+
+The guess behind the third and fourth was that a backlog lowers throughput by pushing sockets and gradients out of the
+cache. They are cold at any load: 128 workers instead of 2,000 save only a fifth.
+
+Huge pages and no trimming for `malloc` saved 12% on 8-core machines whose memory was untouched, and nothing on a warm one.
+
+## What the time depends on
+
+Saturated server CPU per pair on 8-core machines, the median of six:
+
+| capacity.toml | us |
 |---|---|
-| None | 73, 76, 76 |
-| Clear `TCP_QUICKACK` before each read | 75, 78, 74 |
-| Fixed receive buffers | 70, 76, 72 |
-| Poll every 1 ms (larger link batches) | 74, 75, 68 |
-| Acknowledge upstream every 5 ms | 73, 64, 69 |
-| Prefetch index buckets when a fragment is staged | 77, 60, 76 |
-| Prefetch gradients before applying | 73, 57, 74 |
+| Unchanged | 80 |
+| 16,384 rows, which fit the cache | 77 |
+| 128 workers | 62 |
+| One replica | 46 |
+| Width 4 instead of 64 | 46 |
+
+Row accesses are not the cost, although the profile attributes 15% to them. More than half is the fixed cost of the
+messages, and the rest is moving 8 KiB between cores four times. Neither can be removed while each request and reply is
+its own TCP write of float32 values.
 
 ## Latency against CPU
 
