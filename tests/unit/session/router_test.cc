@@ -38,6 +38,162 @@ TEST_F(RouterTest, ResendsAfterLosingTheConnectionToTheHeadOrTheTail) {
   }
 }
 
+TEST_F(RouterTest, RetriesAWrongRouteThatArrivesOnAnotherConnectionToTheHead) {
+  map_ = make_test_map(4);
+  start_session({.coalesce = false});
+  answer_open_request(5);
+  auto requests = take_requests(Operation::kFence, 4);
+  ASSERT_EQ(requests[0].address, requests[1].address);
+  requests[0].connection = requests[1].connection;
+  send_reply(requests[0], ReplyCode::kWrongRoute, map_.version - 1);
+  transport_.advance_time(10ms);
+  EXPECT_EQ(take_request(Operation::kFence).header.request_id, requests[0].header.request_id);
+}
+
+TEST_F(RouterTest, BacksOffWhileARangeAnswersRetry) {
+  pull_rows({lower_id_});
+  for (int millisecond = 0; millisecond < 2000; ++millisecond) {
+    for (const auto& sent : transport_.take_frames(FrameType::kRequest)) {
+      send_reply({sent, get_header<RequestHeader>(sent.frame)}, ReplyCode::kRetry);
+    }
+    transport_.advance_time(1ms);
+  }
+  EXPECT_THAT(session_->get_counters().retry_count, testing::AllOf(testing::Gt(8U), testing::Lt(20U)));
+}
+
+TEST_F(RouterTest, RelaysRepliesThroughTheHeadUntilTheTailIsHeard) {
+  pull_rows({lower_id_});
+  EXPECT_EQ(take_request(kPull).header.flags, 0);
+  transport_.advance_time(800ms);
+  EXPECT_EQ(answer_requests(kPull, 1, 0.0F)[0].header.flags, kReplyThroughHead);
+  pull_rows({lower_id_});
+  EXPECT_EQ(answer_requests(kPull, 1, 0.0F)[0].header.flags, kReplyThroughHead);
+  send_message("s2", MapNotice{map_.version});
+  pull_rows({lower_id_});
+  EXPECT_EQ(take_request(kPull).header.flags, 0);
+}
+
+TEST_F(RouterTest, PollsForAMapButQueuesNoDuplicateBehindABacklog) {
+  pull_rows({lower_id_});
+  transport_.connections.at(take_request(kPull).connection).queued_bytes = kMiB;
+  transport_.advance_time(2s);
+  expect_no_request();
+  std::set<char> polled_roles;
+  for (const auto& sent : transport_.take_frames(FrameType::kMapRequest)) polled_roles.insert(sent.address[0]);
+  EXPECT_THAT(polled_roles, ElementsAre('m', 's'));
+}
+
+TEST_F(RouterTest, DividesAPullAfterASplit) {
+  pull_rows({find_id(1), find_id(0), find_id(1)});
+  const Request original = take_request(kPull);
+  EXPECT_EQ(count_rows(original.frame), 2U);
+  send_message("s0", MapUpdate{make_test_map(4)});
+  const auto halves = take_requests(kPull, 2);
+  send_reply(original, ReplyCode::kOk, uint64_t{0});
+  send_reply(halves[0], ReplyCode::kOk, 10.0F);
+  EXPECT_THAT(outcomes_, IsEmpty());
+  send_reply(halves[1], ReplyCode::kOk, 11.0F);
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk));
+  EXPECT_THAT(output_, ElementsAre(11, 10, 11));
+}
+
+TEST_F(RouterTest, CommitsOnTheHalfOfASplitThatThePendingPullMisses) {
+  push_rows({find_id(0), find_id(1)}, 1);
+  answer_requests(kStage, 1);
+  pull_rows({find_id(0)});
+  take_request(kPull);
+  map_ = make_test_map(4);
+  send_message("s0", MapUpdate{map_});
+  answer_requests(kPull, 1, 0.0F);
+  transport_.advance_time(100ms);
+  EXPECT_THAT(take_commit_notice().ranges, ElementsAre(map_.ranges[1].id));
+}
+
+TEST_F(RouterTest, CreatesAnUnknownTableAndRepeatsTheRequest) {
+  pull_rows({lower_id_});
+  send_reply(take_request(kPull), ReplyCode::kUnknownTable, table_.id);
+  const Request creation = answer_requests(kCreateTable, 1)[0];
+  EXPECT_EQ(decode_value<TableRecord>(get_body<RequestHeader>(creation.frame)), table_);
+  answer_requests(kPull, 1, 3.0F);
+  EXPECT_THAT(output_, ElementsAre(3));
+}
+
+TEST_F(RouterTest, RejectsAPullReplyWithAnOldIndexOrAWrongSize) {
+  pull_rows({lower_id_});
+  --log_index_;
+  answer_requests(kPull, 1, 3.0F);
+  ++log_index_;
+  transport_.advance_time(10ms);
+  const Request truncated = answer_requests(kPull, 1)[0];
+  EXPECT_FALSE(transport_.connections.contains(truncated.connection));
+  EXPECT_THAT(output_, ElementsAre(-1));
+  transport_.advance_time(10ms);
+  answer_requests(kPull, 1, 4.0F);
+  EXPECT_THAT(output_, ElementsAre(4));
+}
+
+TEST_F(RouterTest, WritesNoOutputAfterCancellation) {
+  session_->finish_call(pull_rows({lower_id_}), {StatusCode::kCancelled});
+  answer_requests(kPull, 1, 3.0F);
+  EXPECT_THAT(output_, ElementsAre(-1));
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kCancelled));
+}
+
+TEST_F(RouterTest, BoundsTheBytesThatALargePullRequests) {
+  table_.spec.dim = 1024;
+  std::vector<uint64_t> ids(10'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  pull_rows(ids);
+  for (const Request& request : take_requests(kPull, 16)) EXPECT_LE(count_rows(request.frame), 256U);
+}
+
+TEST_F(RouterTest, ReportsALostRangeAndStillReadsTheOthers) {
+  push_rows({lower_id_}, 1);
+  take_request(kStage);
+  RangeConfig& range = advance_epoch();
+  range.members.clear();
+  range.is_lost = true;
+  send_message("s1", MapUpdate{map_});
+  pull_rows({lower_id_});
+  transport_.advance_time(10ms);
+  pull_rows({upper_id_});
+  answer_requests(kPull, 1, 0.0F);
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kDataLoss, StatusCode::kDataLoss, StatusCode::kOk));
+}
+
+TEST_F(RouterTest, StopsWhenAServerBelongsToAnotherCluster) {
+  pull_rows({lower_id_});
+  send_message("s0", ConnectionError{{StatusCode::kWrongCluster, "restored"}});
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kWrongCluster));
+}
+
+TEST_F(RouterTest, UsesOneConnectionPerRangeOnlyWithoutCoalescing) {
+  map_ = make_test_map(8);
+  for (const bool coalesce : {true, false}) {
+    start_session({.coalesce = coalesce});
+    answer_open_request(6);
+    std::set<ConnectionId> connections;
+    for (const Request& request : take_requests(kFence, 8)) {
+      connections.insert(request.connection);
+      EXPECT_EQ(transport_.connections.at(request.connection).mode == SendMode::kBatched, coalesce);
+    }
+    EXPECT_EQ(connections.size(), coalesce ? 2U : 8U);
+    EXPECT_EQ(transport_.connections.size(), connections.size() + 2) << "the manager, and s2, which heads no range";
+  }
+}
+
+TEST_F(RouterTest, SharesAConnectionAfterAFailoverAndLaterOpensOnePerRange) {
+  open_session({.worker_name = "worker", .coalesce = false});
+  advance_epoch().members = {ServerId{2}, ServerId{3}};
+  send_message("s1", MapUpdate{map_});
+  for (const bool is_shared : {true, false}) {
+    pull_rows({lower_id_, upper_id_});
+    const auto requests = answer_requests(kPull, 2, 0.0F);
+    EXPECT_EQ(requests[0].connection == requests[1].connection, is_shared);
+    transport_.advance_time(2s);
+  }
+}
+
 TEST_F(RouterTest, RequestsTheNextMapWhenAnIdleConnectionCloses) {
   transport_.break_connection(transport_.find_connection("s0"));
   transport_.advance_time(1ms);
