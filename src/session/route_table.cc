@@ -10,8 +10,10 @@ namespace {
 
 constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kFirstHandshakeTimeout = 500ms;
-/// The connections that all clients need after a reconfiguration are opened over this time.
-constexpr Duration kConnectPeriod = 1500ms;
+/// The connections that all clients need after a reconfiguration are opened over this time. A larger cluster has more
+/// clients, but a server accepts only about 2,000 TLS connections a second.
+constexpr Duration kMinConnectPeriod = 1500ms;
+constexpr Duration kConnectPeriodPerServer = 100ms;
 
 }  // namespace
 
@@ -71,7 +73,9 @@ ConnectionId RouteTable::connect_route(Route& route) {
     route.head_connection = {};
   }
   if (route.head_connection == ConnectionId{}) route.head_connection = select_head_connection(route);
-  return route.head_connection;
+  // A handshake takes several round trips, and much longer with packet loss or while thousands of clients connect.
+  const ConnectionId oldest = route.members.front()->connections.front();
+  return !is_open(route.head_connection) && is_open(oldest) ? oldest : route.head_connection;
 }
 
 void RouteTable::mark_open(ConnectionId connection) {
@@ -105,7 +109,7 @@ void RouteTable::close_connections() {
 std::vector<ConnectionId> RouteTable::list_peer_connections() const {
   std::vector<ConnectionId> connections;
   for (const auto& [key, peer] : peers_) {
-    if (!peer.connections.empty() && connections_.at(peer.connections.front()).is_open) {
+    if (!peer.connections.empty() && is_open(peer.connections.front())) {
       connections.push_back(peer.connections.front());
     }
   }
@@ -128,7 +132,8 @@ ConnectionId RouteTable::open_connection(Peer& peer) {
 }
 
 TimePoint RouteTable::draw_connect_time() {
-  return transport_.get_time() + Duration(transport_.generate_random() % kConnectPeriod.count());
+  const Duration period = std::max(kMinConnectPeriod, kConnectPeriodPerServer * std::ssize(map_.servers));
+  return transport_.get_time() + Duration(transport_.generate_random() % period.count());
 }
 
 void RouteTable::release_head_connection(Route& route) {

@@ -89,6 +89,7 @@ class RouteTable {
     bool is_open = false;
   };
 
+  [[nodiscard]] bool is_open(ConnectionId connection) const { return connections_.at(connection).is_open; }
   ConnectionId open_connection(Peer& peer);
   TimePoint draw_connect_time();
   void release_head_connection(Route& route);

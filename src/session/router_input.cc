@@ -54,8 +54,8 @@ void Router::handle_close(ConnectionId connection, CloseReason /*reason*/) {
   requests_.for_each_request([&](PendingRequest& request) {
     if (!request.is_in_flight()) return;
     const RouteTable::Route& route = routes_.get_route(request.range_index);
-    const bool may_have_lost_reply = was_open && route.members.back() == peer;
-    if (route.head_connection == ConnectionId{} || may_have_lost_reply) schedule_retry(request);
+    const bool may_have_lost_frame = was_open && (route.members.front() == peer || route.members.back() == peer);
+    if (route.head_connection == ConnectionId{} || may_have_lost_frame) schedule_retry(request);
   });
 }
 

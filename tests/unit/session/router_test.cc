@@ -186,7 +186,9 @@ TEST_F(RouterTest, SharesAConnectionAfterAFailoverAndLaterOpensOnePerRange) {
   open_session({.worker_name = "worker", .coalesce = false});
   advance_epoch().members = {ServerId{2}, ServerId{3}};
   send_message("s1", MapUpdate{map_});
-  for (const bool is_shared : {true, false}) {
+  for (const bool is_shared : {true, true, false}) {
+    // The second pull has started a handshake, without waiting for it.
+    if (!is_shared) transport_.deliver_frame(transport_.connections.rbegin()->first, encode_message(MapNotice{}));
     pull_rows({lower_id_, upper_id_});
     const auto requests = answer_requests(kPull, 2, 0.0F);
     EXPECT_EQ(requests[0].connection == requests[1].connection, is_shared);
