@@ -45,6 +45,12 @@ pinned a whole receive block. One run of `benchmarks/scenarios.py checkpoint` at
 2.1 GB/s, then saved 9.2 GB under load in 4.2 s and restored it on 5 servers in 6.9 s. Push p99 per period had a median of
 4.2 ms and a maximum of 8.9 ms during the checkpoint. The machine changed too, so neither change's own gain is known.
 
+The scenarios `checkpoint_server_crash` and `checkpoint_worker_crashes` inject faults 3 to 5 s into a checkpoint of the
+standard workload: a head is killed, or ten workers are killed and ten others restarted. They then restore it on 5 servers
+instead of 8, and compare all 16 million rows, Adagrad's accumulators included, with each worker's pushes up to its recorded
+step. Two runs of each were exact. They had only 20 cores of a busy machine, which was saturated before the checkpoint began
+and completed 72 to 85% of the due steps, so they say nothing about latency.
+
 ## What went wrong
 
 - All of a thread's ranges were scanned together, so every file received pushes for the whole duration. At 0.64 GB/s of
