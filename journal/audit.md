@@ -4,7 +4,7 @@
 
 Checkpoints, disk durability, splits, `push_pull` and pushes of several fragments each had tests, but had rarely run
 together, and those tests shared the code's assumptions. This audit's recorder, checker and first 15 scenarios were written
-from the requirements and the manual, before reading any code. Five scenarios were added later. They use only the Python
+from the requirements and the manual, before reading any code. Nine scenarios were added later. They use only the Python
 package, the command line and signals to the nodes, and are kept outside the repository.
 
 ## Method
@@ -28,9 +28,14 @@ step. Each worker owns a count and a checksum in every row, so a row shows which
 | Unclean stop, lost range | `status`, `verify` and pulls report a lost range. `up` refuses, and names the latest periodic checkpoint. |
 | Disk durability | SIGKILL of all nodes, also after a split and during a repair, loses nothing, and workers carry on. |
 | Growth, drain, rolling restart | The above hold with checkpoints running. A drained server holds nothing. A rolling restart keeps three members. |
+| Isolation | They also hold while the bench drops all packets of one or two members. |
+| Any two crashes | Nothing is lost if a member is paused and evicted, and the other two crash during the copy. |
+| Control plane | Training continues without managers and etcd, and two crashes are repaired after they return. |
+| `chainps.torch`, bfloat16, TLS, `import` | Pushes through faults sum exactly, and an imported export equals the table. |
+| Credentials | A wrong secret is refused, and secrets and checkpoints are private files. |
 
-Not covered: real power loss (SIGKILL keeps the page cache), network partitions, full load, `import`, `chainps.torch`,
-bfloat16 and merged pushes. The checker was not tested with seeded bugs.
+Not covered: real power loss (SIGKILL keeps the page cache), partial partitions, full load, `atomicity = "range"` and merged
+pushes. The checker reports each of the seeded bugs `lose_update`, `double_update`, `stale_pull` and `backward_pull`.
 
 ## Findings
 
@@ -67,12 +72,12 @@ neither was built. Workload: 40 workers, 16 ranges, 21 MB copied, TLS, the head 
 
 These are single runs on an overloaded machine. They show the cause and a gain, but not that 750 ms holds on a slow link.
 
-### Open: a client may not notice a restore
+### A client did not notice a restore
 
 In a run on `a1036bf`, one worker's push was still pending 45 s after `chainps restore`, instead of failing with
 `kWrongCluster`. It got no wrong answer. The likely cause, from the logs and the code: its last map listed only a server
-whose address the new cluster did not reuse, and managers answer a `MapRequest` only if their version is higher, while a
-restored cluster starts again at 1. A cluster id in `MapRequest` would fix that. It is not fixed.
+whose address the new cluster did not reuse, and managers answered a `MapRequest` only if their version was higher, while a
+restored cluster starts again at 1. `MapRequest` now carries the cluster id.
 
 ## Repeat
 
