@@ -22,6 +22,9 @@ size_t count_copy_links(const ClusterMap& map, ServerId joiner) {
   return links.size();
 }
 
+/// This much is sent outside the window, so that a scan gains at least as fast as pushes create rows.
+uint64_t get_creation_credit(const RangeLog& log) { return 2 * log.get_state().tables.get_created_bytes(); }
+
 }  // namespace
 
 CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, const RangeLog& log, ServerId joiner)
@@ -51,7 +54,7 @@ void CopyStream::handle_link_close() {
 void CopyStream::send_snapshot() {
   window_ = std::make_unique<CopyWindow>(link_->get_copy_queue(), rank_, max_window_bytes_);
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
-  compensated_bytes_ = log_.get_state().tables.get_created_bytes();
+  compensated_bytes_ = get_creation_credit(log_);
   for (Buffer& message : build_snapshot_messages(messages_, log_)) link_->send_frame(std::move(message));
 }
 
@@ -60,13 +63,12 @@ void CopyStream::send_entries() {
 }
 
 void CopyStream::send_rows() {
-  // As many bytes as pushes create are sent outside the window, so the scan ends at any rate of row creation.
-  const uint64_t created_bytes = log_.get_state().tables.get_created_bytes();
-  while (compensated_bytes_ < created_bytes) {
+  const uint64_t credit_bytes = get_creation_credit(log_);
+  while (compensated_bytes_ < credit_bytes) {
     record_probe("row_created_during_copy");
-    const size_t byte_count = send_chunk(std::min(window_->get_chunk_bytes(), created_bytes - compensated_bytes_),
+    const size_t byte_count = send_chunk(std::min(window_->get_chunk_bytes(), credit_bytes - compensated_bytes_),
                                          window_->get_sent_chunk_number());
-    compensated_bytes_ = byte_count == 0 ? created_bytes : compensated_bytes_ + byte_count;
+    compensated_bytes_ = byte_count == 0 ? credit_bytes : compensated_bytes_ + byte_count;
   }
   while (!window_->is_full()) {
     if (send_chunk(window_->get_chunk_bytes(), window_->get_sent_chunk_number() + 1) == 0) {

@@ -48,7 +48,7 @@ class CopyStream {
   LogIndex announced_applied_index_ = 0;
 
   RowScan scan_;
-  uint64_t compensated_bytes_ = 0;  // Follows TableSet::get_created_bytes().
+  uint64_t compensated_bytes_ = 0;  // The used part of the credit for created rows.
 };
 
 }  // namespace chainps
