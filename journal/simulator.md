@@ -62,6 +62,8 @@ unreached lines handle invalid input.
 | A rebuild reported its source crashed, so the range was declared lost. The last batch then arrived and completed it. | 2 in 1,200,000 | Make the report final, like a joiner's. |
 | A small push's commit notice replaced the request that a large push needs, which delayed `sync()` by 500 ms. | 1 in 1,200,000 | Keep the request due. |
 | A repair and a move, at one row per round trip and per disk sync, advanced but took over 60 s together. | 1 in 1,200,000 | A snapshot step adds twice the created bytes. This shortens the tail without bounding it. |
+| Three successive copies of 11,000 rows, at one row per round trip, likewise took over 60 s. | 1 in 1,800,000 | The same doubling for copies. |
+| After a refusing partition, a tail and then a head each sent a reply on a connection that the client had replaced. Two timeouts took 2.05 s. | 1 in 1,800,000 | A broken connection closes the client's others, so it resends at once. |
 
 A rollback while the newest map was known only to unreachable nodes forked the map in 3 of 20,000 seeds. That is not
 fixed: the fault now waits until the map has spread, and the documentation states the assumption.

@@ -24,6 +24,16 @@ void ClientRegistry::remove_connection(ConnectionId connection) {
   connections_.erase(found);
 }
 
+void ClientRegistry::disconnect_client(ConnectionId connection) {
+  const std::optional<ClientId> client = find_client(connection);
+  if (!client) return;
+  for (const ConnectionId other : clients_.at(*client).connections) {
+    if (other != connection) transport_.close_connection(other);
+    connections_.erase(other);
+  }
+  clients_.erase(*client);
+}
+
 std::optional<ClientId> ClientRegistry::find_client(ConnectionId connection) const {
   const auto found = connections_.find(connection);
   return found == connections_.end() ? std::nullopt : std::optional(found->second);

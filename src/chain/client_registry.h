@@ -23,6 +23,8 @@ class ClientRegistry {
 
   void add_connection(ConnectionId connection, const ClientHello& hello);
   void remove_connection(ConnectionId connection);
+  /// Removes `connection` and closes its client's others, which makes the client repeat its pending requests.
+  void disconnect_client(ConnectionId connection);
   [[nodiscard]] std::optional<ClientId> find_client(ConnectionId connection) const;
   /// Notes that the connection's client is alive. Returns false if `connection` is not a client's.
   bool record_activity(ConnectionId connection);

@@ -50,6 +50,8 @@ void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
 void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
   if (links_.has_connection(connection)) links_.handle_close(connection, reason);
   map_subscribers_.erase(connection);
+  // The client may have replaced this connection long ago, and then does not know that replies were lost on it.
+  if (reason == CloseReason::kBroken) clients_.disconnect_client(connection);
   clients_.remove_connection(connection);
 }
 

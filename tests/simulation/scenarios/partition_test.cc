@@ -136,5 +136,21 @@ TEST(Partition, AWorkerReplacesAHalfOpenHandshakeWithTheHead) {
   });
 }
 
+TEST(Partition, AReplyOnAHalfOpenConnectionCostsNoTimeout) {
+  run_scenario({.cluster = {.range_count = 1, .replica_count = 1}}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("reader");
+    TrackedRow* row = scenario.create_row();
+    // The refusal resets only the worker's end of the connection.
+    const RuleId rule = scenario.network.add_rule({.sources = {&worker.get_host()}, .effect = RuleEffect::kRefuse});
+    worker.pull({row});
+    scenario.scheduler.run_for(1ms);
+    scenario.network.remove_rule(rule);
+    for (int count = 0; count < 3; ++count) {
+      worker.pull({row});
+      scenario.expect_progress(200ms);
+    }
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
