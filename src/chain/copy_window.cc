@@ -8,7 +8,7 @@ namespace chainps {
 namespace {
 
 constexpr size_t kMaxChunkBytes = 32 * kKiB;
-constexpr size_t kMinWindowDivisor = 32;
+constexpr size_t kInitialWindowDivisor = 32;
 constexpr Duration kMaxQueueingDelay = 10ms;
 
 }  // namespace
@@ -17,12 +17,14 @@ CopyWindow::CopyWindow(CopyQueue& queue, CopyQueue::Rank rank, size_t max_bytes)
     : queue_(queue),
       position_(queue.ranks.insert(rank)),
       max_bytes_(std::max<size_t>(max_bytes, 1)),
-      min_bytes_(max_bytes / kMinWindowDivisor + 1) {
-  if (queue.ranks.size() == 1) restart_from_minimum();
+      initial_bytes_(max_bytes / kInitialWindowDivisor + 1) {
+  if (queue.ranks.size() > 1) return;
+  queue.window_bytes = initial_bytes_;
+  queue.min_round_trip = Duration::max();
 }
 
 size_t CopyWindow::get_window_bytes() const {
-  return is_first() ? queue_.window_bytes : min_bytes_ / queue_.ranks.size() + 1;
+  return is_first() ? queue_.window_bytes : initial_bytes_ / queue_.ranks.size() + 1;
 }
 
 size_t CopyWindow::get_chunk_bytes() const { return std::min(get_window_bytes(), kMaxChunkBytes); }
@@ -44,15 +46,7 @@ void CopyWindow::record_echo(uint64_t chunk_number, TimePoint now) {
   queue_.min_round_trip = std::min(queue_.min_round_trip, round_trip);
   if (round_trip - queue_.min_round_trip < kMaxQueueingDelay) {
     queue_.window_bytes = std::min(2 * queue_.window_bytes, max_bytes_);
-    return;
   }
-  queue_.window_bytes -= queue_.window_bytes / 8;
-  if (queue_.window_bytes <= min_bytes_) restart_from_minimum();  // The remaining delay has another cause.
-}
-
-void CopyWindow::restart_from_minimum() {
-  queue_.window_bytes = min_bytes_;
-  queue_.min_round_trip = Duration::max();
 }
 
 }  // namespace chainps

@@ -22,10 +22,8 @@ struct CopyQueue {
   Duration min_round_trip{};
 };
 
-/// Limits the row bytes that a copy has in flight, because log entries queue behind them.
-///
-/// The window doubles after a round trip without queueing delay, and otherwise shrinks by only an eighth: the erratic
-/// delays of busy servers must not starve a repair.
+/// Limits the row bytes that a copy has in flight. Log entries queue behind them, so the window starts small and
+/// doubles only after a round trip without queueing delay. It never shrinks: other load must not starve a repair.
 class CopyWindow {
  public:
   /// Adds the copy to `queue`, which must outlive it.
@@ -49,12 +47,11 @@ class CopyWindow {
 
   [[nodiscard]] bool is_first() const { return position_ == queue_.ranks.begin(); }
   [[nodiscard]] size_t get_window_bytes() const;
-  void restart_from_minimum();
 
   CopyQueue& queue_;
   std::multiset<CopyQueue::Rank>::iterator position_;
   size_t max_bytes_;
-  size_t min_bytes_;
+  size_t initial_bytes_;
   uint64_t sent_chunk_number_ = 0;
   uint64_t echoed_chunk_number_ = 0;
   std::optional<Sample> sample_;  // The chunk whose round trip is being timed.

@@ -63,16 +63,6 @@ size_t run_round_trips(CopyWindow& window, int round_count, Duration round_trip)
   return sent_bytes;
 }
 
-TEST(CopyWindow, ShrinksOnlyForAPersistentDelayThatShrinkingRemoves) {
-  CopyQueue queue;
-  CopyWindow window(queue, {}, kMiB);
-  EXPECT_EQ(run_round_trips(window, 10, 1ms), kMiB);
-  run_round_trips(window, 4, 50ms);
-  EXPECT_EQ(run_round_trips(window, 2, 1ms), kMiB);
-  EXPECT_LE(run_round_trips(window, 20, 50ms), kMiB / 8);
-  EXPECT_EQ(run_round_trips(window, 20, 50ms), kMiB);
-}
-
 TEST(CopyWindow, FavoursTheRangeWithFewestMembersAndThenPassesToTheNext) {
   CopyQueue queue;
   CopyWindow second(queue, {2, RangeId{0}}, kMiB);
