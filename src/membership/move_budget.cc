@@ -55,6 +55,7 @@ bool MoveBudget::can_add_joiner(const RangeConfig& range, ServerId joiner) const
 
 void MoveBudget::update_usage(const RangeConfig& range, int sign) {
   for (const ServerId server : range.list_participants()) usages_[server].share += sign * range.arc.get_share();
+  if (range.members.size() == 1 && !range.joiners.empty()) usages_[range.members.front()].sole_member_count += sign;
   for (const ServerId joiner : range.joiners) {
     usages_[joiner].received_copy_count += sign;
     usages_[range.members.back()].sent_copy_count += sign;

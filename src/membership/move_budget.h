@@ -24,6 +24,8 @@ class MoveBudget {
   /// Returns the share of the ring of which `server` is a member or a joiner.
   [[nodiscard]] double get_share(ServerId server) const { return usages_.at(server).share; }
   [[nodiscard]] bool has_memory_for(ServerId server, double added_share) const;
+  /// Whether `server` is the head, the tail and the copy source of some range.
+  [[nodiscard]] bool is_sole_member(ServerId server) const { return usages_.at(server).sole_member_count > 0; }
   /// `range` must not be counted in the budget.
   [[nodiscard]] bool can_add_joiner(const RangeConfig& range, ServerId joiner) const;
 
@@ -32,6 +34,7 @@ class MoveBudget {
     double share = 0;
     int sent_copy_count = 0;
     int received_copy_count = 0;
+    int sole_member_count = 0;
   };
 
   void update_usage(const RangeConfig& range, int sign);

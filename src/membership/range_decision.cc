@@ -89,7 +89,12 @@ class RangePlanner {
     while (members.size() > map_.replica_count) {
       members.erase(std::ranges::max_element(members, {}, get_removal_priority));
     }
-    if (std::ranges::is_permutation(members, target_)) members = target_;
+    if (!std::ranges::is_permutation(members, target_)) return;
+    members = target_;
+    if (members.size() < 3) return;
+    // The sole member of another range is the cluster's bottleneck, so here it gets the cheapest position.
+    const auto busiest = std::ranges::find_if(members, std::bind_front(&MoveBudget::is_sole_member, &budget_));
+    if (busiest != members.end()) std::swap(*busiest, members[1]);
   }
 
   /// A range that lacks members gets only the joiners that replace them, so that a move does not slow its repair.
@@ -118,7 +123,8 @@ class RangePlanner {
 
   [[nodiscard]] std::string describe_convergence(const RangeConfig& next) const {
     if (!current_.joiners.empty()) return fmt::format("{} caught up", map_.format_names(current_.joiners));
-    return next.joiners.empty() && next.members == current_.members ? "" : "restoring ring order";
+    if (next.joiners.empty() && next.members == current_.members) return {};
+    return next.joiners.empty() && next.members != target_ ? "relieving a sole member" : "restoring ring order";
   }
 
   void record_standbys(RangeConfig& next) const {

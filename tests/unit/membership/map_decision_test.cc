@@ -68,6 +68,23 @@ TEST(Bootstrap, WaitsForEnoughServersAtDistinctAddresses) {
   EXPECT_FALSE(decide_map({}, {.candidates = servers}, settings));
 }
 
+TEST(SoleMember, IsTheMiddleOfItsHealthyChainsUntilTheRepairEnds) {
+  ClusterMap map = create_initial_map(make_servers(6, 2), 6, 3);
+  const auto settle_map = [&](const Observations& observations) {
+    while (auto decision = decide_map(map, observations, {})) map = decision->map;
+  };
+  settle_map({.failures = {{ServerId{1}, ServerState::kCrashed}, {ServerId{2}, ServerState::kCrashed}}});
+  ASSERT_EQ(map.ranges[0].members, make_ids({3}));
+  EXPECT_EQ(map.ranges[2].members, make_ids({4, 3, 5}));
+
+  Observations observations;
+  for (const ServerId joiner : map.ranges[0].joiners) {
+    observations.reports.insert({RangeId{0}, map.ranges[0].epoch, joiner, ReplicaPhase::kCaughtUp});
+  }
+  settle_map(observations);
+  EXPECT_EQ(map.ranges[2].members, make_ids({3, 4, 5}));
+}
+
 TEST_F(MapDecisionTest, LogsEachChangeWithItsReason) {
   start_cluster(3, 1);
   const auto decision = decide_map(get_map(), {.failures = {{ServerId{2}, ServerState::kEvicted, "silent"}}}, {});
