@@ -32,3 +32,10 @@ eviction and at most 3 retries for 256 fragments.
 A tail now checks for congestion before it reads rows, and a thread's reply backlog has a total limit. 100 clients that
 request 200 GiB and read nothing grow a server by 400 MiB; the limit per connection alone allows 3.2 GiB. Testing this also
 showed that a congested link dropped relayed replies, even refusals. It now relays `RETRY` in place of the rows.
+
+## Narrow rows
+
+On a busy machine, the largest push with dim 1 still evicted servers in two of about ten runs. Two things in the code could
+each occupy an event loop for a failure timeout, and both were changed together. A member that had fallen behind its tail
+applied everything acknowledged in one iteration; it now applies about 1 MiB per range and iteration. And 1 MiB held 87,000
+rows, each a cache miss; a request now has at most 16,384.

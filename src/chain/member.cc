@@ -14,7 +14,7 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
       map_version_(server.map.version),
       log_(std::move(log)),
       admission_(server, *log_),
-      acknowledge_timer_(server.transport, [this] { send_acknowledgement(); }),
+      acknowledge_timer_(server.transport, [this] { apply_and_acknowledge(); }),
       merger_(server.transport, server.limits.merge_delay, [this](Buffer entry) { append_request(std::move(entry)); }) {
   if (ReplicaStore* store = log_->get_store()) store->set_observer([this] { propagate_entries(); });
   const auto position = std::ranges::find(config.members, server.id);
@@ -120,8 +120,8 @@ void Member::handle_successor_frame(Buffer frame) {
       break;
     case FrameType::kAcknowledge:
       is_downstream_full_ = header.is_memory_full != 0;
-      apply_entries(header.index);
-      send_acknowledgement();
+      acknowledged_index_ = std::min(header.index, log_->get_last_index());
+      acknowledge_timer_.fire_within(0s);
       break;
     case FrameType::kRelayedReply:
       send_reply(get_chain_body(frame), true);
@@ -203,6 +203,15 @@ void Member::commit_entries() {
     if (!is_head()) acknowledge_timer_.fire_within(period - server_.transport.get_time().time_since_epoch() % period);
   }
   for (CopyStream& stream : streams_) stream.advance_stream();
+}
+
+void Member::apply_and_acknowledge() {
+  const TableSet& tables = log_->get_state().tables;
+  const uint64_t end_bytes = tables.get_applied_bytes() + server_.limits.apply_step_bytes;
+  const auto has_backlog = [this] { return log_->get_applied_index() < acknowledged_index_; };
+  while (has_backlog() && tables.get_applied_bytes() < end_bytes) apply_entries(log_->get_applied_index() + 1);
+  if (has_backlog()) acknowledge_timer_.fire_within(0s);
+  send_acknowledgement();
 }
 
 void Member::apply_entries(LogIndex index) {

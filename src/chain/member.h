@@ -61,6 +61,8 @@ class Member final : public Role {
   [[nodiscard]] LogIndex get_durable_index() const;
   void announce_durable_index();
   void commit_entries();
+  /// Takes one step of applying what the successor has acknowledged, and acknowledges the applied index upstream.
+  void apply_and_acknowledge();
   void apply_entries(LogIndex index);
   void send_reply(const Buffer& reply, bool is_relayed);
   void send_acknowledgement();
@@ -80,6 +82,7 @@ class Member final : public Role {
   bool is_synced_ = false;
   std::optional<LogIndex> successor_index_;  // The successor's last entry, once it has offered on this connection.
   bool is_downstream_full_ = false;
+  LogIndex acknowledged_index_ = 0;  // By the successor.
   LogIndex upstream_durable_index_ = 0;
   LogIndex announced_durable_index_ = 0;
 };

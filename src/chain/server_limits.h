@@ -20,6 +20,9 @@ struct ServerLimits {
   size_t client_queue_bytes = 32 * kMiB;
   /// Per joiner, shared by its streams: row bytes in flight. Log entries wait behind at most this much.
   size_t copy_window_bytes = 3 * kMiB;
+  /// Per range: the fragments that one loop iteration applies upstream of the tail, so that a backlog delays no
+  /// heartbeat.
+  size_t apply_step_bytes = kMiB;
   /// The rows that one loop iteration examines to separate the halves of a split range.
   size_t separation_step_bytes = 256 * kKiB;
   /// The row bytes that a snapshot appends to its file between two syncs.

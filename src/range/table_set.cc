@@ -151,6 +151,7 @@ bool TableSet::would_create_rows(const Buffer& fragment) const {
 void TableSet::apply_fragment(const Buffer& fragment) {
   if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
   if (separation_) separation_->get_copy().apply_fragment(fragment);
+  applied_bytes_ += fragment.size();
   prefetch_short_sections(fragment, false);
   for_each_section(fragment, [&](const Section& section) {
     RowTable* table = find_table(section.header.table);

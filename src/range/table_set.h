@@ -53,6 +53,8 @@ class TableSet {
   [[nodiscard]] const boost::container::flat_set<TableId>& get_dropped_tables() const { return dropped_tables_; }
   /// The record bytes of all rows that fragments have ever created.
   [[nodiscard]] uint64_t get_created_bytes() const { return created_bytes_; }
+  /// The total size of the fragments applied so far.
+  [[nodiscard]] uint64_t get_applied_bytes() const { return applied_bytes_; }
   [[nodiscard]] uint64_t get_row_count() const { return get_own_rows().row_count_; }
   /// Values plus optimizer state.
   [[nodiscard]] uint64_t get_state_bytes() const {
@@ -77,6 +79,7 @@ class TableSet {
   uint64_t row_count_ = 0;
   uint64_t record_bytes_ = 0;
   uint64_t created_bytes_ = 0;
+  uint64_t applied_bytes_ = 0;
 };
 
 }  // namespace chainps

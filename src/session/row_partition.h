@@ -54,8 +54,10 @@ class RowPartition {
   }
 
   /// Returns the shortest prefix of `rows` that has at least `byte_count` bytes of ids and values, or all of them.
+  /// It has at most kTargetRequestRowCount rows.
   [[nodiscard]] std::span<const Row> get_row_prefix(std::span<const Row> rows, size_t byte_count) const {
     size_t row_count = 0;
+    rows = rows.first(std::min(rows.size(), kTargetRequestRowCount));
     for (size_t size = 0; row_count < rows.size() && size < byte_count;) size += get_row_bytes(rows[row_count++]);
     return rows.first(row_count);
   }
