@@ -9,6 +9,9 @@ namespace {
 // starve the tails of the ranges that it heads, and the ring would alternate between idle and overloaded servers.
 constexpr size_t kConnectionBudgetBytes = 256 * kKiB;
 constexpr size_t kAllClientsBudgetBytes = 1 * kMiB;
+/// A close that outlasted a partition would make Linux cache a round trip of seconds for the peer's machine, and derive
+/// the first retransmission timeout of new connections from it.
+constexpr Duration kCloseTimeout = 500ms;
 
 std::mt19937_64 create_random_engine() {
   const Secret entropy = generate_secret();
@@ -121,7 +124,7 @@ ConnectionId EventLoop::open_connection(const Endpoint& endpoint, ConnectionHand
 void EventLoop::close_connection(ConnectionId id) {
   if (Connection* connection = find_connection(id)) {
     connection->flush_frames();
-    remove_connection(id).close_orderly();
+    remove_connection(id).close_orderly(kCloseTimeout);
   }
 }
 

@@ -21,6 +21,9 @@ constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kUserTimeoutMilliseconds = 60'000;
 
+constexpr int kTcpRtoMinUsOption = 45;                         // TCP_RTO_MIN_US. Kernels before 6.15 refuse it.
+constexpr int kMinRetransmissionTimeoutMicroseconds = 40'000;  // A peer may delay its ACK for this long.
+
 }  // namespace
 
 template <class Value>
@@ -38,7 +41,8 @@ Socket Socket::create_for(const SocketAddress& address) {
   result.set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   result.set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   result.set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
-  // With few packets in flight only a timeout recovers a loss. Doubling it would make three losses cost 1.4 s.
+  // With few packets in flight only a timeout recovers a loss. By default, that starts at 200 ms and doubles.
+  result.set_option(IPPROTO_TCP, kTcpRtoMinUsOption, kMinRetransmissionTimeoutMicroseconds);
   result.set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // The pacing timers of BBR cost CPU time. Linux permits Reno to every user.
   if (!result.set_option(IPPROTO_TCP, TCP_CONGESTION, "cubic")) result.set_option(IPPROTO_TCP, TCP_CONGESTION, "reno");
@@ -82,7 +86,10 @@ Socket Socket::accept_connection() const {
       [this] { return accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); }));
 }
 
-void Socket::close_orderly() { release_close_on_fork_descriptor(std::exchange(descriptor_, -1)); }
+void Socket::close_orderly(Duration delivery_timeout) {
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(delivery_timeout / 1ms));
+  release_close_on_fork_descriptor(std::exchange(descriptor_, -1));
+}
 
 void Socket::close_early_on_exit(int rank) {
   const int lowest_descriptor = get_descriptor_table_size() - rank;

@@ -53,7 +53,8 @@ class Socket {
 
   /// On failure, returns a closed socket and sets errno.
   [[nodiscard]] Socket accept_connection() const;
-  void close_orderly();
+  /// The kernel abandons the remaining output and the FIN if the peer acknowledges nothing for `delivery_timeout`.
+  void close_orderly(Duration delivery_timeout = 60s);
   /// Linux closes the sockets of a dying process from the highest descriptor down, which takes about 20 us each.
   /// Moves this socket into the highest `rank` descriptors, if one is free.
   void close_early_on_exit(int rank);
