@@ -96,4 +96,9 @@ void ClientRegistry::refuse_request(const Buffer& request, const Outcome& outcom
   try_send_reply(reply);
 }
 
+void ClientRegistry::close_connections() {
+  for (const auto& [connection, client] : std::exchange(connections_, {})) transport_.close_connection(connection);
+  clients_.clear();
+}
+
 }  // namespace chainps

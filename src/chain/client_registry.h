@@ -39,6 +39,7 @@ class ClientRegistry {
   /// and finally loses its connection.
   bool try_send_reply(const Buffer& reply);
   void refuse_request(const Buffer& request, const Outcome& outcome);
+  void close_connections();
 
   [[nodiscard]] ServedClientCounters get_counters() const { return {clients_.size(), reply_count_, refusal_count_}; }
 

@@ -156,6 +156,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
     return;
   }
   if (replaces_cluster(update->map)) registry_ = {};
+  const bool is_eviction = map_.is_available(options_.info.id) && !update->map.is_available(options_.info.id);
   map_ = std::move(update->map);
   map_frame_ = frame.compact();
   is_map_inherited_ = false;
@@ -164,6 +165,8 @@ void ServerNode::adopt_map(const Buffer& frame) {
   replicas_.adopt_map();
   for (const ConnectionId subscriber : std::exchange(map_subscribers_, {}))
     transport_.send_frame(subscriber, map_frame_);
+  // The clients have closed their ends, but a partition may have hidden that. Later replies must not be sent there.
+  if (is_eviction) clients_.close_connections();
   directory_.remove_obsolete_inherited_files();
   tick_timer_.fire_within(0s);
 }
