@@ -60,6 +60,8 @@ void Replica::start_epoch(const RangeConfig& config) {
   const bool keeps_log =
       config.has_member(server_.id) || (standby != nullptr && standby->eviction_epoch > config_.epoch);
   if (!config.has_member(server_.id)) leave_chain();
+  if (head_ == nullptr && config.epoch > 1)
+    owner_connect_deadline_ = server_.transport.get_time() + kOwnerSilenceTimeout;
   end_role(keeps_log);
   CHAINPS_CHECK(standby_ || !keeps_log);
   if (keeps_log) server_.attach_store(*standby_, config.arc);
@@ -86,7 +88,10 @@ std::unique_ptr<Role> Replica::create_role() {
 
 std::vector<SessionRecord> Replica::sweep_fragments() {
   RangeLog* log = get_log();
-  return log != nullptr ? log->get_state().sessions.sweep_fragments() : std::vector<SessionRecord>{};
+  if (log == nullptr) return {};
+  std::vector<SessionRecord> sessions = log->get_state().sessions.sweep_fragments();
+  if (head_ == nullptr || server_.transport.get_time() < owner_connect_deadline_) sessions.clear();
+  return sessions;
 }
 
 ReplicaReport Replica::build_report() const {

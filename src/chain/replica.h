@@ -28,7 +28,8 @@ class Replica {
   void leave_chain();
   /// Takes one step of separating the rows after a split. Returns whether work remains.
   bool separate_rows();
-  /// Returns the sessions whose fragments have waited since the previous call.
+  /// Returns the sessions whose fragments have waited since the previous call. Returns none unless this server has been
+  /// the head for long enough that every live owner has connected to it.
   std::vector<SessionRecord> sweep_fragments();
 
   [[nodiscard]] const RangeConfig& get_config() const { return config_; }
@@ -50,6 +51,7 @@ class Replica {
   JoinerLog joiner_log_{server_};
   std::unique_ptr<Role> role_;
   Member* head_ = nullptr;
+  TimePoint owner_connect_deadline_;
 };
 
 }  // namespace chainps

@@ -105,8 +105,7 @@ std::vector<WorkerId> ReplicaSet::sweep_fragments() {
   std::set<WorkerId> workers;
   for (const auto& [id, replica] : replicas_) {
     for (const SessionRecord& session : replica->sweep_fragments()) {
-      const bool is_abandoned = replica->get_head() != nullptr && !server_.clients.is_active(ClientId{session.owner});
-      if (is_abandoned) workers.insert(session.worker);
+      if (!server_.clients.is_active(ClientId{session.owner})) workers.insert(session.worker);
     }
   }
   return {workers.begin(), workers.end()};

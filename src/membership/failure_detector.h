@@ -29,6 +29,8 @@ class FailureDetector {
   [[nodiscard]] std::vector<ServerId> list_suspects(TimePoint now) const;
   [[nodiscard]] Observations get_observations(const ClusterMap& map, TimePoint now) const;
   [[nodiscard]] const ServerViews& get_servers() const { return servers_; }
+  /// Whether this manager has run, and has heard at least half of the servers, throughout the last failure timeout.
+  [[nodiscard]] bool is_witness(TimePoint now) const;
 
  private:
   struct PeerSuspects {
@@ -41,7 +43,6 @@ class FailureDetector {
   void start_quarantine(ServerView& server, TimePoint now) const;
   /// False after a start or a pause, until silence is meaningful and the queued, stale heartbeats have been read.
   [[nodiscard]] bool has_current_view(TimePoint now) const;
-  [[nodiscard]] bool is_witness(TimePoint now) const;
   [[nodiscard]] size_t count_suspecting_peers(ServerId server, TimePoint now) const;
   [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ServerView& server, TimePoint now) const;
   [[nodiscard]] bool is_candidate(const ServerView& server, TimePoint now) const;

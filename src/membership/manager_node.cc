@@ -73,7 +73,10 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version);
   registry_.apply_update({.highest_owner = heartbeat.registry.highest_owner});
   recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
-  recoveries_.record_reports(heartbeat.abandoned_workers, RecoveryGoal::kResolvePushes, get_map());
+  // To a head that is cut off or deposed, all workers seem silent. Recovering them would stall their pushes.
+  if (heartbeat.map_version >= get_map().version && detector_.is_witness(transport_.get_time())) {
+    recoveries_.record_reports(heartbeat.abandoned_workers, RecoveryGoal::kResolvePushes, get_map());
+  }
   if (detector_.record_heartbeat(std::move(heartbeat), transport_.get_time())) decision_timer_.fire_within(0ms);
 }
 
