@@ -17,7 +17,7 @@ to 195). It precedes the adaptive copy window.
 No pull outside a fault took as long as a second, and their p99 was 137 ms. Pushes are timed from when they were due, so
 the misses are a backlog: during a repair the cluster completed about 1,060 of 1,250 steps a second, and afterwards only
 about 1,350. CPU per pair was 126 us on servers and 65 us on workers, against 100 and 47 on a quiet machine. The other work is
-not the only cause: on a quiet machine, the backlog after two silent failures also outlasts 2 s. Copies compete with it for
-CPU, and making them yield has not been tried.
+not the only cause: on a quiet machine, the backlog after two silent failures also outlasts 2 s. [Latency during a
+failover](failover-latency.md) has the causes.
 
 An earlier attempt confined the cluster and its workers to 16 cores. It fell 6 s behind within 100 s and was stopped.
