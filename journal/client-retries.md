@@ -9,7 +9,8 @@ multiply the load of a cluster that is merely slow.
 
 Connections lose nothing while they last, so events trigger the resends: a new epoch, a closed connection to the head or
 the tail, or a refusal. A request that stalls for 100 ms only polls for a newer map, with a 16-byte message, and asks a
-manager once in eight polls. The timeout covers what remains, such as a tail that the worker cannot hear. It is 500 ms
+manager once in eight polls, or once per connected server thread if there are more. The timeout covers what remains, such
+as a tail that the worker cannot hear. It is 500 ms
 plus twice the smoothed latency, doubles with each attempt, and asks for the reply through the head. A fixed timeout was
 not built.
 

@@ -122,18 +122,6 @@ TEST(Partition, ARangeWithoutAReplacementAnswersRetry) {
   });
 }
 
-TEST(Partition, ADeposedHeadGetsNoLiveWorkerFenced) {
-  run_scenario({}, [](Scenario& scenario) {
-    scenario.train_for(100ms);
-    take_probe_counts();
-    const RuleId isolation = scenario.isolate_process(scenario.get_member(kHead));
-    scenario.train_for(kOwnerSilenceTimeout + 1s);
-    scenario.network.remove_rule(isolation);
-    scenario.train_for(1s);
-    EXPECT_FALSE(take_probe_counts().contains("worker_fenced"));
-  });
-}
-
 TEST(Partition, AWorkerReplacesAHalfOpenHandshakeWithTheHead) {
   run_scenario({.checks_latency = true}, [](Scenario& scenario) {
     SimulatedServer& head = scenario.get_member(kHead);

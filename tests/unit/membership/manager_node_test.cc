@@ -108,6 +108,15 @@ TEST_F(ManagerNodeTest, SendsItsMapToAClientOfAnotherCluster) {
   EXPECT_TRUE(node->get_status().store_status.is_ok());
 }
 
+TEST_F(ManagerNodeTest, RecoversNoWorkerOnTheReportOfAnOutdatedHead) {
+  for (const MapVersion version : {map.version - 1, map.version}) {
+    const ServerHeartbeat heartbeat{
+        .server = servers[0], .cluster_id = map.cluster_id, .map_version = version, .abandoned_workers = {WorkerId{7}}};
+    transport.deliver_frame(transport.find_connection(servers[0].name), encode_message(heartbeat));
+    EXPECT_EQ(transport.take_frames(FrameType::kRequest).empty(), version < map.version);
+  }
+}
+
 TEST_F(ManagerNodeTest, RollbackReissuesNoEpoch) {
   const auto snapshot = store.records;
   servers[0].id = ServerId{11};
