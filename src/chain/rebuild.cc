@@ -130,6 +130,7 @@ void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>
   if (!status.is_ok() || !is_contiguous) {
     phase_ = report_failure(server_, config_, is_contiguous ? status.message : "the joiner logs skip log entries");
   } else if (frames.empty() || get_header<ChainHeader>(frames.back()).epoch > step.last_epoch) {
+    finished_links_.push_back(step.link);
     steps_.pop_front();
     start_step();
   } else {

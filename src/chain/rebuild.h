@@ -73,7 +73,8 @@ class RebuildTarget final : public Role {
   std::unique_ptr<RangeLog> loaded_standby_;
   std::unique_ptr<RangeLog>& standby_;
   std::optional<ReplicaLoader> loader_;
-  std::deque<Step> steps_;  // The unfinished ones.
+  std::vector<std::shared_ptr<Link>> finished_links_;  // A source would report a released link as broken.
+  std::deque<Step> steps_;                             // The unfinished ones.
   std::optional<JoinerLogReader> local_reader_;
   ReplicaPhase phase_ = ReplicaPhase::kCopying;
 };

@@ -121,5 +121,23 @@ TEST(Crash, ARebuildDoesNotFinishAfterItsRangeWasDeclaredLost) {
   });
 }
 
+TEST(Crash, AFinishedRebuildKeepsItsLinksWhileItWaitsForAThirdServer) {
+  const SimulationOptions options{.cluster = {.server_count = 4, .range_count = 1, .limits = {.copy_window_bytes = 1}},
+                                  .workload = {.initial_row_count = 1000}};
+  run_scenario(options, [](Scenario& scenario) {
+    SimulatedServer& standby = scenario.get_member(kMiddle);
+    standby.pause();
+    scenario.wait_for_eviction(standby);
+    SimulatedServer& source = scenario.get_joiner();
+    for (const ServerId member : scenario.get_range().members) scenario.cluster.get_server(member).pause();
+    standby.resume();
+    scenario.train_for(10s);
+    ASSERT_TRUE(scenario.get_range().rebuild);
+    for (const ServerNode& node : source.nodes) {
+      for (const LinkReport& link : node.build_heartbeat().links) EXPECT_LT(link.silence, 2 * kHeartbeatInterval);
+    }
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
