@@ -2,7 +2,9 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <utility>
 
+#include "base/error.h"
 #include "base/log.h"
 
 namespace chainps {
