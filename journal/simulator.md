@@ -64,6 +64,7 @@ unreached lines handle invalid input.
 | A repair and a move, at one row per round trip and per disk sync, advanced but took over 60 s together. | 1 in 1,200,000 | A snapshot step adds twice the created bytes. This shortens the tail without bounding it. |
 | Three successive copies of 11,000 rows, at one row per round trip, likewise took over 60 s. | 1 in 1,800,000 | The same doubling for copies. |
 | After a refusing partition, a tail and then a head each sent a reply on a connection that the client had replaced. Two timeouts took 2.05 s. | 1 in 1,800,000 | A broken connection closes the client's others, so it resends at once. |
+| A finished rebuild released its link while the range waited for a third server. The source reported the link as broken, and managers evicted healthy servers in turn, forever. | 1 in 2,000,000 | Keep the links until the next epoch. |
 
 A rollback while the newest map was known only to unreachable nodes forked the map in 3 of 20,000 seeds. That is not
 fixed: the fault now waits until the map has spread, and the documentation states the assumption.
@@ -72,3 +73,22 @@ fixed: the fault now waits until the map has spread, and the documentation state
 
 A seed takes 8 to 10 ms of one core. Most seeds use a failure timeout of 200 or 300 ms and a sparse workload, with a burst
 of calls directly before each fault.
+
+## Large sweeps
+
+Each sweep's failures were fixed before the next. None lost, doubled or misread an update. All but the first also check the
+table catalog.
+
+| Commit | Seeds | Failures |
+|---|---|---:|
+| 5e165b8 | 1 to 1,000,008 | 14 |
+| da3d168 | 3,000,000 to 4,199,999 | 7 |
+| 6dc9a09 | 6,000,000 to 7,799,999 | 2 |
+| dd88225 | 0 to 1,999,999 | 1 |
+| 9d81bcd | 0 to 999,999 | 0 |
+
+Commit bb8fa41 builds the same simulator as 9d81bcd, byte for byte. The last sweep took under two minutes on 160 cores and
+reached 38 probes, the rarest in 3,758 seeds; [the simulator's page](../tests/simulation/README.md) has the main counts.
+
+The last sweep repeats seeds of the one before, and each earlier sweep found a new kind of failure. Fresh seeds should
+therefore be expected to fail about once in a few million.
