@@ -81,5 +81,6 @@ restored cluster starts again at 1. `MapRequest` now carries the cluster id.
 
 ## Repeat
 
-On `d8528f5`, all 20 scenarios passed in 94 s on 8 cores: 33,003 calls and 69 checkpoints checked. The longest calls after
-six silent failures were 542 to 655 ms. The open fault depends on timing, and did not occur in this run.
+On `bb8fa41`, all 24 scenarios passed in 78 s on 12 cores: 59,522 calls and 119 checkpoints checked. The longest calls after
+six silent failures were 473 to 566 ms, and no push or pull outside a deliberate outage took over 0.58 s. Two runs on slightly
+earlier commits, on a busy machine, also passed, with up to 681 ms after a silent failure.

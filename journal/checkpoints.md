@@ -48,8 +48,8 @@ pinned a whole receive block. One run of `benchmarks/scenarios.py checkpoint` at
 The scenarios `checkpoint_server_crash` and `checkpoint_worker_crashes` inject faults 3 to 5 s into a checkpoint of the
 standard workload: a head is killed, or ten workers are killed and ten others restarted. They then restore it on 5 servers
 instead of 8, and compare all 16 million rows, Adagrad's accumulators included, with each worker's pushes up to its recorded
-step. Two runs of each were exact. They had only 20 cores of a busy machine, which was saturated before the checkpoint began
-and completed 72 to 85% of the due steps, so they say nothing about latency.
+step. Three runs of each were exact. They had only 20 cores of a busy machine, and completed 58 to 85% of the due steps. Five
+were saturated before the checkpoint began, so the latency of a crash during a checkpoint remains to be measured.
 
 ## What went wrong
 
