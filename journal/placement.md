@@ -27,7 +27,8 @@ servers, whose chains overlap, and a server without a token holds nothing.
 
 The third. The map lists the servers in ring order, a chain is the token's owner and the next servers in that list, and
 the last, partial round of tokens is spaced evenly. Any two servers then differ by at most one head, one tail and one
-replica.
+replica. Every second round of tokens [runs its chains in reverse](separate-machines.md#what-limits-the-network), which
+gives a server two successors.
 
 The price is paid after a failure without a spare: the next three servers take all of the dead server's replicas (4/3 of
 their load), and the first of them heads twice as many ranges. Shuffled tokens would spread that. The dead server keeps
