@@ -61,3 +61,8 @@ until their repair ends. A local cluster of 8 servers on 32 cores gives each two
 |---|---|---|---|---|
 | 2 | 531 | 1.2 | 2.7 | 111 |
 | 4 | 6.7 | 1.5 | 2.7 | 156 |
+
+A local cluster keeps its default, because trainers on the same machine need the other half of the cores.
+
+Two results of the [final measurement](../docs/performance.md#other-faults-and-sizes) were not investigated: one of three
+resizes had a call of 318 ms, and a crash during a checkpoint had one of 821 ms.
