@@ -6,6 +6,9 @@ Twice the throughput of ps-lite (82 to 95 us per pair on this machine) leaves 41
 A saturated server thread takes about 60 us. A profile puts three quarters of it in the kernel, spread over dozens of
 functions that each miss the cache on a cold socket. Over loopback, the sender also runs the receiver's TCP input.
 
+The goal was missed. Alternating runs against ps-lite gave ratios of 0.96, then 1.33, 1.20 and 1.11 on a later commit, and
+1.29, 1.08 and 0.75 on bb8fa41.
+
 ## Other transports
 
 A 30-line echo server, without rows or replication, answered 15,000 pairs a second from 2,000 sockets on one core, with
