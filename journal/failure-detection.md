@@ -50,4 +50,6 @@ time, on 32 cores with a load average of about 35. Silent failures are SIGSTOP. 
 With 256 servers and 256 ranges on that machine (one run): 266 ms after a kill and 562 ms after a silent failure.
 
 A cluster of 9 servers, its worker and 16 busy loops, all confined to two cores, ran for 10 minutes without an eviction.
-Its longest call took 118 ms. A server stopped for 350 ms of every 360 ms was evicted for lag after about 6 s.
+Its longest call took 118 ms. Ten minutes of the standard load, with a busy loop on each of 32 cores, also evicted
+nobody, although it completed
+only 59% of its steps, and its longest pull took 840 ms. A server stopped for 350 ms of every 360 ms was evicted for lag after about 6 s.
