@@ -66,3 +66,6 @@ A local cluster keeps its default, because trainers on the same machine need the
 
 Two results of the [final measurement](../docs/performance.md#other-faults-and-sizes) were not investigated: one of three
 resizes had a call of 318 ms, and a crash during a checkpoint had one of 821 ms.
+
+`16_servers` at half the rate once had a quiet push p99 of 7 ms. Alternating runs gave 15, 44 and 1,228 ms before these
+changes, and 2,044, 502 and 58 ms after them. The machine's variation is too large to show or exclude a regression.
