@@ -4,6 +4,13 @@
 namespace chainps::simulation {
 namespace {
 
+SimulatedServer& make_paused_standby(Scenario& scenario) {
+  SimulatedServer& standby = scenario.get_member(kMiddle);
+  standby.pause();
+  scenario.wait_for_eviction(standby);
+  return standby;
+}
+
 using testing::Combine;
 using testing::Values;
 
@@ -104,9 +111,7 @@ TEST(Crash, ARebuildDoesNotFinishAfterItsRangeWasDeclaredLost) {
   const SimulationOptions options{.cluster = {.range_count = 1, .limits = {.copy_window_bytes = 1}},
                                   .workload = {.initial_row_count = 1000}};
   run_scenario(options, [](Scenario& scenario) {
-    SimulatedServer& standby = scenario.get_member(kMiddle);
-    standby.pause();
-    scenario.wait_for_eviction(standby);
+    SimulatedServer& standby = make_paused_standby(scenario);
     SimulatedServer& source = scenario.get_joiner();
     scenario.network.add_rule(
         {.effect = RuleEffect::kDelay, .delay = 200ms, .frame_filter = match_frames(FrameType::kJoinerLogBatch)});
@@ -125,9 +130,7 @@ TEST(Crash, AFinishedRebuildKeepsItsLinksWhileItWaitsForAThirdServer) {
   const SimulationOptions options{.cluster = {.server_count = 4, .range_count = 1, .limits = {.copy_window_bytes = 1}},
                                   .workload = {.initial_row_count = 1000}};
   run_scenario(options, [](Scenario& scenario) {
-    SimulatedServer& standby = scenario.get_member(kMiddle);
-    standby.pause();
-    scenario.wait_for_eviction(standby);
+    SimulatedServer& standby = make_paused_standby(scenario);
     SimulatedServer& source = scenario.get_joiner();
     for (const ServerId member : scenario.get_range().members) scenario.cluster.get_server(member).pause();
     standby.resume();

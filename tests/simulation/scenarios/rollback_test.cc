@@ -25,6 +25,18 @@ void restart_managers(Cluster& cluster) {
   for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
 }
 
+/// After a power loss and a rollback, restarts the managers and one stale server. Returns the restored records.
+VirtualStore::Records roll_back_with_only_a_stale_server(Scenario& scenario) {
+  VirtualStore& store = scenario.cluster.get_store();
+  VirtualStore::Records snapshot = store.records;
+  SimulatedServer& stale_server = make_stale_server(scenario);
+  cut_power(scenario.cluster, scenario.scheduler.get_random());
+  store.restore_snapshot(snapshot);
+  restart_managers(scenario.cluster);
+  scenario.cluster.restart_server(stale_server);
+  return snapshot;
+}
+
 void create_table(Scenario& scenario, Worker& worker, const std::string& name) {
   scenario.wait_for_success(scenario.workload.create_table(worker, make_tracked_table_spec(name)));
 }
@@ -70,15 +82,9 @@ TEST(Rollback, AMapIsDurableBeforeItsFirstReply) {
 
 TEST(Rollback, AStaleServerThatReturnsFirstChangesNothing) {
   run_scenario(make_rollback_options(5), [](Scenario& scenario) {
-    VirtualStore& store = scenario.cluster.get_store();
-    const VirtualStore::Records snapshot = store.records;
-    SimulatedServer& stale_server = make_stale_server(scenario);
-    cut_power(scenario.cluster, scenario.scheduler.get_random());
-    store.restore_snapshot(snapshot);
-    restart_managers(scenario.cluster);
-    scenario.cluster.restart_server(stale_server);
+    const VirtualStore::Records snapshot = roll_back_with_only_a_stale_server(scenario);
     scenario.scheduler.run_for(5s);
-    EXPECT_EQ(store.records.at(kMapKey), snapshot.at(kMapKey));
+    EXPECT_EQ(scenario.cluster.get_store().records.at(kMapKey), snapshot.at(kMapKey));
   });
 }
 
@@ -109,13 +115,7 @@ TEST(Rollback, ManagersWaitForAMapThatOnlyWorkersHaveReported) {
   SimulationOptions options = make_rollback_options(5);
   options.workload.worker_count = 16;  // Each asks a random manager for a map.
   run_scenario(options, [](Scenario& scenario) {
-    VirtualStore& store = scenario.cluster.get_store();
-    const VirtualStore::Records snapshot = store.records;
-    SimulatedServer& stale_server = make_stale_server(scenario);
-    cut_power(scenario.cluster, scenario.scheduler.get_random());
-    store.restore_snapshot(snapshot);
-    restart_managers(scenario.cluster);
-    scenario.cluster.restart_server(stale_server);
+    roll_back_with_only_a_stale_server(scenario);
     scenario.train_for(5s);
     EXPECT_EQ(scenario.cluster.get_manager(0).node.get_status().store_status.code, StatusCode::kDataLoss);
   });
