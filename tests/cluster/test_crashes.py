@@ -18,7 +18,7 @@ with_and_without_spares = pytest.mark.parametrize("has_spares", [True, False], i
 @contextlib.contextmanager
 def run_load(cluster):
     """Runs the body while workers train. Yields the servers of one chain by role."""
-    with cluster.run_training(duration_s=5) as status:
+    with cluster.run_training() as status:
         servers = {server["id"]: server for server in status["servers"]}
         yield {role: servers[member] for role, member in zip(ROLES, status["ranges"][0]["members"], strict=True)}
 

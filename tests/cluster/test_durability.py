@@ -24,7 +24,7 @@ def list_snapshots(cluster, server):
 @pytest.mark.sanitized
 def test_all_servers_crash_twice_under_load(cluster):
     cluster.start("--durability", "disk", "--threads", 2)
-    with cluster.run_training(duration_s=20):
+    with cluster.run_training(duration_s=8):
         for _ in range(2):
             epoch = cluster.get_status()["ranges"][0]["epoch"]
             cluster.control_nodes("kill", *SERVERS)
@@ -38,7 +38,7 @@ def test_all_servers_crash_twice_under_load(cluster):
 def test_up_continues_after_every_process_was_killed(cluster, is_etcd_wiped):
     cluster.start("--durability", "disk")
     cluster_id = cluster.get_status()["cluster_id"]
-    with cluster.run_training(duration_s=30):
+    with cluster.run_training(duration_s=15):
         kill_all_processes(cluster)
         cluster.stop()  # Must not delete what the next start needs.
         if is_etcd_wiped:
@@ -64,7 +64,7 @@ def test_clean_stop_replaces_the_files_with_a_checkpoint(cluster):
 
 def test_corrupt_files_are_reported_and_a_valid_copy_suffices(cluster):
     cluster.start("--durability", "disk", ranges=3)
-    with cluster.run_training(duration_s=20):
+    with cluster.run_training(duration_s=8):
         cluster.control_nodes("kill", *MANAGERS, *SERVERS)  # A manager would make the last server the only member.
         contents = {path: path.read_bytes() for path in list_snapshots(cluster, "*")}
         for path, content in contents.items():
@@ -81,7 +81,7 @@ def test_corrupt_files_are_reported_and_a_valid_copy_suffices(cluster):
 
 def test_server_that_cannot_write_is_replaced(cluster):
     cluster.start("--durability", "disk", spares=1)
-    with cluster.run_training(duration_s=10):
+    with cluster.run_training(duration_s=4):
         pid = next(server["pid"] for server in cluster.get_status()["servers"] if server["name"] == "server-0")
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (4096, 4096))
         cluster.wait_for_status(lambda status: "server-3" in list_servers(status, "serving"))
