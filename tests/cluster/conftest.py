@@ -4,6 +4,8 @@ import subprocess
 
 import pytest
 from harness import Cluster
+from namespace_cluster import NamespaceCluster
+from namespace_network import find_missing_requirement
 
 
 @pytest.fixture
@@ -16,6 +18,17 @@ def cluster(tmp_path):
     for log_file in sorted(cluster.data_directory.glob("logs/*.log")):
         if not log_file.name.startswith("etcd"):
             print(f"--- {log_file.name}\n{log_file.read_text(errors='replace')[-4000:]}")
+
+
+@pytest.fixture
+def namespace_cluster(tmp_path):
+    """A cluster with one host per node, for the test to start. The test itself runs on the host "client"."""
+    if reason := find_missing_requirement():
+        pytest.skip(reason)
+    with NamespaceCluster(tmp_path / "hosts") as cluster:
+        yield cluster
+    for log_file in sorted(cluster.directory.glob("*/*.log")):
+        print(f"--- {log_file.name}\n{log_file.read_text(errors='replace')[-4000:]}")
 
 
 @pytest.fixture

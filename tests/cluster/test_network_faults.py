@@ -1,0 +1,51 @@
+"""Training through the faults of separate machines."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from counting_workers import check_counts, run_workers, wait_for_steps
+from harness import has_exited, wait_until
+
+SERVER_FAULTS = {
+    "restart": lambda cluster, name: cluster.restart_nodes(name),
+    "pause": lambda cluster, name: cluster.pause_nodes(name),
+    "power loss": lambda cluster, name: cluster.network.power_off_hosts(name),
+    "dropping partition": lambda cluster, name: cluster.network.partition_hosts(name),
+    "refusing partition": lambda cluster, name: cluster.network.partition_hosts(name, verdict="reset"),
+}
+
+
+@pytest.mark.parametrize("fault", SERVER_FAULTS)
+def test_failed_head_is_replaced_without_a_lost_push(namespace_cluster, fault):
+    cluster = namespace_cluster
+    cluster.start(spares=1)
+    head_id = cluster.get_status()["ranges"][0]["members"][0]
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        SERVER_FAULTS[fault](cluster, cluster.get_chain()[0])
+        cluster.wait_for_status(lambda status: status["healthy"] and head_id not in status["ranges"][0]["members"])
+        wait_for_steps(steps)
+    assert (check_counts(cluster) >= steps).all()
+
+
+PAUSED_CLUSTER_SCRIPT = """
+import pathlib, sys, time
+from namespace_cluster import NamespaceCluster
+with NamespaceCluster(pathlib.Path(sys.argv[1])) as cluster:
+    cluster.start()
+    cluster.pause_nodes("manager-0", "server-0")
+    print(*(pid for host in cluster.hosts.values() for pid in host.list_pids()), flush=True)
+    time.sleep(300)
+"""
+
+
+@pytest.mark.usefixtures("namespace_cluster")
+def test_killed_test_process_leaves_no_node_running(tmp_path):
+    command = [sys.executable, "-c", PAUSED_CLUSTER_SCRIPT, tmp_path / "killed"]
+    with subprocess.Popen(command, cwd=Path(__file__).parent, stdout=subprocess.PIPE, text=True) as process:
+        pids = process.stdout.readline().split()
+        process.kill()
+    assert len(pids) >= 9
+    wait_until(lambda: all(map(has_exited, pids)))
