@@ -14,7 +14,7 @@ inline constexpr uint32_t kMaxTableNameBytes = 1024;
 inline constexpr uint32_t kMaxTensorRank = 64;
 inline constexpr uint64_t kMaxTensorElements = uint64_t{1} << 40;
 
-enum class OptimizerKind : uint32_t { kSgd, kAdagrad, kRowWiseAdagrad, kAdam, kFtrl };
+enum class OptimizerKind : uint32_t { kSgd = 0, kAdagrad = 1, kRowWiseAdagrad = 2, kAdam = 3, kFtrl = 4 };
 
 /// The update rule of a table. An optimizer ignores the fields that do not name it.
 ///
@@ -44,7 +44,7 @@ struct Optimizer {
 /// Returns "sgd", "adagrad", "rowwise_adagrad", "adam" or "ftrl".
 std::string_view get_optimizer_name(OptimizerKind kind);
 
-enum class InitializerKind : uint32_t { kConstant, kUniform, kNormal };
+enum class InitializerKind : uint32_t { kConstant = 0, kUniform = 1, kNormal = 2 };
 
 /// The value of a row that was never pushed: a pure function of (seed, table name, id). The default is zeros.
 struct Initializer {

@@ -13,7 +13,7 @@ std::optional<StoredConfiguration> decode_configuration(Buffer content) {
   RecordReader reader;
   reader.supply_bytes(std::move(content));
   const std::optional<Buffer> frame = reader.read_frame();
-  return frame ? decode_message<StoredConfiguration>(*frame) : std::nullopt;
+  return frame ? decode_message<StoredConfiguration>(*frame, reader.get_format_version()) : std::nullopt;
 }
 
 }  // namespace

@@ -10,7 +10,7 @@
 namespace chainps {
 
 struct PeriodicCheckpoint {
-  enum class State : uint32_t { kStarted, kFailed, kSaved, kExpired };
+  enum class State : uint32_t { kStarted = 0, kFailed = 1, kSaved = 2, kExpired = 3 };
 
   std::string directory;
   State state = State::kStarted;

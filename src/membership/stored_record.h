@@ -15,7 +15,6 @@
 //   tables/N    Page N of the catalog's log: a vector of CatalogChange.
 namespace chainps {
 
-inline constexpr uint32_t kRecordFormatVersion = 1;
 inline constexpr const char* kMapKey = "map";
 inline constexpr const char* kOwnersKey = "owners";
 /// While the record "owners" has this value, no session opens.
@@ -26,10 +25,10 @@ inline std::string get_catalog_page_key(size_t page_index) { return fmt::format(
 
 template <class T>
 std::string encode_record(const T& value) {
-  std::string record(sizeof(kRecordFormatVersion) + get_encoded_size(value), '\0');
+  std::string record(sizeof(kStoredFormatVersion) + get_encoded_size(value), '\0');
   auto* bytes = reinterpret_cast<std::byte*>(record.data());
-  encode_value(kRecordFormatVersion, bytes);
-  encode_value(value, bytes + sizeof(kRecordFormatVersion));
+  encode_value(kStoredFormatVersion, bytes);
+  encode_value(value, bytes + sizeof(kStoredFormatVersion));
   return record;
 }
 
@@ -41,12 +40,13 @@ Status decode_record(std::string_view key, const Status& status, std::string_vie
   value = {};
   if (record.empty()) return {};
   const auto bytes = std::as_bytes(std::span(record));
-  const auto version = decode_value<uint32_t>(bytes.first(std::min(bytes.size(), sizeof(kRecordFormatVersion))));
-  if (version != kRecordFormatVersion) {
-    return make_status(StatusCode::kDataLoss, "etcd record '{}' has format version {}, expected {}", key,
-                       version.value_or(0), kRecordFormatVersion);
+  const uint32_t version = decode_value<uint32_t>(bytes.first(std::min(bytes.size(), sizeof(version)))).value_or(0);
+  if (!is_readable_format_version(version)) {
+    return make_status(StatusCode::kDataLoss,
+                       "etcd record '{}' has format version {}, but this build reads versions 1 to {}", key, version,
+                       kStoredFormatVersion);
   }
-  auto decoded = decode_value<T>(bytes.subspan(sizeof(kRecordFormatVersion)));
+  auto decoded = decode_value<T>(bytes.subspan(sizeof(version)), version);
   if (!decoded) return make_status(StatusCode::kDataLoss, "etcd record '{}' is corrupt", key);
   value = std::move(*decoded);
   return {};

@@ -11,6 +11,7 @@
 #include "chainps/status.h"
 #include "ring/arc.h"
 
+// etcd and the data directories store these structs. wire/codec.h has the rules for changing them.
 namespace chainps {
 
 inline constexpr uint32_t kMaxRangeCount = 4096;
@@ -18,11 +19,11 @@ inline constexpr uint32_t kMaxReplicaCount = 3;
 inline constexpr uint32_t kMaxServerThreadCount = 256;
 
 enum class Durability : uint8_t {
-  kMemory,
+  kMemory = 0,
   // Acknowledged pushes survive a power loss of every machine. Off by default, because each request then waits for a
   // sync, and each push is written to three disks. Use it when the training since the last checkpoint cannot be
   // repeated. See journal/disk-durability.md.
-  kDisk,
+  kDisk = 1,
 };
 
 inline constexpr std::array<std::string_view, 2> kDurabilityNames = {"memory", "disk"};
@@ -43,11 +44,11 @@ struct ServerInfo {
 };
 
 enum class ServerState : uint32_t {
-  kServing,
-  kSpare,
-  kDraining,
-  kEvicted,  // Unreachable, but possibly alive.
-  kCrashed,  // Confirmed dead.
+  kServing = 0,
+  kSpare = 1,
+  kDraining = 2,
+  kEvicted = 3,  // Unreachable, but possibly alive.
+  kCrashed = 4,  // Confirmed dead.
 };
 
 constexpr bool is_available(ServerState state) {

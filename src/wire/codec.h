@@ -15,7 +15,30 @@
 
 // The encoding of everything off the data path. An aggregate is its fields in order, a string or vector has a 32-bit
 // length prefix, an optional has a presence byte, and scalars are little-endian.
+//
+// Files and etcd records use this encoding too, under a format version. A stored aggregate may therefore only gain
+// fields at its end, in a new format version. It then declares how many fields it had in versions 1, 2 and so on:
+//
+//     static constexpr std::array kEarlierFieldCounts = {9};
+//
+// The fields that a stored value lacks keep their default values. tests/unit/manager/stored_layout_test.cc fails on
+// any other change of a stored layout.
 namespace chainps {
+
+/// The format version of the files and etcd records that this build writes. It reads all versions from 1.
+inline constexpr uint32_t kStoredFormatVersion = 2;
+
+constexpr bool is_readable_format_version(uint64_t version) { return version >= 1 && version <= kStoredFormatVersion; }
+
+/// Returns how many of the leading fields of the aggregate T are stored in `format_version`.
+template <class T>
+constexpr size_t get_stored_field_count(uint32_t format_version) {
+  if constexpr (requires { T::kEarlierFieldCounts; }) {
+    if (format_version <= T::kEarlierFieldCounts.size()) return T::kEarlierFieldCounts.at(format_version - 1);
+  }
+  return boost::pfr::tuple_size_v<T>;
+}
+
 namespace codec_internal {
 
 template <class T>
@@ -57,6 +80,7 @@ struct Writer {
 
 struct Reader {
   std::span<const std::byte> input;
+  uint32_t format_version = kStoredFormatVersion;
   bool is_valid = true;
 
   void read_bytes(void* bytes, size_t byte_count) {
@@ -94,7 +118,9 @@ struct Reader {
       read_value(is_present);
       if (is_present) read_value(value.emplace());
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->read_value(field); });
+      boost::pfr::for_each_field(value, [this](auto& field, size_t field_index) {
+        if (field_index < get_stored_field_count<T>(format_version)) this->read_value(field);
+      });
     }
   }
 };
@@ -123,8 +149,8 @@ uint64_t hash_encoded_value(const T& value, uint64_t seed) {
 
 /// Returns nullopt if `bytes` is truncated or has more than frame padding left over. Enum values are not checked.
 template <class T>
-std::optional<T> decode_value(std::span<const std::byte> bytes) {
-  codec_internal::Reader reader{bytes};
+std::optional<T> decode_value(std::span<const std::byte> bytes, uint32_t format_version = kStoredFormatVersion) {
+  codec_internal::Reader reader{bytes, format_version};
   T value{};
   reader.read_value(value);
   if (!reader.is_valid || reader.input.size() >= kFrameAlignment) return std::nullopt;
@@ -139,11 +165,16 @@ Buffer encode_message(const Message& message) {
   return frame;
 }
 
-/// Returns nullopt if `frame` has another type or is malformed.
+/// Logs the first malformed frames of the process, and then ever fewer, so that a faulty peer cannot fill the log.
+void log_malformed_frame(const Buffer& frame);
+
+/// Returns nullopt if `frame` has another type, or is malformed, which is logged.
 template <class Message>
-std::optional<Message> decode_message(const Buffer& frame) {
+std::optional<Message> decode_message(const Buffer& frame, uint32_t format_version = kStoredFormatVersion) {
   if (get_frame_type(frame) != Message::kType) return std::nullopt;
-  return decode_value<Message>(get_body<FrameHeader>(frame));
+  std::optional<Message> message = decode_value<Message>(get_body<FrameHeader>(frame), format_version);
+  if (!message) log_malformed_frame(frame);
+  return message;
 }
 
 /// Builds a frame from a fixed-layout `header` and an encoded `body`.

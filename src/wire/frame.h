@@ -18,67 +18,67 @@ inline constexpr size_t kFrameAlignment = 8;
 enum class FrameType : uint32_t {
   // wire/request.h
   kRequest = 1,
-  kReply,
+  kReply = 2,
 
   // wire/control_messages.h
   kClientHello = 16,
-  kClientHeartbeat,
-  kConnectionError,
-  kMapNotice,
-  kMapRequest,
-  kMapUpdate,
-  kServerHeartbeat,
-  kPrefaultHint,
-  kCommitNotice,
+  kClientHeartbeat = 17,
+  kConnectionError = 18,
+  kMapNotice = 19,
+  kMapRequest = 20,
+  kMapUpdate = 21,
+  kServerHeartbeat = 22,
+  kPrefaultHint = 23,
+  kCommitNotice = 24,
 
   // wire/chain_messages.h
   kLinkHello = 48,
-  kLinkPing,
-  kRelayedReply,
-  kLogOffer,
-  kSync,
-  kAcknowledge,
-  kStreamBegin,
-  kStreamFragment,
-  kStreamChunk,
-  kStreamApply,
-  kStreamEnd,
-  kStreamEcho,
-  kJoinerLogRequest,
-  kJoinerLogBatch,
-  kDurable,
+  kLinkPing = 49,
+  kRelayedReply = 50,
+  kLogOffer = 51,
+  kSync = 52,
+  kAcknowledge = 53,
+  kStreamBegin = 54,
+  kStreamFragment = 55,
+  kStreamChunk = 56,
+  kStreamApply = 57,
+  kStreamEnd = 58,
+  kStreamEcho = 59,
+  kJoinerLogRequest = 60,
+  kJoinerLogBatch = 61,
+  kDurable = 62,
 
   // chain/log_writer.h, chain/configuration_file.h
   kSyncMarker = 88,
-  kStoredConfiguration,
+  kStoredConfiguration = 89,
 
   // wire/manager_messages.h
   kOpenSessionRequest = 96,
-  kOpenSessionResponse,
-  kTableRequest,
-  kTableResponse,
-  kSuspectList,
+  kOpenSessionResponse = 97,
+  kTableRequest = 98,
+  kTableResponse = 99,
+  kSuspectList = 100,
 
   // wire/registry.h
   kRegistryRequest = 112,
-  kRegistryUpdate,
+  kRegistryUpdate = 113,
 
   // wire/admin_messages.h
   kStatusRequest = 128,
-  kStatusResponse,
-  kServerActionRequest,
-  kServerActionResponse,
+  kStatusResponse = 129,
+  kServerActionRequest = 130,
+  kServerActionResponse = 131,
 
   // checkpoint/messages.h
   kCheckpointRequest = 144,
-  kCheckpointResponse,
-  kReadFileRequest,
-  kRemoveCheckpointRequest,
-  kFileResponse,
+  kCheckpointResponse = 145,
+  kReadFileRequest = 146,
+  kRemoveCheckpointRequest = 147,
+  kFileResponse = 148,
 
   // Only in the files of a checkpoint.
   kCheckpointStop = 156,
-  kCheckpointManifest,
+  kCheckpointManifest = 157,
 };
 
 /// Starts every frame.

@@ -5,13 +5,14 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "wire/codec.h"
 
 namespace chainps {
 namespace {
 
 struct FileHeader {
   std::array<char, 8> magic = {'c', 'h', 'a', 'i', 'n', 'p', 's', '\n'};
-  uint64_t format_version = kFileFormatVersion;
+  uint64_t format_version = kStoredFormatVersion;
 };
 
 template <class T>
@@ -62,10 +63,12 @@ bool RecordReader::read_file_header() {
   const auto& header = get_header<FileHeader>(pending_);
   if (header.magic != FileHeader{}.magic) {
     status_ = {StatusCode::kDataLoss, "the file does not start with the chainps signature"};
-  } else if (header.format_version != kFileFormatVersion) {
-    status_ = make_status(StatusCode::kInvalidArgument, "the format version is {}, but this build reads version {}",
-                          header.format_version, kFileFormatVersion);
+  } else if (!is_readable_format_version(header.format_version)) {
+    status_ =
+        make_status(StatusCode::kInvalidArgument, "the format version is {}, but this build reads versions 1 to {}",
+                    header.format_version, kStoredFormatVersion);
   } else {
+    format_version_ = static_cast<uint32_t>(header.format_version);
     byte_count_ = std::exchange(pending_bytes_, 0);
   }
   return status_.is_ok();

@@ -11,10 +11,9 @@
 //     file   = "chainps\n", 64-bit format version, record...
 //     record = frame, 64-bit XXH3 of the frame, seeded with the previous record's checksum (at first, with 0)
 //
-// The frames are stored as they travel, so a change to the layout of a stored frame needs a new format version.
+// The frames are stored as they travel, so a change to the layout of a stored frame needs a new format version
+// (wire/codec.h).
 namespace chainps {
-
-inline constexpr uint64_t kFileFormatVersion = 1;
 
 /// Returns a whole file with one record.
 Buffer encode_record_file(const Buffer& frame);
@@ -52,6 +51,8 @@ class RecordReader {
   /// kDataLoss, with the offset, after a corrupt record; kInvalidArgument for an unsupported format version.
   /// The unsynced end of a file may be corrupt or truncated after a power loss.
   [[nodiscard]] const Status& get_status() const { return status_; }
+  /// Valid once a frame has been read. Pass it to the decoder of each frame.
+  [[nodiscard]] uint32_t get_format_version() const { return format_version_; }
   /// The offset after the last valid record.
   [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] uint64_t get_checksum() const { return checksum_; }
@@ -65,6 +66,7 @@ class RecordReader {
   Buffer pending_;  // Storage for the file header or the record that is being read.
   size_t pending_bytes_ = 0;
   Status status_;
+  uint32_t format_version_ = 0;
   uint64_t byte_count_ = 0;
   uint64_t checksum_ = 0;
 };

@@ -28,17 +28,17 @@ inline constexpr size_t kMaxRequestBytes = 4 * kMiB;
 
 /// Every operation first applies the request's `commit`, if the worker has a session record.
 enum class Operation : uint16_t {
-  kStage,         // Body: sections with values (wire/sections.h). Reply: empty, or the rows of its fused reads.
-  kPull,          // Body: sections without values. Reply: the float32 values of all rows, in request order.
-  kCommit,        // No body.
-  kFence,         // Body: FenceRequest. Reply: FenceReply.
-  kResolve,       // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
-  kCloseSession,  // No body. Deletes an anonymous worker's record: after a flush, or the recovery of `ballot`.
-  kBarrier,       // No body. Reply: BarrierReply.
-  kCreateTable,   // Body: TableRecord.
-  kDropTable,     // Body: TableId.
-  kDigest,        // Body: DigestCursor. Every member replies, with a DigestReply.
-  kImportRows,    // Body: records with optimizer state (wire/row_records.h). Only a restore sends it.
+  kStage = 0,         // Body: sections with values (wire/sections.h). Reply: empty, or the rows of its fused reads.
+  kPull = 1,          // Body: sections without values. Reply: the float32 values of all rows, in request order.
+  kCommit = 2,        // No body.
+  kFence = 3,         // Body: FenceRequest. Reply: FenceReply.
+  kResolve = 4,       // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
+  kCloseSession = 5,  // No body. Deletes an anonymous worker's record: after a flush, or the recovery of `ballot`.
+  kBarrier = 6,       // No body. Reply: BarrierReply.
+  kCreateTable = 7,   // Body: TableRecord.
+  kDropTable = 8,     // Body: TableId.
+  kDigest = 9,        // Body: DigestCursor. Every member replies, with a DigestReply.
+  kImportRows = 10,   // Body: records with optimizer state (wire/row_records.h). Only a restore sends it.
 };
 
 /// RequestHeader::flags: the client cannot hear the tail, so the reply returns along the chain.
@@ -82,17 +82,17 @@ struct RequestHeader {
 static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representations_v<RequestHeader>);
 
 enum class ReplyCode : uint16_t {
-  kOk,
-  kRetry,           // Overload or reconfiguration. Send the same request again after a delay.
-  kWrongRoute,      // This server is not the head of that arc. Body: its MapVersion.
-  kStaleBallot,     // The session is not open under `ballot`, or has a higher one. Body: the record's Ballot.
-  kSuperseded,      // kFence: the record has a higher owner.
-  kNoSession,       // There is no record and none may be created. An anonymous worker needs a new owner number.
-  kUnknownTable,    // Send kCreateTable to this range, then the request again. Body: TableId.
-  kDroppedTable,    // Body: TableId.
-  kInvalidRequest,  // Body: a std::string that names the cause.
-  kMemoryLimit,     // The fragment would create rows on a full server. Body: a std::string that names the cause.
-  kApplying,        // The entry only applied some of the worker's committed fragments. Send the request again at once.
+  kOk = 0,
+  kRetry = 1,           // Overload or reconfiguration. Send the same request again after a delay.
+  kWrongRoute = 2,      // This server is not the head of that arc. Body: its MapVersion.
+  kStaleBallot = 3,     // The session is not open under `ballot`, or has a higher one. Body: the record's Ballot.
+  kSuperseded = 4,      // kFence: the record has a higher owner.
+  kNoSession = 5,       // There is no record and none may be created. An anonymous worker needs a new owner number.
+  kUnknownTable = 6,    // Send kCreateTable to this range, then the request again. Body: TableId.
+  kDroppedTable = 7,    // Body: TableId.
+  kInvalidRequest = 8,  // Body: a std::string that names the cause.
+  kMemoryLimit = 9,     // The fragment would create rows on a full server. Body: a std::string that names the cause.
+  kApplying = 10,  // The entry only applied some of the worker's committed fragments. Send the request again at once.
 };
 
 struct ReplyHeader {

@@ -15,11 +15,11 @@ namespace chainps {
 inline constexpr TableId kPlaceholderTable{0};
 
 enum class SectionKind : uint32_t {
-  kRead,               // In kPull and kStage.
-  kReadState,          // In kPull: reads the optimizer state. `dim` is the number of 4-byte words of state per row.
-  kGradients,          // In kStage: one optimizer step per row.
-  kAssign,             // In kStage: overwrites the rows and resets their optimizer state.
-  kBfloat16Gradients,  // In kStage: kGradients with two bytes per value.
+  kRead = 0,               // In kPull and kStage.
+  kReadState = 1,          // In kPull: reads the optimizer state. `dim` is the number of 4-byte words of state per row.
+  kGradients = 2,          // In kStage: one optimizer step per row.
+  kAssign = 3,             // In kStage: overwrites the rows and resets their optimizer state.
+  kBfloat16Gradients = 4,  // In kStage: kGradients with two bytes per value.
 };
 
 struct SectionHeader {

@@ -1,0 +1,80 @@
+// Pins the layout of everything that files and etcd records hold. The expectations of a released format version never
+// change: see wire/codec.h.
+#include <gtest/gtest.h>
+
+#include "chain/configuration_file.h"
+#include "chain/log_writer.h"
+#include "manager/checkpoint_records.h"
+#include "range/range_state.h"
+#include "wire/chain_messages.h"
+#include "wire/sections.h"
+
+namespace chainps {
+namespace {
+
+/// Describes a scalar by its size in bytes, a sequence as [element], an optional as (value), and an aggregate as
+/// {fields}. Types in `Named` are pinned separately, and appear as *.
+template <class T, class... Named>
+std::string describe_layout(uint32_t format_version) {
+  if constexpr ((std::is_same_v<T, Named> || ...)) {
+    return "*";
+  } else if constexpr (codec_internal::Scalar<T>) {
+    return std::to_string(sizeof(T));
+  } else if constexpr (codec_internal::Sequence<T>) {
+    return "[" + describe_layout<typename T::value_type, Named...>(format_version) + "]";
+  } else if constexpr (codec_internal::Optional<T>) {
+    return "(" + describe_layout<typename T::value_type, Named...>(format_version) + ")";
+  } else {
+    std::string fields;
+    boost::pfr::for_each_field(T{}, [&]<class Field>(const Field& /*field*/, size_t field_index) {
+      if (field_index < get_stored_field_count<T>(format_version)) {
+        fields += describe_layout<Field, Named...>(format_version);
+      }
+    });
+    return "{" + fields + "}";
+  }
+}
+
+/// For the types that are decoded without a format version, or are viewed in place.
+template <class T, class... Named>
+void expect_layout_in_all_versions(const std::string& expected) {
+  for (uint32_t version = 1; version <= kStoredFormatVersion; ++version) {
+    EXPECT_EQ((describe_layout<T, Named...>(version)), expected) << "format version " << version;
+  }
+}
+
+TEST(StoredLayout, FramesOfRangeFilesAreTheSameInAllVersions) {
+  expect_layout_in_all_versions<RequestHeader>("{{44}42288{88}888{88}{88}8844}");
+  expect_layout_in_all_versions<SectionHeader>("{444444}");
+  expect_layout_in_all_versions<ChainHeader>("{{44}448844}");
+  expect_layout_in_all_versions<FenceRequest>("{8}");
+  expect_layout_in_all_versions<TableRecord>("{4{[1]4{444488444}{4448}[8]}}");
+  expect_layout_in_all_versions<RangeSnapshot, TableRecord>("{[*][4][{88{88}{88}1}]8}");
+  expect_layout_in_all_versions<SyncMarker>("{88}");
+}
+
+TEST(StoredLayout, Version1) {
+  EXPECT_EQ(describe_layout<ServerRecord>(1), "{{8[1][1][1][1]4418}41}");
+  EXPECT_EQ(describe_layout<RangeConfig>(1), "{4{88}8841[8][8][{88}][{8[8]}]({8[8]8})14[{8(8)}]}");
+  EXPECT_EQ((describe_layout<ClusterMap, ServerRecord, RangeConfig>(1)), "{88[8]4[*][*][8]111}");
+  EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(1)), "{*{8[{*1}]}}");
+  EXPECT_EQ((describe_layout<Manifest, TableRecord>(1)), "{88[*][{8{88}}][[{48[1]88}]]}");
+  EXPECT_EQ(describe_layout<CheckpointHistory>(1), "{[{[1]4}][1]8}");
+  EXPECT_EQ(describe_layout<RestoreRecord>(1), "{(8)881}");
+}
+
+struct ExtendedRecord {
+  static constexpr std::array kEarlierFieldCounts = {1};
+  uint32_t original = 0;
+  uint32_t added = 7;
+};
+
+TEST(StoredLayout, AFieldThatAnEarlierVersionLacksHasItsDefaultValue) {
+  const std::array<uint32_t, 3> stored = {2, 10, 20};
+  const auto records = decode_value<std::vector<ExtendedRecord>>(std::as_bytes(std::span(stored)), 1).value();
+  EXPECT_EQ(records.at(1).original, 20);
+  EXPECT_EQ(records.at(1).added, 7);
+}
+
+}  // namespace
+}  // namespace chainps
