@@ -5,6 +5,7 @@
 
 #include "base/containers.h"
 #include "base/log.h"
+#include "membership/map_invariants.h"
 #include "membership/range_decision.h"
 #include "membership/ring_decision.h"
 #include "ring/chain_order.h"
@@ -67,11 +68,11 @@ void reconfigure_ranges(MapDecision& decision, const Observations& observations)
   std::vector<std::string> reasons;
   for (RangeConfig& range : decision.map.ranges) {
     budget.remove_range(range);
-    auto [next, reason] = decide_range(decision.map, range, observations.reports, budget);
+    auto [next, cause] = decide_range(decision.map, range, observations, budget);
     budget.add_range(next);
-    if (!reason.empty()) {
+    if (cause) {
       changed_ranges.push_back(&range);
-      reasons.push_back(std::move(reason));
+      reasons.push_back(describe_epoch_cause(decision.map, range, *cause));
     }
     if (next.is_lost && !range.is_lost) {
       decision.reasons.push_back(
@@ -115,6 +116,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   reconfigure_ranges(decision, observations);
   prune_servers(decision.map);
   if (decision.map == map) return std::nullopt;
+  assert_map_invariants(map, decision.map, observations.reports);
   return decision;
 }
 

@@ -11,12 +11,19 @@
 namespace chainps {
 namespace {
 
+std::vector<ServerId> list_failed_participants(const ClusterMap& map, const RangeConfig& range) {
+  std::vector<ServerId> servers = range.list_participants();
+  std::erase_if(servers, [&](ServerId server) { return map.is_available(server); });
+  return servers;
+}
+
 class RangePlanner {
  public:
-  RangePlanner(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports, const MoveBudget& budget)
+  RangePlanner(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
+               const MoveBudget& budget)
       : map_(map),
-        current_(record_rebuild_failures(map, range, reports)),
-        reports_(reports),
+        current_(record_rebuild_failures(map, range, observations.reports)),
+        observations_(observations),
         budget_(budget),
         target_(get_target_chain(map, range)) {}
 
@@ -33,10 +40,10 @@ class RangePlanner {
  private:
   [[nodiscard]] bool has_reported(ServerId server, ReplicaPhase phase) const {
     if (is_bug_seeded("stale_caught_up_report") &&
-        reports_.contains({current_.id, current_.epoch - 1, server, phase})) {
+        observations_.reports.contains({current_.id, current_.epoch - 1, server, phase})) {
       return true;
     }
-    return reports_.contains({current_.id, current_.epoch, server, phase});
+    return observations_.reports.contains({current_.id, current_.epoch, server, phase});
   }
 
   [[nodiscard]] uint32_t count_crashed_servers(const RangeConfig& range) const {
@@ -69,14 +76,14 @@ class RangePlanner {
     if (next.members.size() + next.joiners.size() + crash_count < map_.replica_count) return std::nullopt;
 
     // Every new epoch restarts the copies, so only a repair may interrupt one.
-    std::string reason = describe_repair(next);
-    if (reason.empty() && !is_copying) reason = describe_convergence(next);
-    if (reason.empty()) return std::nullopt;
+    std::optional<EpochCause> cause = find_repair_cause(next);
+    if (!cause && !is_copying) cause = find_convergence_cause(next);
+    if (!cause) return std::nullopt;
     record_standbys(next);
     if (!next.joiner_history.empty() && next.joiner_history.back().joiners == next.joiners)
       next.joiner_history.pop_back();
     next.joiner_history.push_back({current_.epoch + 1, next.joiners});
-    return RangeDecision{std::move(next), std::move(reason)};
+    return RangeDecision{std::move(next), cause};
   }
 
   void converge_members(std::vector<ServerId>& members) const {
@@ -108,23 +115,21 @@ class RangePlanner {
     }
   }
 
-  [[nodiscard]] std::string describe_repair(const RangeConfig& next) const {
-    if (current_.rebuild) return "the rebuild finished";
-    std::vector<ServerId> failed = current_.list_participants();
-    const size_t participant_count = failed.size();
-    std::erase_if(failed, [&](ServerId server) { return map_.is_available(server); });
-    if (!failed.empty()) return fmt::format("{} failed", map_.format_names(failed));
-    if (has_reported(current_.members.back(), ReplicaPhase::kStreamBroken)) return "a copy stream broke";
-    if (participant_count < map_.replica_count && next.members.size() + next.joiners.size() > participant_count) {
-      return "a server became available";
+  [[nodiscard]] std::optional<EpochCause> find_repair_cause(const RangeConfig& next) const {
+    if (current_.rebuild) return EpochCause::kRebuildFinished;
+    if (!list_failed_participants(map_, current_).empty()) return EpochCause::kParticipantFailed;
+    if (has_reported(current_.members.back(), ReplicaPhase::kStreamBroken)) return EpochCause::kStreamBroken;
+    const size_t participant_count = current_.list_participants().size();
+    if (participant_count < map_.replica_count && next.list_participants().size() > participant_count) {
+      return EpochCause::kServerAvailable;
     }
-    return {};
+    return std::nullopt;
   }
 
-  [[nodiscard]] std::string describe_convergence(const RangeConfig& next) const {
-    if (!current_.joiners.empty()) return fmt::format("{} caught up", map_.format_names(current_.joiners));
-    if (next.joiners.empty() && next.members == current_.members) return {};
-    return next.joiners.empty() && next.members != target_ ? "relieving a sole member" : "restoring ring order";
+  [[nodiscard]] std::optional<EpochCause> find_convergence_cause(const RangeConfig& next) const {
+    if (!current_.joiners.empty()) return EpochCause::kJoinersCaughtUp;
+    if (next.joiners.empty() && next.members == current_.members) return std::nullopt;
+    return next.joiners.empty() && next.members != target_ ? EpochCause::kSoleMemberRelief : EpochCause::kRingOrder;
   }
 
   void record_standbys(RangeConfig& next) const {
@@ -143,7 +148,7 @@ class RangePlanner {
     next.rebuild = plan_rebuild(map_, next);
     if (!next.rebuild) return std::nullopt;
     record_probe("manager_plans_rebuild");
-    return RangeDecision{std::move(next), "no member is reachable"};
+    return RangeDecision{std::move(next), EpochCause::kNoReachableMember};
   }
 
   [[nodiscard]] bool has_lost_data(ServerId server) const {
@@ -179,16 +184,38 @@ class RangePlanner {
 
   const ClusterMap& map_;
   RangeConfig current_;
-  const PhaseReports& reports_;
+  const Observations& observations_;
   const MoveBudget& budget_;
   std::vector<ServerId> target_;
 };
 
 }  // namespace
 
-RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports,
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
                            const MoveBudget& budget) {
-  return RangePlanner(map, range, reports, budget).make_decision();
+  return RangePlanner(map, range, observations, budget).make_decision();
+}
+
+std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previous, EpochCause cause) {
+  switch (cause) {
+    case EpochCause::kNoReachableMember:
+      return "no member is reachable";
+    case EpochCause::kRebuildFinished:
+      return "the rebuild finished";
+    case EpochCause::kParticipantFailed:
+      return fmt::format("{} failed", map.format_names(list_failed_participants(map, previous)));
+    case EpochCause::kStreamBroken:
+      return "a copy stream broke";
+    case EpochCause::kServerAvailable:
+      return "a server became available";
+    case EpochCause::kJoinersCaughtUp:
+      return fmt::format("{} caught up", map.format_names(previous.joiners));
+    case EpochCause::kSoleMemberRelief:
+      return "relieving a sole member";
+    case EpochCause::kRingOrder:
+      return "restoring ring order";
+  }
+  return {};
 }
 
 }  // namespace chainps

@@ -8,9 +8,23 @@
 
 namespace chainps {
 
+/// Why a range gets a new epoch.
+enum class EpochCause : uint8_t {
+  // Repairs, which may interrupt a copy.
+  kNoReachableMember,
+  kRebuildFinished,
+  kParticipantFailed,
+  kStreamBroken,
+  kServerAvailable,
+  // Steps towards the target chain, which wait for the copies to end.
+  kJoinersCaughtUp,
+  kSoleMemberRelief,
+  kRingOrder,
+};
+
 struct RangeDecision {
   RangeConfig range;
-  std::string reason;  // Empty unless `range` has a new epoch.
+  std::optional<EpochCause> cause;  // Set if and only if `range` has a new epoch.
 };
 
 /// Returns the next step of `range` towards its target chain, given the server states and the ring of `map`.
@@ -25,7 +39,10 @@ struct RangeDecision {
 ///
 /// No serving epoch has fewer participants than replica_count minus the confirmed crashes: the range waits instead.
 /// A range that has all its members gets only the joiners that `budget` permits.
-RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const PhaseReports& reports,
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
                            const MoveBudget& budget);
+
+/// Returns the log text for the epoch that follows `previous`.
+std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previous, EpochCause cause);
 
 }  // namespace chainps

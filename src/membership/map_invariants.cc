@@ -1,0 +1,83 @@
+#include "membership/map_invariants.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/check.h"
+
+namespace chainps {
+namespace {
+
+/// Servers act on a change of their roles only when the epoch changes, and refuse an epoch that goes backward.
+void assert_epoch_names_one_configuration(const RangeConfig& previous, const RangeConfig& next) {
+  CHAINPS_CHECK(next.epoch >= previous.epoch);
+  if (next.epoch > previous.epoch) return;
+  CHAINPS_CHECK(next.arc == previous.arc && next.rebuild == previous.rebuild);
+  CHAINPS_CHECK(next.members == previous.members && next.joiners == previous.joiners);
+}
+
+/// Only a member of the previous epoch, or a server that caught up in it, holds every acknowledged push.
+void assert_members_are_complete(const RangeConfig& previous, const RangeConfig& next, const PhaseReports& reports) {
+  for (const ServerId member : next.members) {
+    if (previous.has_member(member)) continue;
+    CHAINPS_CHECK(previous.has_joiner(member) || (previous.rebuild && previous.rebuild->target == member));
+    const PhaseReport caught_up_report{previous.id, previous.epoch, member, ReplicaPhase::kCaughtUp};
+    CHAINPS_CHECK(reports.contains(caught_up_report));
+  }
+}
+
+/// A rebuild replays the entries from a standby's eviction epoch on, so it must have been a member until then.
+void assert_standbys_were_members(const RangeConfig& previous, const RangeConfig& next) {
+  for (const Standby& standby : next.standbys) {
+    CHAINPS_CHECK(!next.has_member(standby.server));
+    const Standby* earlier = previous.find_standby(standby.server);
+    if (earlier != nullptr && *earlier == standby) continue;
+    CHAINPS_CHECK(previous.has_member(standby.server) && standby.eviction_epoch == next.epoch);
+  }
+}
+
+/// A rebuild learns from the joiner history which epochs may have acknowledged pushes since a standby's eviction.
+void assert_serving_epoch_is_recorded(const RangeConfig& next) {
+  if (next.standbys.empty()) return;
+  CHAINPS_CHECK(!next.joiner_history.empty());
+  CHAINPS_CHECK(next.joiner_history.back().epoch == next.epoch && next.joiner_history.back().joiners == next.joiners);
+}
+
+/// A rebuild needs the log of every serving epoch since the eviction. Its epoch has no participants, and its sources
+/// adopt it, so nothing more is acknowledged meanwhile.
+void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) {
+  const auto& [target, sources, standby_server] = *next.rebuild;
+  const Standby* standby = next.find_standby(standby_server);
+  CHAINPS_CHECK(next.members.empty() && next.joiners.empty());
+  CHAINPS_CHECK(standby != nullptr && map.holds_data(target, standby_server));
+  for (const auto& [epoch, joiners] : next.joiner_history) {
+    const auto source = std::ranges::find_first_of(sources, joiners, std::bind_front(&ClusterMap::holds_data, &map));
+    CHAINPS_CHECK(epoch < standby->eviction_epoch || source != sources.end());
+  }
+}
+
+/// Copies, standbys and joiner logs cannot be divided.
+void assert_range_can_split(const ClusterMap& map, const RangeConfig& previous) {
+  CHAINPS_CHECK(previous.members.size() == map.replica_count && previous.joiners.empty() && previous.standbys.empty());
+}
+
+}  // namespace
+
+void assert_map_invariants(const ClusterMap& current, const ClusterMap& next, const PhaseReports& reports) {
+  if (current.ranges.empty()) return;
+  for (const RangeConfig& range : next.ranges) {
+    const RangeConfig& previous = current.ranges[current.find_range_index(range.arc.first)];
+    assert_epoch_names_one_configuration(previous, range);
+    assert_members_are_complete(previous, range, reports);
+    assert_standbys_were_members(previous, range);
+    if (range.arc != previous.arc) assert_range_can_split(current, previous);
+    if (range.epoch == previous.epoch) continue;
+    if (range.rebuild) {
+      assert_rebuild_is_complete(next, range);
+    } else {
+      assert_serving_epoch_is_recorded(range);
+    }
+  }
+}
+
+}  // namespace chainps
