@@ -1,7 +1,5 @@
 #include "chain/admission.h"
 
-#include <fmt/format.h>
-
 #include "base/test_hooks.h"
 
 namespace chainps {
@@ -9,7 +7,7 @@ namespace {
 constexpr Duration kStallTimeout = 1s;
 }
 
-std::optional<Outcome> Admission::check_request(const Buffer& request, bool is_memory_full) const {
+std::optional<Outcome> Admission::check_request(const Buffer& request) const {
   if (is_stalled() || log_.get_retained_bytes() + held_bytes_ > server_.limits.retained_bytes) {
     record_probe("head_retry");
     return Outcome{ReplyCode::kRetry};
@@ -18,21 +16,12 @@ std::optional<Outcome> Admission::check_request(const Buffer& request, bool is_m
     return Outcome{ReplyCode::kInvalidRequest, std::move(status.message)};
   }
   const auto& header = get_header<RequestHeader>(request);
-  const bool is_import = header.operation == Operation::kImportRows;
-  if (header.operation != Operation::kStage && !is_import) return std::nullopt;
+  if (header.operation != Operation::kStage) return std::nullopt;
 
   const RangeState& state = log_.get_state();
   // Each worker's oldest pending push is always admitted, so that some push can commit and release its fragments.
   if (state.sessions.get_staged_bytes() > server_.limits.staged_bytes && header.sequence > header.commit.sequence + 1) {
     return Outcome{ReplyCode::kRetry};
-  }
-  if (is_memory_full && (is_import || state.tables.would_create_rows(request))) {
-    return Outcome{
-        ReplyCode::kMemoryLimit,
-        fmt::format("a server of range {} is at its memory limit and cannot create rows (the head uses {} of "
-                    "{} bytes): add servers, drop a table or raise --memory-limit",
-                    to_underlying(header.range), server_.memory.get_allocated_bytes(),
-                    server_.memory.get_limit_bytes())};
   }
   return std::nullopt;
 }

@@ -7,15 +7,15 @@
 
 namespace chainps {
 
-/// The head's decision on each request: log it, hold it until SYNC, or refuse it. Whatever may fail is refused here,
-/// so that applying an entry cannot.
+/// The head's decision on each request: log it, hold it until SYNC, or refuse it. Whatever may fail is refused here
+/// or by MemoryAdmission, so that applying an entry cannot.
 class Admission {
  public:
   Admission(const ServerContext& server, const RangeLog& log)
       : server_(server), log_(log), progress_time_(server.transport.get_time()) {}
 
-  /// Returns the refusal of `request`, or nullopt to admit it. `is_memory_full` covers all participants.
-  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request, bool is_memory_full) const;
+  /// Returns the refusal of `request`, or nullopt to admit it.
+  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request) const;
 
   void hold_request(Buffer request);
   std::vector<Buffer> take_held_requests();

@@ -93,7 +93,6 @@ void CopyStream::handle_echo(const Buffer& echo) {
   if (const auto chunk_number = decode_value<uint64_t>(get_chain_body(echo).get_bytes()); chunk_number && window_) {
     window_->record_echo(*chunk_number, transport_.get_time());
   }
-  is_joiner_full_ = header.is_memory_full != 0;
 }
 
 }  // namespace chainps

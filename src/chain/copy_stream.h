@@ -20,7 +20,6 @@ class CopyStream {
 
   [[nodiscard]] bool uses_link(const Link& link) const { return link_.get() == &link; }
   [[nodiscard]] bool is_broken() const { return is_broken_; }
-  [[nodiscard]] bool is_joiner_full() const { return is_joiner_full_; }
   /// The last entry that the joiner is known to hold.
   [[nodiscard]] LogIndex get_echoed_index() const { return echoed_index_; }
 
@@ -41,7 +40,6 @@ class CopyStream {
 
   bool is_started_ = false;
   bool is_broken_ = false;
-  bool is_joiner_full_ = false;
 
   LogIndex sent_index_ = 0;
   LogIndex echoed_index_ = 0;

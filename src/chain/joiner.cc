@@ -77,14 +77,13 @@ LogIndex Joiner::get_safe_index() const {
 
 void Joiner::send_echo() {
   // Full memory stops the chunks until there is space again.
-  const bool is_memory_full = server_.memory.is_full();
+  const bool is_memory_full = !server_.memory.get_usage().can_copy_rows();
   if (is_memory_full) echo_timer_.fire_within(kHeartbeatInterval);
   if (!is_memory_full) echoed_chunk_number_ = received_chunk_number_;
   echoed_index_ = std::max(echoed_index_, get_safe_index());
 
   Buffer echo = ChainMessageBuilder{config_.id, config_.epoch}.build_message(
       FrameType::kStreamEcho, echoed_index_, std::as_bytes(std::span(&echoed_chunk_number_, 1)));
-  get_header<ChainHeader>(echo).is_memory_full = is_memory_full ? 1 : 0;
   tail_->send_frame(std::move(echo));
 }
 

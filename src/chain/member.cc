@@ -14,6 +14,7 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
       map_version_(server.map.version),
       log_(std::move(log)),
       admission_(server, *log_),
+      memory_admission_(server, config, *log_, [this](Buffer request) { merge_or_append_request(std::move(request)); }),
       acknowledge_timer_(server.transport, [this] { apply_and_acknowledge(); }),
       merger_(server.transport, server.limits.merge_delay, [this](Buffer entry) { append_request(std::move(entry)); }) {
   if (ReplicaStore* store = log_->get_store()) store->set_observer([this] { propagate_entries(); });
@@ -34,15 +35,11 @@ ReplicaPhase Member::get_phase() const {
   return is_synced_ ? ReplicaPhase::kServing : ReplicaPhase::kSyncing;
 }
 
-bool Member::is_memory_full() const {
-  return is_downstream_full_ || server_.memory.is_full() || std::ranges::any_of(streams_, &CopyStream::is_joiner_full);
-}
-
 void Member::handle_request(Buffer request) {
-  if (const auto refusal = admission_.check_request(request, is_memory_full())) {
+  if (const auto refusal = admission_.check_request(request)) {
     server_.clients.refuse_request(request, *refusal);
   } else if (is_synced_) {
-    if (!merger_.try_add_request(request, log_->get_state().tables)) append_request(std::move(request));
+    memory_admission_.submit_request(std::move(request));
   } else {
     admission_.hold_request(std::move(request));
   }
@@ -51,10 +48,12 @@ void Member::handle_request(Buffer request) {
 void Member::refuse_held_requests() {
   for (Buffer& fragment : merger_.take_fragments()) admission_.hold_request(std::move(fragment));
   admission_.refuse_held_requests();
+  memory_admission_.refuse_deferred_requests();
 }
 
 void Member::handle_tick() {
   if (is_head()) admission_.detect_stall(is_synced_);
+  if (is_synced_ && memory_admission_.is_report_stale()) send_acknowledgement();
   propagate_entries();  // Resumes the streams that waited for the rows of a split to be separated.
 }
 
@@ -113,13 +112,14 @@ void Member::handle_successor_frame(Buffer frame) {
       break;
     case FrameType::kLogOffer:
       CHAINPS_CHECK(header.index <= log_->get_last_index() && header.index >= log_->get_applied_index());
+      memory_admission_.handle_report_message(frame);
       successor_index_ = header.index;
       announced_durable_index_ = 0;
       if (is_synced_) sync_successor();
       if (!is_collected_) finish_collection();
       break;
     case FrameType::kAcknowledge:
-      is_downstream_full_ = header.is_memory_full != 0;
+      memory_admission_.handle_report_message(frame);
       acknowledged_index_ = std::min(header.index, log_->get_last_index());
       acknowledge_timer_.fire_within(0s);
       break;
@@ -145,18 +145,22 @@ void Member::offer_log() {
   for (LogIndex index = log_->get_applied_index() + 1; index <= log_->get_last_index(); ++index) {
     predecessor_->send_frame(log_->stamp_entry(index, messages_.epoch));
   }
-  predecessor_->send_frame(messages_.build_message(FrameType::kLogOffer, log_->get_last_index()));
+  predecessor_->send_frame(memory_admission_.build_report_message(FrameType::kLogOffer, log_->get_last_index()));
 }
 
 void Member::finish_sync() {
   is_synced_ = true;
   sync_successor();
-  for (Buffer& request : admission_.take_held_requests()) append_request(std::move(request));
+  for (Buffer& request : admission_.take_held_requests()) memory_admission_.submit_request(std::move(request));
 }
 
 void Member::sync_successor() {
   propagate_entries();
   if (successor_index_) successor_->send_frame(messages_.build_message(FrameType::kSync, *successor_index_));
+}
+
+void Member::merge_or_append_request(Buffer request) {
+  if (!merger_.try_add_request(request, log_->get_state().tables)) append_request(std::move(request));
 }
 
 void Member::append_request(Buffer request) {
@@ -257,9 +261,7 @@ void Member::send_reply(const Buffer& reply, bool is_relayed) {
 
 void Member::send_acknowledgement() {
   if (is_head()) return;
-  Buffer message = messages_.build_message(FrameType::kAcknowledge, log_->get_applied_index());
-  get_header<ChainHeader>(message).is_memory_full = is_memory_full() ? 1 : 0;
-  predecessor_->send_frame(std::move(message));
+  predecessor_->send_frame(memory_admission_.build_report_message(FrameType::kAcknowledge, log_->get_applied_index()));
 }
 
 }  // namespace chainps

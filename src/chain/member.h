@@ -5,6 +5,7 @@
 
 #include "chain/admission.h"
 #include "chain/copy_stream.h"
+#include "chain/memory_admission.h"
 #include "chain/push_merger.h"
 #include "chain/role.h"
 
@@ -42,7 +43,6 @@ class Member final : public Role {
 
  private:
   [[nodiscard]] bool is_tail() const { return !successor_; }
-  [[nodiscard]] bool is_memory_full() const;
   /// Whether send_reply() would discard the rows of a reply, which then need not be read.
   [[nodiscard]] bool is_reply_path_congested(ClientId client, bool is_relayed) const;
 
@@ -54,6 +54,7 @@ class Member final : public Role {
   void finish_sync();
   void sync_successor();
 
+  void merge_or_append_request(Buffer request);
   void append_request(Buffer request);
   /// Sends new entries to the successor or, at the tail, commits them.
   void propagate_entries();
@@ -72,6 +73,7 @@ class Member final : public Role {
   MapVersion map_version_;  // Of the first map with this epoch that the thread adopted.
   std::unique_ptr<RangeLog> log_;
   Admission admission_;
+  MemoryAdmission memory_admission_;
   std::shared_ptr<Link> predecessor_;
   std::shared_ptr<Link> successor_;
   std::vector<CopyStream> streams_;
@@ -81,8 +83,7 @@ class Member final : public Role {
   bool is_collected_ = false;  // The log includes those of all members downstream.
   bool is_synced_ = false;
   std::optional<LogIndex> successor_index_;  // The successor's last entry, once it has offered on this connection.
-  bool is_downstream_full_ = false;
-  LogIndex acknowledged_index_ = 0;  // By the successor.
+  LogIndex acknowledged_index_ = 0;          // By the successor.
   LogIndex upstream_durable_index_ = 0;
   LogIndex announced_durable_index_ = 0;
 };

@@ -33,8 +33,8 @@ class RangeLog {
   /// One part of a split. Splitting commutes with applying an entry, so members may split at different applied indexes.
   RangeLog(const RangeLog& whole, RangeId range, const Arc& arc)
       : state_(whole.state_, range, arc), applied_index_(whole.applied_index_) {
-    for (const Buffer& entry : whole.retained_) {
-      Buffer part = restrict_request(entry, range, arc);
+    for (const RetainedEntry& entry : whole.retained_) {
+      Buffer part = restrict_request(entry.frame, range, arc);
       get_header<RequestHeader>(part).client = {};  // The client would take this part's reply for the whole.
       try_append(std::move(part));
     }
@@ -53,7 +53,7 @@ class RangeLog {
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
   [[nodiscard]] LogIndex get_last_index() const { return applied_index_ + retained_.size(); }
   [[nodiscard]] size_t get_retained_bytes() const { return retained_bytes_; }
-  [[nodiscard]] const Buffer& get_entry(LogIndex index) const { return retained_[index - applied_index_ - 1]; }
+  [[nodiscard]] const Buffer& get_entry(LogIndex index) const { return retained_[index - applied_index_ - 1].frame; }
 
   /// Returns the retained entry at `index` as a frame to send in `epoch`.
   [[nodiscard]] Buffer stamp_entry(LogIndex index, Epoch epoch) const {
@@ -69,8 +69,8 @@ class RangeLog {
   bool try_append(Buffer entry) {
     if (get_header<RequestHeader>(entry).index != get_last_index() + 1) return false;
     retained_bytes_ += entry.size();
-    retained_.push_back(std::move(entry));
-    if (store_) store_->append_entry(retained_.back());
+    retained_.push_back(retain_entry(std::move(entry)));
+    if (store_) store_->append_entry(retained_.back().frame);
     return true;
   }
 
@@ -78,11 +78,11 @@ class RangeLog {
   template <class Observer>
   void apply_entries(LogIndex index, const Observer& observer) {
     while (applied_index_ < index && !retained_.empty()) {
-      const Buffer entry = std::move(retained_.front());
+      auto [entry, reservation] = std::move(retained_.front());
       retained_.pop_front();
       retained_bytes_ -= entry.size();
       ++applied_index_;
-      observer(entry, state_.apply_entry(entry));
+      observer(entry, state_.apply_entry(entry, std::move(reservation)));
       if (follower_ != nullptr) follower_->handle_applied_entry(entry);
     }
   }
@@ -92,13 +92,23 @@ class RangeLog {
     const LogIndex index = get_header<RequestHeader>(entry).index;
     if (index <= applied_index_ || index > get_last_index()) return;
     retained_bytes_ += entry.size() - get_entry(index).size();
-    retained_[index - applied_index_ - 1] = std::move(entry);
+    retained_[index - applied_index_ - 1] = retain_entry(std::move(entry));
   }
 
  private:
+  struct RetainedEntry {
+    Buffer frame;
+    RowReservation reservation;
+  };
+
+  RetainedEntry retain_entry(Buffer entry) {
+    RowReservation reservation = state_.reservations.reserve_rows(entry);
+    return {std::move(entry), std::move(reservation)};
+  }
+
   RangeState state_;
   LogIndex applied_index_;
-  std::deque<Buffer> retained_;
+  std::deque<RetainedEntry> retained_;
   size_t retained_bytes_ = 0;
   LogFollower* follower_ = nullptr;
   std::unique_ptr<ReplicaStore> store_;

@@ -9,6 +9,12 @@
 
 namespace chainps {
 
+/// What a thread knows about the memory of the members that follow it in any chain. See MemoryAdmission.
+struct DownstreamMemory {
+  boost::unordered_flat_map<ServerId, MemoryUsage> usages;  // The latest reports.
+  size_t unacknowledged_bytes = 0;  // The growth that the thread has admitted, and that the reports may lack.
+};
+
 /// The parts of a server thread that its replicas share.
 struct ServerContext {
   ServerId id;
@@ -25,6 +31,7 @@ struct ServerContext {
   MapVersion stored_map_version = 0;
   /// Of all joiner logs in memory.
   mutable size_t joiner_log_bytes = 0;
+  mutable DownstreamMemory downstream_memory{};
   /// A ReplicaStore holds a copy while it compacts its file, so that only one does at a time.
   std::shared_ptr<void> compaction_token = std::make_shared<char>();
 

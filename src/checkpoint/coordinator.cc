@@ -146,9 +146,12 @@ void CheckpointCoordinator::publish_manifest(const TableResponse& catalog) {
       manifest_.ranges[range_index].push_back(peer.response.files.at(index));
     }
   }
-  start_phase(CheckpointPhase::kPublish, [this](Peer& peer) {
+  const Buffer manifest_file = encode_manifest_file(manifest_);
+  start_phase(CheckpointPhase::kPublish, [&](Peer& peer) {
     const bool is_first = &peer == &participants_->get_peers().front();
-    if (options_.is_shared ? is_first : peer.thread_index == 0) peer.request.manifest = manifest_;
+    if (options_.is_shared ? !is_first : peer.thread_index != 0) return;
+    peer.request.manifest_byte_count = manifest_file.size();
+    peer.unsent_manifest = manifest_file;
   });
 }
 

@@ -32,7 +32,9 @@ struct CheckpointRequest {
   std::string directory;
   bool is_final = false;
   std::vector<RangeAssignment> ranges;  // The same ranges in every phase.
-  std::optional<Manifest> manifest;     // In the first kPublish request to a thread that is to write it.
+  // In kPublish requests to a thread that is to write the manifest, which can be larger than a request:
+  uint64_t manifest_byte_count = 0;
+  std::vector<std::byte> manifest_part;  // The next bytes of the file.
 };
 
 struct CheckpointResponse {

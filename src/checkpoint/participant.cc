@@ -77,14 +77,16 @@ CheckpointResponse Participant::answer_request(CheckpointRequest request) {
     status_ = make_status(StatusCode::kIoError, "the disk of {:?} is slower than the pushes: {} bytes wait for it",
                           request_.directory, count_queued_bytes());
   }
+  const std::vector<std::byte> manifest_part = std::exchange(request.manifest_part, {});
   if (request.phase > request_.phase && request.ranges.size() == request_.ranges.size() && is_done()) {
     request_ = std::move(request);
     if (request_.phase != CheckpointPhase::kPublish) {
       start_phase();
-    } else if (request_.manifest) {
-      publish_manifest(*request_.manifest);
+    } else {
+      is_waiting_for_disk_ = request_.manifest_byte_count > 0;
     }
   }
+  if (request_.phase == CheckpointPhase::kPublish) add_manifest_part(manifest_part);
   CheckpointResponse response{.status = status_, .is_done = is_done()};
   for (const auto& writer : writers_) response.written_bytes += writer->get_records().get_byte_count();
   response.written_bytes -= count_queued_bytes();
@@ -108,8 +110,13 @@ void Participant::add_results(CheckpointResponse& response) const {
   }
 }
 
-void Participant::publish_manifest(const Manifest& manifest) {
-  is_waiting_for_disk_ = true;
+void Participant::add_manifest_part(const std::vector<std::byte>& part) {
+  if (manifest_file_.size() >= request_.manifest_byte_count) return;
+  manifest_file_.insert(manifest_file_.end(), part.begin(), part.end());
+  if (manifest_file_.size() == request_.manifest_byte_count) publish_manifest();
+}
+
+void Participant::publish_manifest() {
   for (const std::string& name : stale_names_) context_.files.remove_file(get_path(name));
   const auto finish_phase = [weak = weak_from_this()](const Status& status) {
     if (const auto self = weak.lock()) {
@@ -117,7 +124,7 @@ void Participant::publish_manifest(const Manifest& manifest) {
       self->is_waiting_for_disk_ = false;
     }
   };
-  context_.files.replace_file(get_path(kManifestName), encode_manifest_file(manifest), finish_phase);
+  context_.files.replace_file(get_path(kManifestName), Buffer::copy_from(manifest_file_), finish_phase);
 }
 
 bool Participant::may_be_published() const {
@@ -125,7 +132,7 @@ bool Participant::may_be_published() const {
 }
 
 void Participant::remove_files() {
-  if (request_.phase == CheckpointPhase::kPublish && request_.manifest)
+  if (request_.phase == CheckpointPhase::kPublish && request_.manifest_byte_count > 0)
     context_.files.remove_file(get_path(kManifestName));
   for (size_t index = 0; index < writers_.size(); ++index) {
     context_.files.remove_file(get_path(get_range_file_name(request_.id, describe_file(index))));

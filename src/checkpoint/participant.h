@@ -49,7 +49,8 @@ class Participant : public std::enable_shared_from_this<Participant> {
   /// Returns whether the range has finished the current phase.
   bool advance_range(size_t index);
   void start_phase();
-  void publish_manifest(const Manifest& manifest);
+  void add_manifest_part(const std::vector<std::byte>& part);
+  void publish_manifest();
   void add_results(CheckpointResponse& response) const;
 
   /// Returns null unless this thread is a member of the range, which has not been split.
@@ -65,7 +66,8 @@ class Participant : public std::enable_shared_from_this<Participant> {
   std::vector<std::unique_ptr<RangeWriter>> writers_;  // For a prefix of `request_.ranges`.
   std::deque<size_t> unfinished_indexes_;
   std::vector<std::string> stale_names_;
-  bool is_waiting_for_disk_ = true;  // For the directory's listing or the manifest.
+  std::vector<std::byte> manifest_file_;  // The parts that have arrived.
+  bool is_waiting_for_disk_ = true;       // For the directory's listing or the manifest.
   Timer step_timer_;
 };
 

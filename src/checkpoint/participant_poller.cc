@@ -35,8 +35,10 @@ void ParticipantPoller::send_requests() {
     if (peer.unanswered_phase) {
       if (elapsed > kCheckpointSilenceTimeout) record_failure(peer, {StatusCode::kUnavailable, "it does not answer"});
     } else if (!peer.response.is_done || elapsed >= kKeepAliveInterval) {
+      const Buffer part = peer.unsent_manifest.slice(0, std::min(peer.unsent_manifest.size(), kTargetRequestBytes));
+      peer.unsent_manifest.remove_prefix(part.size());
+      peer.request.manifest_part.assign(part.data(), part.data() + part.size());
       transport_.send_frame(peer.connection, encode_message(peer.request));
-      peer.request.manifest.reset();
       peer.unanswered_phase = peer.request.phase;
       peer.send_time = now;
     }

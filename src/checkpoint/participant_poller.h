@@ -20,6 +20,7 @@ class ParticipantPoller final : private ConnectionHandler {
     ConnectionId connection{};
     std::optional<CheckpointPhase> unanswered_phase;
     TimePoint send_time;
+    Buffer unsent_manifest;  // Each request takes the next part.
   };
 
   ParticipantPoller(Transport& transport, std::vector<Peer> peers);

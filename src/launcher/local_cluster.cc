@@ -126,6 +126,7 @@ bool LocalCluster::try_resume_nodes(const LocalClusterOptions& options) {
   }
   record.owner = get_current_process();
   record.options.is_owner_dedicated = options.is_owner_dedicated;
+  if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
   for (const uint16_t port : record.ports) planner_->reserve_port(port);
   is_owner_ = true;
   for (LocalNode& node : record.nodes) {

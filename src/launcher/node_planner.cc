@@ -7,9 +7,15 @@
 namespace chainps {
 namespace {
 
+constexpr std::string_view kMemoryLimitPrefix = "--memory-limit=";
+
 uint64_t choose_memory_limit(const LocalClusterOptions& options) {
   if (options.memory_limit_bytes != 0) return options.memory_limit_bytes;
   return get_default_memory_limit() / options.server_count;
+}
+
+std::string make_memory_limit_argument(const LocalClusterOptions& options) {
+  return fmt::format("{}{}", kMemoryLimitPrefix, choose_memory_limit(options));
 }
 
 std::string make_metrics_argument(const std::string& address) {
@@ -17,6 +23,15 @@ std::string make_metrics_argument(const std::string& address) {
 }
 
 }  // namespace
+
+void set_memory_limit(ClusterRecord& record, uint64_t limit_bytes) {
+  record.options.memory_limit_bytes = limit_bytes;
+  for (LocalNode& node : record.nodes) {
+    for (std::string& argument : node.spec.arguments) {
+      if (argument.starts_with(kMemoryLimitPrefix)) argument = make_memory_limit_argument(record.options);
+    }
+  }
+}
 
 std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& options) {
   std::vector<EtcdAddresses> members(kLocalManagerCount);
@@ -66,7 +81,7 @@ LocalNode NodePlanner::plan_server(const LocalClusterOptions& options, size_t se
   const std::string address = reserve_address();
   std::vector<std::string> command = {options.executable, "server", "--cluster", data_directory_ / kClusterFileName};
   command.insert(command.end(), {"--name=" + name, "--listen=" + address, fmt::format("--threads={}", thread_count)});
-  command.push_back(fmt::format("--memory-limit={}", choose_memory_limit(options)));
+  command.push_back(make_memory_limit_argument(options));
   command.push_back(make_metrics_argument(reserve_address()));
   if (is_spare) command.emplace_back("--spare");
   command.insert(command.end(), options.server_arguments.begin(), options.server_arguments.end());

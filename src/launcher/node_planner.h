@@ -12,6 +12,9 @@ namespace chainps {
 /// In a local cluster's data directory.
 inline constexpr const char* kLogDirectoryName = "logs";
 
+/// Changes the limit of all servers of `record`, from their next start.
+void set_memory_limit(ClusterRecord& record, uint64_t limit_bytes);
+
 /// Chooses the names, addresses and commands of a local cluster's nodes. Their ports stay reserved while it exists.
 class NodePlanner {
  public:

@@ -31,7 +31,7 @@ RangeState::RangeState(MemorySource& memory, const RangeSnapshot& snapshot) : ta
   sessions.restore_records(snapshot.sessions, snapshot.owner_floor);
 }
 
-Outcome RangeState::apply_entry(const Buffer& entry) {
+Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation) {
   const auto& request = get_header<RequestHeader>(entry);
   if (is_bug_seeded("stale_pull") && request.operation == Operation::kPull && request.commit.sequence == 7) return {};
   if (request.operation != Operation::kResolve &&
@@ -40,7 +40,7 @@ Outcome RangeState::apply_entry(const Buffer& entry) {
   }
   switch (request.operation) {
     case Operation::kStage:
-      return sessions.stage_fragment(entry);
+      return sessions.stage_fragment(entry, std::move(reservation));
     case Operation::kFence:
       return sessions.fence_session(request, decode_body<FenceRequest>(entry).owner);
     case Operation::kResolve:

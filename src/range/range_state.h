@@ -21,19 +21,20 @@ class RangeState {
   explicit RangeState(MemorySource& memory, const RangeSnapshot& snapshot = {});
   /// One part of a split. `whole` must apply no further entry.
   RangeState(const RangeState& whole, RangeId range, const Arc& arc)
-      : tables(whole.tables, arc), sessions(tables, whole.sessions, range, arc) {}
+      : tables(whole.tables, arc), sessions(tables, reservations, whole.sessions, range, arc) {}
   RangeState(const RangeState&) = delete;
   RangeState& operator=(const RangeState&) = delete;
 
-  /// `entry` has passed validate_request().
-  Outcome apply_entry(const Buffer& entry);
+  /// `entry` has passed validate_request(). A fragment keeps `reservation` while it is staged.
+  Outcome apply_entry(const Buffer& entry, RowReservation reservation = {});
   /// Returns the reply of `server` to the entry that it has just applied. Reads happen here, so only on that replica.
   [[nodiscard]] Buffer answer_entry(const Buffer& entry, const Outcome& outcome, ServerId server) const;
 
   [[nodiscard]] RangeSnapshot take_snapshot() const;
 
   TableSet tables;
-  SessionTable sessions{tables};
+  RowReservations reservations{tables.get_memory(), tables};
+  SessionTable sessions{tables, reservations};
 };
 
 }  // namespace chainps

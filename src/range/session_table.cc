@@ -23,8 +23,9 @@ bool needs_staging(const Buffer& fragment) {
 
 }  // namespace
 
-SessionTable::SessionTable(TableSet& tables, const SessionTable& whole, RangeId range, const Arc& arc)
-    : tables_(tables) {
+SessionTable::SessionTable(TableSet& tables, RowReservations& reservations, const SessionTable& whole, RangeId range,
+                           const Arc& arc)
+    : SessionTable(tables, reservations) {
   restore_records(whole.list_records(), whole.owner_floor_);
   for (const Buffer& fragment : whole.list_fragments()) {
     Buffer part = restrict_request(fragment, range, arc);
@@ -37,11 +38,12 @@ SessionTable::Session* SessionTable::find_session(WorkerId worker) {
   return found == sessions_.end() ? nullptr : &found->second;
 }
 
-void SessionTable::insert_fragment(Session& session, Buffer fragment) {
+void SessionTable::insert_fragment(Session& session, Buffer fragment, RowReservation reservation) {
   const auto& header = get_header<RequestHeader>(fragment);
   staged_bytes_ += fragment.size();
-  session.staged.insert(std::ranges::upper_bound(session.staged, header.sequence, {}, &StagedFragment::sequence),
-                        StagedFragment{header.sequence, std::move(fragment), header.fragment_index});
+  session.staged.insert(
+      std::ranges::upper_bound(session.staged, header.sequence, {}, &StagedFragment::sequence),
+      StagedFragment{header.sequence, std::move(fragment), header.fragment_index, 0, std::move(reservation)});
 }
 
 bool SessionTable::advance_commit(WorkerId worker, const Commit& commit, size_t max_extra_fragment_count) {
@@ -54,6 +56,7 @@ bool SessionTable::advance_commit(WorkerId worker, const Commit& commit, size_t 
   for (size_t extra_fragment_count = 0; fragment != end; ++fragment) {
     if (fragment->fragment_index > 0 && ++extra_fragment_count > max_extra_fragment_count) break;
     tables_.apply_fragment(fragment->frame);
+    fragment->reservation.release_rows(/*are_created=*/true);
     staged_bytes_ -= fragment->frame.size();
   }
   const bool is_complete = fragment == end;
@@ -99,7 +102,7 @@ Outcome SessionTable::apply_merged_fragments(const Buffer& entry) {
   return {};
 }
 
-Outcome SessionTable::stage_fragment(const Buffer& fragment) {
+Outcome SessionTable::stage_fragment(const Buffer& fragment, RowReservation reservation) {
   const auto& request = get_header<RequestHeader>(fragment);
   if (request.get_merged_count() > 0) return apply_merged_fragments(fragment);
   Session* session = find_session(request.worker);
@@ -108,9 +111,10 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment) {
 
   if (is_applied_on_arrival(fragment)) {
     tables_.apply_fragment(fragment);
+    reservation.release_rows(/*are_created=*/true);
     insert_fragment(*session, fragment.slice(0, sizeof(RequestHeader)).compact());
   } else if (needs_staging(fragment)) {
-    insert_fragment(*session, fragment);
+    insert_fragment(*session, fragment, std::move(reservation));
   }
   return {};
 }
@@ -233,7 +237,8 @@ void SessionTable::restore_fragment(Buffer fragment) {
   if (is_bug_seeded("copy_without_sessions") || is_bug_seeded("copy_without_fragments")) return;
   Session* session = find_session(get_header<RequestHeader>(fragment).worker);
   CHAINPS_CHECK(session != nullptr);
-  insert_fragment(*session, std::move(fragment));
+  RowReservation reservation = reservations_.reserve_rows(fragment);
+  insert_fragment(*session, std::move(fragment), std::move(reservation));
 }
 
 }  // namespace chainps

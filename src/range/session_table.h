@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "range/outcome.h"
+#include "range/row_reservations.h"
 #include "range/table_set.h"
 
 namespace chainps {
@@ -26,14 +27,15 @@ struct SessionRecord {
 class SessionTable {
  public:
   /// Committed fragments are applied to `tables`.
-  explicit SessionTable(TableSet& tables) : tables_(tables) {}
+  SessionTable(TableSet& tables, RowReservations& reservations) : tables_(tables), reservations_(reservations) {}
   /// All records of `whole`, and the rows of its fragments that are in `arc`.
-  SessionTable(TableSet& tables, const SessionTable& whole, RangeId range, const Arc& arc);
+  SessionTable(TableSet& tables, RowReservations& reservations, const SessionTable& whole, RangeId range,
+               const Arc& arc);
 
   /// Applies the worker's fragments up to `commit`, of which at most `max_extra_fragment_count` with a nonzero
   /// fragment_index. Returns false if committed fragments remain staged; the next call continues with them.
   bool advance_commit(WorkerId worker, const Commit& commit, size_t max_extra_fragment_count = SIZE_MAX);
-  Outcome stage_fragment(const Buffer& fragment);
+  Outcome stage_fragment(const Buffer& fragment, RowReservation reservation);
   Outcome fence_session(const RequestHeader& request, OwnerNumber owner);
   Outcome resolve_session(const RequestHeader& request);
   void close_session(const RequestHeader& request);
@@ -66,6 +68,7 @@ class SessionTable {
     Buffer frame;  // Only the header, if the fragment was applied on arrival.
     uint32_t fragment_index = 0;
     uint32_t sweep_count = 0;
+    RowReservation reservation;
 
     [[nodiscard]] bool awaits_commit() const { return frame.size() > sizeof(RequestHeader); }
   };
@@ -79,9 +82,10 @@ class SessionTable {
   /// Returns the outcome of a fragment that is refused or is a duplicate, and nullopt for one that may be staged.
   static std::optional<Outcome> check_fragment(const Session* session, const RequestHeader& request);
   Outcome apply_merged_fragments(const Buffer& entry);
-  void insert_fragment(Session& session, Buffer fragment);
+  void insert_fragment(Session& session, Buffer fragment, RowReservation reservation = {});
 
   TableSet& tables_;
+  RowReservations& reservations_;
   boost::unordered_flat_map<WorkerId, Session> sessions_;
   OwnerNumber owner_floor_ = 0;
   size_t staged_bytes_ = 0;

@@ -138,16 +138,6 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
   return outcome;
 }
 
-bool TableSet::would_create_rows(const Buffer& fragment) const {
-  bool has_new_row = false;
-  for_each_section(fragment, [&](const Section& section) {
-    if (section.header.table == kPlaceholderTable) return;
-    const RowTable* table = find_table(section.header.table);
-    has_new_row = has_new_row || table == nullptr || !table->contains_rows(section.ids);
-  });
-  return has_new_row;
-}
-
 void TableSet::apply_fragment(const Buffer& fragment) {
   if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
   if (separation_) separation_->get_copy().apply_fragment(fragment);

@@ -43,12 +43,13 @@ class TableSet {
 
   /// Refuses a request unless each section that it writes, or with `is_read` reads, matches a table.
   [[nodiscard]] Outcome check_sections(const Buffer& request, bool is_read = false) const;
-  [[nodiscard]] bool would_create_rows(const Buffer& fragment) const;
   /// Cannot fail. Skips the tables that were dropped after the fragment was staged.
   void apply_fragment(const Buffer& fragment);
   /// Returns the reply to the read sections of `request`.
   [[nodiscard]] Buffer answer_pull(const Buffer& request) const;
 
+  [[nodiscard]] MemorySource& get_memory() const { return memory_; }
+  [[nodiscard]] RowTable* find_table(TableId table) const;
   [[nodiscard]] const Tables& get_tables() const { return tables_; }
   [[nodiscard]] const boost::container::flat_set<TableId>& get_dropped_tables() const { return dropped_tables_; }
   /// The record bytes of all rows that fragments have ever created.
@@ -63,7 +64,6 @@ class TableSet {
 
  private:
   [[nodiscard]] const TableSet& get_own_rows() const;
-  [[nodiscard]] RowTable* find_table(TableId table) const;
   /// Overlaps the cache misses of sections that are too short to overlap their own.
   void prefetch_short_sections(const Buffer& request, bool is_read) const;
   /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.

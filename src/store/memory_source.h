@@ -1,19 +1,36 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 
 namespace chainps {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
+/// Pushes create rows up to the memory limit. A repair or a restore may exceed it by this fraction, so that a model
+/// that has grown to the limit, or slightly beyond it, always fits again.
+inline constexpr double kCopyMemoryMargin = 0.125;
+
+struct MemoryUsage {
+  uint64_t used_bytes = 0;
+  uint64_t limit_bytes = 0;
+
+  [[nodiscard]] uint64_t get_free_bytes() const { return limit_bytes - std::min(used_bytes, limit_bytes); }
+  [[nodiscard]] bool can_copy_rows() const {
+    return static_cast<double>(used_bytes) < (1 + kCopyMemoryMargin) * static_cast<double>(limit_bytes);
+  }
+};
+
 /// Supplies the memory of rows and indexes. Implementations are thread-safe and outlive their tables.
 class MemorySource {
  public:
   virtual ~MemorySource() = default;
 
-  /// Returns `byte_count` uninitialized bytes, aligned to 64. Never fails: callers test is_full() before they commit
-  /// to creating rows, and the limit leaves headroom for the requests admitted before it was reached.
+  /// Returns `byte_count` uninitialized bytes, aligned to 64. Never fails: callers test get_usage() before they commit
+  /// to creating rows.
   virtual std::byte* allocate(size_t byte_count) = 0;
   virtual void deallocate(std::byte* memory, size_t byte_count) = 0;
 
@@ -24,11 +41,23 @@ class MemorySource {
 
   [[nodiscard]] virtual size_t get_allocated_bytes() const = 0;
   [[nodiscard]] virtual size_t get_limit_bytes() const = 0;
-  [[nodiscard]] bool is_full() const { return get_allocated_bytes() >= get_limit_bytes(); }
+
+  /// Accounts for memory that is promised to rows that do not exist yet.
+  void resize_reservation(size_t old_bytes, size_t new_bytes) {
+    reserved_bytes_.fetch_add(new_bytes - old_bytes, std::memory_order_relaxed);
+  }
+  [[nodiscard]] size_t get_reserved_bytes() const { return reserved_bytes_.load(std::memory_order_relaxed); }
+  /// Counts allocated and reserved memory.
+  [[nodiscard]] MemoryUsage get_usage() const {
+    return {get_allocated_bytes() + get_reserved_bytes(), get_limit_bytes()};
+  }
 
   /// Announces that get_allocated_bytes() may soon reach `total_bytes`, so that pages can be faulted in beforehand.
   /// Replaces the previous hint; 0 withdraws it.
   virtual void set_prefault_hint(size_t /*total_bytes*/) {}
+
+ private:
+  std::atomic<size_t> reserved_bytes_ = 0;
 };
 
 }  // namespace chainps

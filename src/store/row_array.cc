@@ -31,6 +31,12 @@ RowArray::~RowArray() {
   }
 }
 
+size_t RowArray::compute_allocated_bytes(RowIndex row_count) const {
+  if (row_count == 0) return 0;
+  const Location last = locate_row(row_count - 1);
+  return (size_t{row_count} - 1 - last.index_in_chunk + last.chunk_capacity) * record_bytes_;
+}
+
 std::byte* RowArray::append_record(uint64_t id) {
   CHAINPS_CHECK(row_count_ < kNoRow);
   const Location location = locate_row(row_count_);

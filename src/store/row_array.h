@@ -41,6 +41,9 @@ class RowArray {
     return chunks_[location.chunk_index] + location.index_in_chunk * record_bytes_;
   }
 
+  /// Returns the memory that the array has allocated when it holds `row_count` records.
+  [[nodiscard]] size_t compute_allocated_bytes(RowIndex row_count) const;
+
   /// Returns the new record. Its row is uninitialized.
   std::byte* append_record(uint64_t id);
   void copy_records(RowIndex first_index, size_t count, std::byte* destination) const;

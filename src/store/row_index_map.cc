@@ -18,11 +18,32 @@ RowIndexMap::~RowIndexMap() {
   for (size_t index = 0; index < next_.segments.size(); ++index) free_segment(next_, index);
 }
 
+RowIndexMap::Generation RowIndexMap::Generation::plan_successor() const {
+  if (bucket_count < kMaxBucketCount) return {.segment_count = 1, .bucket_count = 2 * bucket_count};
+  return {.segment_count = segment_count + std::max(segment_count / 2, 1U), .bucket_count = kMaxBucketCount};
+}
+
+inline uint64_t RowIndexMap::Generation::count_migrated_segments(uint32_t entry_count) const {
+  const uint64_t capacity = uint64_t{segment_count} * bucket_count * kBucketCapacity;
+  const uint64_t migration_start = capacity * kMigrationLoadPercent / 100;
+  if (entry_count <= migration_start) return 0;
+  return std::min<uint64_t>((entry_count - migration_start - 1) / kInsertionsPerMigratedSegment + 1, segment_count);
+}
+
+size_t RowIndexMap::compute_allocated_bytes(uint32_t entry_count) {
+  if (entry_count == 0) return 0;
+  Generation current{.segment_count = 1, .bucket_count = 1};
+  while (current.count_migrated_segments(entry_count) == current.segment_count) current = current.plan_successor();
+  const Generation next = current.plan_successor();
+  const uint64_t migrated_count = current.count_migrated_segments(entry_count);
+  const uint64_t next_count = (migrated_count * next.segment_count + current.segment_count - 1) / current.segment_count;
+  return ((current.segment_count - migrated_count) * current.bucket_count + next_count * next.bucket_count) *
+         sizeof(Bucket);
+}
+
 void RowIndexMap::insert_index(uint64_t id, RowIndex index) {
   if (entry_count_++ == 0) append_segment(current_);
-  const uint64_t capacity = uint64_t{current_.segment_count} * current_.bucket_count * kBucketCapacity;
-  const uint64_t migration_start = capacity * kMigrationLoadPercent / 100;
-  if (entry_count_ > migration_start + uint64_t{migrated_segment_count_} * kInsertionsPerMigratedSegment) {
+  if (current_.count_migrated_segments(entry_count_) > migrated_segment_count_) {
     if (migrated_segment_count_ == 0) start_migration();
     migrate_segment();
   }
@@ -43,12 +64,7 @@ inline void RowIndexMap::store_entry(const ProbeSequence& probes, uint32_t hash,
 }
 
 void RowIndexMap::start_migration() {
-  if (current_.bucket_count < kMaxBucketCount) {
-    next_ = {.segment_count = 1, .bucket_count = 2 * current_.bucket_count};
-  } else {
-    next_ = {.segment_count = current_.segment_count + std::max(current_.segment_count / 2, 1U),
-             .bucket_count = kMaxBucketCount};
-  }
+  next_ = current_.plan_successor();
   next_.segments.reserve(next_.segment_count);
 }
 

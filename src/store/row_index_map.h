@@ -55,6 +55,8 @@ class RowIndexMap {
 
   /// `id` must be absent.
   void insert_index(uint64_t id, RowIndex index);
+  /// Returns the memory that a map has allocated when it holds `entry_count` entries.
+  [[nodiscard]] static size_t compute_allocated_bytes(uint32_t entry_count);
 
  private:
   static constexpr uint32_t kBucketCapacity = 8;
@@ -93,6 +95,11 @@ class RowIndexMap {
     std::vector<Bucket*> segments;  // The prefix that is allocated so far.
     uint32_t segment_count = 0;
     uint32_t bucket_count = 0;  // Per segment; a power of two.
+
+    /// Returns the following generation, without segments.
+    [[nodiscard]] Generation plan_successor() const;
+    /// Returns how many segments have migrated to the successor when the map holds `entry_count` entries.
+    [[nodiscard]] uint64_t count_migrated_segments(uint32_t entry_count) const;
 
     /// Maps `hash` to [0, segment_count), in fixed point with 32 fractional bits.
     [[nodiscard]] uint64_t scale_hash(uint32_t hash) const { return uint64_t{hash} * segment_count; }

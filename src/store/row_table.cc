@@ -119,6 +119,24 @@ bool RowTable::contains_rows(std::span<const uint64_t> ids) const {
   return std::ranges::all_of(ids, [this](uint64_t id) { return find_row(id) != nullptr; });
 }
 
+std::vector<uint64_t> RowTable::list_missing_ids(std::span<const uint64_t> ids) const {
+  std::vector<uint64_t> missing_ids;
+  const auto record_id = [&](uint64_t id) -> float* {
+    missing_ids.push_back(id);
+    return nullptr;
+  };
+  visit_rows(ids, sizeof(uint64_t), record_id, [](size_t /*index*/, RowBatch /*rows*/) {});
+  return missing_ids;
+}
+
+size_t RowTable::compute_growth_bytes(uint64_t new_row_count) const {
+  const auto compute_bytes = [this](RowIndex row_count) {
+    return rows_.compute_allocated_bytes(row_count) + RowIndexMap::compute_allocated_bytes(row_count);
+  };
+  return compute_bytes(std::min<uint64_t>(get_row_count() + new_row_count, kNoRow)) -
+         compute_bytes(rows_.get_row_count());
+}
+
 void RowTable::apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate,
                                MissingRows missing) {
   const auto create_row = [&](uint64_t id) -> float* {

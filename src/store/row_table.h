@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "chainps/table_spec.h"
 #include "store/memory_source.h"
@@ -36,6 +37,9 @@ class RowTable {
   void read_states(std::span<const uint64_t> ids, float* states) const;
   /// Whether every id has a row.
   [[nodiscard]] bool contains_rows(std::span<const uint64_t> ids) const;
+  [[nodiscard]] std::vector<uint64_t> list_missing_ids(std::span<const uint64_t> ids) const;
+  /// Returns the memory that creating `new_row_count` more rows allocates.
+  [[nodiscard]] size_t compute_growth_bytes(uint64_t new_row_count) const;
   /// Takes one optimizer step per element of `ids`, in order.
   void apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate, MissingRows missing);
   /// Overwrites the values, and resets the optimizer state.

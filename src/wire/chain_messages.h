@@ -27,10 +27,10 @@ struct LinkPing {
 /// Starts each message about one range in one epoch.
 ///
 ///     Type               Sent to         index                  body
-///     kLogOffer          predecessor     last entry
+///     kLogOffer          predecessor     last entry             the MemoryUsage of each member from the sender on
 ///     kSync              successor       last entry
 ///     kDurable           successor       last entry that the sender and all members before it have synced
-///     kAcknowledge       predecessor     last applied entry
+///     kAcknowledge       predecessor     last applied entry     as in kLogOffer
 ///     kRelayedReply      predecessor                            a kReply frame
 ///     kStreamBegin       joiner          last applied entry     RangeSnapshot
 ///     kStreamFragment    joiner                                 a staged kRequest frame
@@ -47,7 +47,7 @@ struct ChainHeader {
   Epoch epoch = 0;
   uint64_t index = 0;
   TableId table{};
-  uint32_t is_memory_full = 0;  // kAcknowledge, kStreamEcho: the sender, or a participant downstream of it, is full.
+  uint32_t reserved = 0;
 };
 
 inline bool is_valid_chain_message(const Buffer& frame) {

@@ -67,6 +67,7 @@ void Simulation::finish() {
   wait_until("every server has the latest map", [this] { return cluster.is_map_distributed(); });
   wait_for_idle_replicas();
   check_identical_replicas(cluster);
+  if (cluster.is_map_distributed()) check_memory_reservations(cluster);
 }
 
 void Simulation::wait_until(std::string_view description, const Condition& condition) {

@@ -28,5 +28,7 @@ void check_checkpoint(const History& history, const Checkpointer& checkpointer, 
 void check_errors(const History& history);
 /// The members of each range have the same rows and session records. The cluster must be repaired and idle.
 void check_identical_replicas(Cluster& cluster);
+/// Memory is reserved only for pending pushes. The cluster must be repaired and idle.
+void check_memory_reservations(Cluster& cluster);
 
 }  // namespace chainps::simulation

@@ -23,6 +23,14 @@ void exhaust_memory(FaultContext& context) {
   context.schedule_undo([&server] { server.memory.set_limit_bytes(SIZE_MAX); });
 }
 
+/// Brings the whole cluster close to its limit, as a growing model does.
+void exhaust_all_memory(FaultContext& context) {
+  const auto free_bytes = context.random.draw_choice<size_t>({256, 2 * kKiB, 32 * kKiB});
+  for (SimulatedServer* server : context.cluster.list_live_servers()) {
+    context.simulation.exhaust_memory(*server, free_bytes);
+  }
+}
+
 /// Turns a member into a standby, then removes the other members during the copy. Independent faults rarely do that.
 void force_rebuild(FaultContext& context) {
   Scheduler& scheduler = context.simulation.scheduler;
@@ -62,9 +70,13 @@ void overlap_epochs(FaultContext& context) {
 }  // namespace
 
 std::vector<Fault> list_server_faults() {
-  return {{"crash_server", 10, crash_server},  {"restart_server", 6, restart_server},
-          {"add_server", 2, add_server},       {"exhaust_memory", 5, exhaust_memory},
-          {"force_rebuild", 8, force_rebuild}, {"overlap_epochs", 6, overlap_epochs}};
+  return {{"crash_server", 10, crash_server},
+          {"restart_server", 6, restart_server},
+          {"add_server", 2, add_server},
+          {"exhaust_memory", 5, exhaust_memory},
+          {"exhaust_all_memory", 2, exhaust_all_memory},
+          {"force_rebuild", 8, force_rebuild},
+          {"overlap_epochs", 6, overlap_epochs}};
 }
 
 }  // namespace chainps::simulation

@@ -23,8 +23,9 @@ void cycle_power(Scenario& scenario, const Task& while_off = [] {}) {
 
 /// Any joiner of range 0 will echo entries, but no chunks of rows.
 void stall_copies(Scenario& scenario) {
+  scenario.workload.get_history().had_full_server = true;
   for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
-    if (!scenario.get_range().has_member(server->info.id)) scenario.exhaust_memory(*server);
+    if (!scenario.get_range().has_member(server->info.id)) server->memory.set_limit_bytes(0);
   }
 }
 

@@ -17,6 +17,18 @@ TEST(RowTableTest, ReadsCreateNothing) {
   EXPECT_EQ(table.memory.get_allocated_bytes(), 0U);
 }
 
+TEST(RowTableTest, PredictsItsGrowthExactly) {
+  const TableSpec spec{"item", 3, Optimizer::make_sgd(1)};
+  const TestTable empty_table(spec);
+  TestTable table(spec);
+  for (uint64_t row_count = 1; row_count <= 200'000; ++row_count) {
+    const size_t expected_bytes = table.memory.get_allocated_bytes() + table.rows.compute_growth_bytes(1);
+    table.apply_gradients({row_count}, {1, 1, 1});
+    ASSERT_EQ(table.memory.get_allocated_bytes(), expected_bytes) << row_count;
+    ASSERT_EQ(empty_table.rows.compute_growth_bytes(row_count), expected_bytes) << row_count;
+  }
+}
+
 TEST(RowTableTest, RepeatedIdTakesOneStepPerOccurrence) {
   TestTable table({"item", 1, Optimizer::make_adagrad(1)});
   table.apply_gradients(Ids(100, 7), Values(100, -1));

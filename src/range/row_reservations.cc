@@ -1,0 +1,114 @@
+#include "range/row_reservations.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+#include "wire/sections.h"
+
+namespace chainps {
+
+RowReservation& RowReservation::operator=(Reservation&& other) noexcept {
+  std::swap(owner_, other.owner_);
+  std::swap(estimated_bytes_, other.estimated_bytes_);
+  std::swap(missing_ids_, other.missing_ids_);
+  return *this;
+}
+
+void RowReservation::release_rows(bool are_created) {
+  RowReservations* owner = std::exchange(owner_, nullptr);
+  if (owner == nullptr) return;
+  if (missing_ids_) {
+    owner->release_ids(*missing_ids_, are_created);
+  } else {
+    owner->memory_.resize_reservation(estimated_bytes_, 0);
+  }
+}
+
+RowReservations::~RowReservations() { CHAINPS_CHECK(reserved_rows_.empty()); }
+
+// Estimates are far too high for pushes to existing rows. Limiting their sum limits the room that they can hide.
+bool RowReservations::is_memory_ample(const Buffer& fragment) const {
+  const MemoryUsage allocation{memory_.get_allocated_bytes(), memory_.get_limit_bytes()};
+  return memory_.get_reserved_bytes() + estimate_growth_bytes(fragment) <=
+         allocation.get_free_bytes() / kAmpleMemoryDivisor;
+}
+
+RowReservation RowReservations::reserve_rows(const Buffer& entry) {
+  Reservation reservation;
+  if (get_header<RequestHeader>(entry).operation != Operation::kStage || is_bug_seeded("no_row_reservation")) {
+    return reservation;
+  }
+  reservation.owner_ = this;
+  if (!is_memory_ample(entry)) reservation.missing_ids_ = find_missing_ids(entry);
+  if (!reservation.missing_ids_) {
+    reservation.estimated_bytes_ = estimate_growth_bytes(entry);
+    memory_.resize_reservation(0, reservation.estimated_bytes_);
+    return reservation;
+  }
+  for (const auto& [table, ids] : *reservation.missing_ids_) {
+    auto& fragment_counts = reserved_rows_[table].fragment_counts;
+    for (const uint64_t id : ids) ++fragment_counts[id];
+    update_reserved_bytes(table);
+  }
+  return reservation;
+}
+
+size_t RowReservations::compute_growth_bytes(const Buffer& fragment) const {
+  const std::unique_ptr<IdsByTable> missing_ids = find_missing_ids(fragment);
+  if (!missing_ids) return estimate_growth_bytes(fragment);
+  const ReservedRows no_rows;
+  size_t growth_bytes = 0;
+  for (const auto& [table, ids] : *missing_ids) {
+    const auto found = reserved_rows_.find(table);
+    const ReservedRows& reserved = found == reserved_rows_.end() ? no_rows : found->second;
+    const size_t reserved_count = reserved.fragment_counts.size();
+    const size_t added_count =
+        std::ranges::count_if(ids, [&](uint64_t id) { return !reserved.fragment_counts.contains(id); });
+    const size_t allocated_bytes =
+        compute_table_growth(table, reserved_count + added_count) - compute_table_growth(table, reserved_count);
+    // Fragments that reserved only an estimate may take the unused capacity of the last chunk first.
+    growth_bytes += std::max(allocated_bytes, added_count * tables_.find_table(table)->get_record_bytes());
+  }
+  return growth_bytes;
+}
+
+std::unique_ptr<RowReservations::IdsByTable> RowReservations::find_missing_ids(const Buffer& fragment) const {
+  auto ids_by_table = std::make_unique<IdsByTable>();
+  bool has_unknown_table = false;
+  for_each_section(fragment, [&](const Section& section) {
+    const TableId table = section.header.table;
+    if (const RowTable* rows = tables_.find_table(table)) {
+      const std::vector<uint64_t> ids = rows->list_missing_ids(section.ids);
+      if (!ids.empty()) std::ranges::copy(ids, std::back_inserter((*ids_by_table)[table]));
+    } else if (table != kPlaceholderTable && !tables_.get_dropped_tables().contains(table)) {
+      has_unknown_table = true;
+    }
+  });
+  return has_unknown_table ? nullptr : std::move(ids_by_table);
+}
+
+size_t RowReservations::compute_table_growth(TableId table, size_t new_row_count) const {
+  const RowTable* rows = tables_.find_table(table);
+  return rows == nullptr ? 0 : rows->compute_growth_bytes(new_row_count);
+}
+
+void RowReservations::release_ids(const IdsByTable& ids_by_table, bool are_created) {
+  for (const auto& [table, ids] : ids_by_table) {
+    auto& fragment_counts = reserved_rows_[table].fragment_counts;
+    for (const uint64_t id : ids) {
+      const auto found = fragment_counts.find(id);
+      if (found != fragment_counts.end() && (are_created || --found->second == 0)) fragment_counts.erase(found);
+    }
+    update_reserved_bytes(table);
+  }
+}
+
+void RowReservations::update_reserved_bytes(TableId table) {
+  ReservedRows& reserved = reserved_rows_.at(table);
+  const size_t byte_count = compute_table_growth(table, reserved.fragment_counts.size());
+  memory_.resize_reservation(std::exchange(reserved.byte_count, byte_count), byte_count);
+  if (reserved.fragment_counts.empty()) reserved_rows_.erase(table);
+}
+
+}  // namespace chainps
