@@ -21,7 +21,7 @@ std::shared_ptr<Link> LinkSet::acquire_link(const ServerInfo& peer, uint32_t pee
                                             LinkDirection direction) {
   const std::shared_ptr<Link>& link = find_or_create_link({peer.id, peer_thread_index, direction});
   if (!is_acquired(link)) link->last_frame_time_ = transport_.get_time();
-  if (direction == LinkDirection::kDownstream) link->endpoint_ = {peer.address, peer_thread_index};
+  if (direction == LinkDirection::kDownstream) link->endpoint_ = make_endpoint(peer, peer_thread_index);
   connect_link(peer.id, *link);
   return link;
 }

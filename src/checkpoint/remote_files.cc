@@ -17,7 +17,10 @@ namespace {
 class FileClient final : private ConnectionHandler {
  public:
   FileClient(EventLoop& loop, const ServerInfo& server, Duration timeout)
-      : loop_(loop), server_(server), timeout_(timeout), connection_(loop.open_connection({server.address}, *this)) {}
+      : loop_(loop),
+        server_(server),
+        timeout_(timeout),
+        connection_(loop.open_connection(make_endpoint(server), *this)) {}
   ~FileClient() override { loop_.close_connection(connection_); }
 
   void download_file(const ReadFileRequest& request, const std::function<void(std::span<const std::byte>)>& sink) {

@@ -88,7 +88,8 @@ void Connector::connect_to_first_address(const Attempt& attempt) {
   Socket socket = Socket::connect_to(attempt.addresses.front());
   const uint64_t token = handshakes_.add_handshake(
       Handshake(std::move(socket), ConnectionRole::kConnector, credentials_,
-                attempt.endpoint.is_liveness_probe ? kLivenessThreadIndex : attempt.endpoint.thread_index),
+                {attempt.endpoint.server,
+                 attempt.endpoint.is_liveness_probe ? kLivenessThreadIndex : attempt.endpoint.thread_index}),
       [this, attempt](Handshake& handshake, const ConnectionFailure* failure) {
         if (failure != nullptr) {
           handle_failure(attempt, *failure);
@@ -105,7 +106,7 @@ void Connector::handle_failure(Attempt attempt, const ConnectionFailure& failure
   const CloseReason reason = failure.get_reason();
   const bool is_unreachable = reason == CloseReason::kRefused || reason == CloseReason::kBroken;
   attempt.was_refused |= reason == CloseReason::kRefused;
-  if (is_unreachable && attempt.addresses.size() > 1) {
+  if ((is_unreachable || reason == CloseReason::kWrongServer) && attempt.addresses.size() > 1) {
     attempt.addresses.erase(attempt.addresses.begin());
     queue_.push_back(std::move(attempt));
   } else if (is_unreachable && attempt.was_refused) {

@@ -26,7 +26,8 @@ Listener::~Listener() {
   tasks_.post_task([this] { is_stopping_ = true; });
 }
 
-void Listener::start(std::vector<Target> targets) {
+void Listener::start(std::vector<Target> targets, ServerId server) {
+  server_ = server;
   targets_ = std::move(targets);
   thread_ = std::jthread([this] { run(); });
 }
@@ -58,7 +59,7 @@ void Listener::accept_connections() {
       if (errno != EAGAIN && errno != ECONNABORTED) pause_accepting(std::generic_category().message(errno));
       return;
     }
-    handshakes_.add_handshake(Handshake(std::move(socket), ConnectionRole::kAcceptor, credentials_),
+    handshakes_.add_handshake(Handshake(std::move(socket), ConnectionRole::kAcceptor, credentials_, {server_}),
                               std::bind_front(&Listener::dispatch_connection, this));
   }
 }

@@ -23,8 +23,8 @@ class Listener {
 
   /// The host as given, with the bound port.
   [[nodiscard]] std::string get_address() const { return address_.to_string(); }
-  /// `targets` is indexed by Endpoint::thread_index. Call it once.
-  void start(std::vector<Target> targets);
+  /// `targets` is indexed by Endpoint::thread_index. `server` is 0 unless this process is a server. Call it once.
+  void start(std::vector<Target> targets, ServerId server = {});
 
  private:
   void run();
@@ -36,6 +36,7 @@ class Listener {
   HostPort address_;
   Socket socket_;
   std::vector<Target> targets_;
+  ServerId server_{};
   Poller poller_;
   TaskQueue tasks_{poller_};
   HandshakePool handshakes_{poller_};

@@ -96,7 +96,7 @@ class ServerProcess::State {
               info, index, options.cluster.managers, {}, directory_->get_options(), directory_->get_configuration()});
       targets.push_back({&thread.loop, &thread.checkpoints});
     }
-    listener_.start(std::move(targets));
+    listener_.start(std::move(targets), id_);
     metrics_server_.emplace(std::move(metrics_socket), std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType,
                                                                               [this] { return render_metrics(); }}});
     write_log("server '{}' (id {:016x}) listens on {}", info.name, to_underlying(info.id), listener_.get_address());

@@ -32,7 +32,7 @@ void RouteTable::adopt_map(const ClusterMap& map) {
     peers_.insert(unused_peers.extract(key));  // Pointers to the peer stay valid.
     const auto [position, is_new] = peers_.try_emplace(key);
     Peer& peer = position->second;
-    if (is_new) peer.endpoint = {server.address, key.second};
+    if (is_new) peer.endpoint = make_endpoint(server, key.second);
     if (is_new && range.has_joiner(id)) peer.reconnect_time = draw_connect_time();
     return &peer;
   };

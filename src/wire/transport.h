@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/time.h"
+#include "ring/cluster_map.h"
 #include "wire/frame.h"
 
 namespace chainps {
@@ -20,9 +21,15 @@ struct Endpoint {
   std::string address;  // host:port
   uint32_t thread_index = 0;
   bool is_liveness_probe = false;  // When the peer dies, this connection is among the first that it closes.
+  /// The connection opens only if it reaches this server, because addresses are reused. 0 accepts any process.
+  ServerId server{};
 
   bool operator==(const Endpoint&) const = default;
 };
+
+inline Endpoint make_endpoint(const ServerInfo& server, uint32_t thread_index = 0) {
+  return {.address = server.address, .thread_index = thread_index, .server = server.id};
+}
 
 enum class CloseReason : uint8_t {
   kOrderly,          // The peer sent FIN on an open connection.
@@ -30,6 +37,7 @@ enum class CloseReason : uint8_t {
   kBroken,           // A reset, a timeout, an unreachable host or any other failure.
   kMalformed,        // A frame had an invalid size, or the peer has another protocol version.
   kUnauthenticated,  // The peer has other credentials.
+  kWrongServer,      // The peer is authenticated, but is not Endpoint::server. That server may be alive elsewhere.
 };
 
 enum class SendMode : uint8_t {

@@ -8,7 +8,7 @@ namespace chainps::simulation {
 
 SimulatedServer::SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, VirtualDisk& checkpoint_disk,
                                  ServerNodeOptions options)
-    : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count),
+    : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count, options.info.id),
       info(options.info),
       data_disk(data_disk) {
   DataDirectoryOptions& directory = options.data_directory = {.path = "data"};

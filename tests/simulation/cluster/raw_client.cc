@@ -14,7 +14,7 @@ std::optional<ReplyCode> RawClient::call_head(const ClusterMap& map, const Range
   header.client = ClientId{loop.generate_random() | kToolClientBit};
 
   const ServerInfo& head = map.find_server(range.members.front())->info;
-  const ConnectionId connection = loop.open_connection({head.address, range.get_thread_index(head)}, *this);
+  const ConnectionId connection = loop.open_connection(make_endpoint(head, range.get_thread_index(head)), *this);
   loop.send_frame(connection, encode_message(ClientHello{map.cluster_id, header.client}));
   loop.send_frame(connection, request);
   scheduler_.run_until([this] { return reply_code_.has_value(); }, kReplyTimeout);

@@ -75,9 +75,7 @@ ConnectionId VirtualNetwork::open_connection(VirtualLoop& loop, const Endpoint& 
   const ConnectionId connection{sockets_.size()};
   sockets_.push_back({&loop.get_process().get_host(), &loop, &handler});
   sockets_.push_back({&get_host(endpoint.address)});
-  scheduler_.schedule_task(draw_latency(), [this, connection, thread_index = endpoint.thread_index] {
-    attempt_connection(connection, thread_index);
-  });
+  scheduler_.schedule_task(draw_latency(), [this, connection, endpoint] { attempt_connection(connection, endpoint); });
   scheduler_.schedule_task(kHandshakeTimeout, [this, connection] {
     if (!get_socket(connection).is_open) raise_error(connection, CloseReason::kBroken);
   });
@@ -173,20 +171,22 @@ bool VirtualNetwork::is_held(ConnectionId receiver, const Packet& packet) {
   return !packet.is_local && find_rule(RuleEffect::kHold, receiver, packet.frame) != nullptr;
 }
 
-void VirtualNetwork::attempt_connection(ConnectionId connection, uint32_t thread_index) {
+void VirtualNetwork::attempt_connection(ConnectionId connection, const Endpoint& endpoint) {
   if (get_socket(connection).loop == nullptr) return;
   const ConnectionId peer = get_peer(connection);
   Socket& acceptor = get_socket(peer);
   const bool is_refused = find_rule(RuleEffect::kRefuse, peer) != nullptr;
   const bool is_lost = !acceptor.host->is_powered || !is_reachable(*get_socket(connection).host, *acceptor.host);
   if (is_lost && !is_refused) {
-    scheduler_.schedule_task(kSynRetransmissionDelay, [=, this] { attempt_connection(connection, thread_index); });
+    scheduler_.schedule_task(kSynRetransmissionDelay, [=, this] { attempt_connection(connection, endpoint); });
   } else if (is_refused || acceptor.host->process == nullptr) {
     raise_error(connection, CloseReason::kRefused);
-  } else if (thread_index >= acceptor.host->process->get_loop_count()) {
+  } else if (endpoint.server != ServerId{} && endpoint.server != acceptor.host->process->get_server_id()) {
+    raise_error(connection, CloseReason::kWrongServer);
+  } else if (endpoint.thread_index >= acceptor.host->process->get_loop_count()) {
     raise_error(connection, CloseReason::kBroken);
   } else {
-    acceptor.loop = &acceptor.host->process->get_loop(thread_index);
+    acceptor.loop = &acceptor.host->process->get_loop(endpoint.thread_index);
     acceptor.handler = acceptor.loop->get_accept_handler();
     enqueue_packet(peer, {PacketKind::kOpen});
   }

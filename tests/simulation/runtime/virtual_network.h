@@ -89,7 +89,7 @@ class VirtualNetwork {
   Duration draw_rule_delay(ConnectionId receiver, const Buffer& frame);
   const NetworkRule* find_rule(RuleEffect effect, ConnectionId receiver, const Buffer& frame = {});
   bool is_held(ConnectionId receiver, const Packet& packet);
-  void attempt_connection(ConnectionId connection, uint32_t thread_index);
+  void attempt_connection(ConnectionId connection, const Endpoint& endpoint);
   void transmit_packet(ConnectionId sender, Packet packet);
   void enqueue_packet(ConnectionId receiver, Packet packet);
   void raise_error(ConnectionId connection, CloseReason reason);

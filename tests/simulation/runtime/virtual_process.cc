@@ -5,10 +5,11 @@
 
 namespace chainps::simulation {
 
-VirtualProcess::VirtualProcess(VirtualNetwork& network, Host& host, uint32_t loop_count)
+VirtualProcess::VirtualProcess(VirtualNetwork& network, Host& host, uint32_t loop_count, ServerId server_id)
     : network_(network),
       scheduler_(network.get_scheduler()),
       host_(host),
+      server_id_(server_id),
       scheduler_origin_(scheduler_.get_time()),
       local_origin_(scheduler_.get_random().draw_duration(10s, 1000h)) {
   CHAINPS_CHECK(host.process == nullptr);

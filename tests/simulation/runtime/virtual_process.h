@@ -19,11 +19,12 @@ class VirtualProcess {
   static constexpr Duration kDefaultIterationDuration = 50us;
 
   /// Powers `host` on. No other process may be alive on it.
-  VirtualProcess(VirtualNetwork& network, Host& host, uint32_t loop_count = 1);
+  VirtualProcess(VirtualNetwork& network, Host& host, uint32_t loop_count = 1, ServerId server_id = {});
   VirtualProcess(const VirtualProcess&) = delete;
   VirtualProcess& operator=(const VirtualProcess&) = delete;
 
   [[nodiscard]] Host& get_host() const { return host_; }
+  [[nodiscard]] ServerId get_server_id() const { return server_id_; }
   VirtualLoop& get_loop(uint32_t thread_index = 0) { return loops_[thread_index]; }
   [[nodiscard]] size_t get_loop_count() const { return loops_.size(); }
   [[nodiscard]] bool is_alive() const { return host_.process == this; }
@@ -49,6 +50,7 @@ class VirtualProcess {
   VirtualNetwork& network_;
   Scheduler& scheduler_;
   Host& host_;
+  ServerId server_id_;
   std::deque<VirtualLoop> loops_;
   Duration iteration_duration_ = kDefaultIterationDuration;
 

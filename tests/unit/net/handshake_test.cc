@@ -117,6 +117,21 @@ TEST_F(HandshakeTest, WrongSecretReachesNoHandler) {
   EXPECT_TRUE(server.connections.empty());
 }
 
+TEST_F(HandshakeTest, ConnectionOpensOnlyToTheExpectedServer) {
+  Endpoint endpoint = start_listener(credentials);
+  endpoint.server = ServerId{0xb};
+  loop.send_frame(loop.open_connection(endpoint, client), frame);
+  EXPECT_EQ(wait_for_close(client), CloseReason::kWrongServer);
+  wait_for_log("meant for server id 000000000000000b, but reached server id 000000000000000a");
+
+  endpoint.server = kServerId;
+  connect_and_wait(endpoint);
+  listener.reset();
+  loop.run_iteration(0ms);
+  EXPECT_EQ(server.connections.size(), 1);
+  EXPECT_TRUE(server.frames.empty());
+}
+
 TEST_F(HandshakeTest, WrongVersionIsLogged) {
   proxy.corrupt_offset = kVersionOffset;
   connect_through_proxy(Encryption::kRemote);

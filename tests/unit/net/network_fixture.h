@@ -37,6 +37,8 @@ inline std::string_view view_as_text(const Buffer& buffer) {
 /// One loop, run by the test's thread, holds both ends of each connection.
 class NetworkTest : public testing::Test {
  protected:
+  static constexpr ServerId kServerId{0xa};
+
   NetworkTest() {
     log_text.clear();
     set_log_sink([](std::string_view message) {
@@ -46,7 +48,7 @@ class NetworkTest : public testing::Test {
   }
 
   Endpoint start_listener(const Credentials& listener_credentials, std::string_view address = "127.0.0.1:0") {
-    listener.emplace(address, listener_credentials).start({{&loop, &server}});
+    listener.emplace(address, listener_credentials).start({{&loop, &server}}, kServerId);
     return {listener->get_address()};
   }
 
