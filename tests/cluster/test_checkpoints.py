@@ -151,7 +151,7 @@ def test_checkpoint_leaves_an_existing_directory_alone(cluster, tmp_path):
 
 
 # Never regenerate it: every later version must open this checkpoint.
-FORMAT_1_CHECKPOINT = Path(__file__).parent / "checkpoint_format_1"
+FORMAT_1_CHECKPOINT = Path(__file__).parent / "format_1" / "checkpoint"
 
 
 def test_format_1_checkpoint_restores(cluster):
