@@ -1,5 +1,6 @@
 #include "session/push_pipeline.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "session/backoff.h"
 #include "session/push_builder.h"
@@ -88,6 +89,8 @@ void PushPipeline::advance_window() {
 
 void PushPipeline::send_push(Push& push) {
   if (push.fragments.empty()) return;
+  // Until every range has resolved, one may still hold an aborted fragment with the sequence that this push reuses.
+  CHAINPS_CHECK(is_open_ && !recovery_.has_pending_requests());
   push.sequence = ++last_sequence_;
   for (const Buffer& fragment : push.fragments) send_fragment(push, fragment);
   heartbeat_timer_.fire_within(kClientHeartbeatInterval);
@@ -103,6 +106,9 @@ void PushPipeline::send_fragment(Push& push, const Buffer& fragment) {
 }
 
 void PushPipeline::commit_push(const Push& push) {
+  // A commit applies every staged fragment up to it, so a push commits only after its predecessor, and only once all
+  // its own fragments are staged.
+  CHAINPS_CHECK(push.sequence == router_.get_commit().sequence + 1 && !push.has_pending_requests());
   router_.set_commit({push.sequence, push.step});
   if (atomicity_ == Atomicity::kRange) return;
   for (const Buffer& fragment : push.fragments) commit_sender_.require_commit(get_header<RequestHeader>(fragment));

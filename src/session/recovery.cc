@@ -1,5 +1,6 @@
 #include "session/recovery.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "session/router.h"
 
@@ -56,6 +57,8 @@ void Recovery::add_fence_reply(const FenceReply& reply) {
 }
 
 void Recovery::resolve_pushes() {
+  // Every range is fenced, so no push can become complete after this decision.
+  CHAINPS_CHECK(phase_ == Phase::kFencing && !has_pending_requests());
   for (const auto& [sequence, push] : staged_) {
     // A push that was applied on arrival must never be repeated, even if its predecessor reached no range.
     const bool may_commit = push.total_row_count == 0 ? sequence > commit_.sequence : sequence == commit_.sequence + 1;

@@ -112,6 +112,13 @@ TEST_F(RangeStateTest, APartOfASplitNeedsAsManyEntriesForACommitAsTheWholeRange)
   }
 }
 
+TEST_F(RangeStateTest, APreemptedRecovererDoesNotDeleteTheSession) {
+  fence_session(kSecondBallot, 5);
+  resolve_session(kSecondBallot, 0);
+  state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 0), 0));
+  EXPECT_EQ(stage_push(1, kSecondBallot), ReplyCode::kOk);
+}
+
 TEST_F(RangeStateTest, ALateFenceDoesNotRecreateAClosedSession) {
   state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 0), 0));
   EXPECT_EQ(fence_session(kFirstBallot, 5).code, ReplyCode::kNoSession);

@@ -55,6 +55,30 @@ TEST_F(SessionTest, SyncWaitsOnlyForFragmentsStagedBeforeIt) {
   EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk));
 }
 
+TEST_F(SessionTest, PullsAgainUnlessAFusedReplyHasCurrentRows) {
+  const auto start_push_pull = [this](uint64_t step) {
+    const std::vector<uint64_t> ids{lower_id_};
+    output_.assign(1, -1);
+    const PushPart push{&table_, ids, output_};
+    const PullPart pull{&table_, ids, output_};
+    const RangeIndex& ranges = *session_->get_range_index();
+    session_->push_pull(build_push(ranges, {&push, 1}), step, record_outcome(), plan_pull(ranges, {&pull, 1}),
+                        record_outcome());
+    return take_request(kStage);
+  };
+  send_reply(start_push_pull(1));  // Without rows.
+  answer_requests(kPull, 1, 5.0F);
+  EXPECT_THAT(output_, ElementsAre(5));
+
+  const Request fragment = start_push_pull(2);
+  pull_rows({lower_id_});
+  answer_requests(kPull, 1, 7.0F);
+  --log_index_;
+  send_reply(fragment, ReplyCode::kOk, 6.0F);  // Older than the pull that has overtaken it.
+  EXPECT_THAT(output_, ElementsAre(7));
+  take_request(kPull);
+}
+
 TEST_F(SessionTest, TriesTheNextManagerAfterEachKindOfFailure) {
   start_session({});
   std::set<std::string> addresses;

@@ -1,0 +1,40 @@
+#include "unit/chain/scripted_server.h"
+
+namespace chainps {
+namespace {
+
+using MemberTest = ScriptedServerTest;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST_F(MemberTest, AReconnectedLinkCarriesNoEntryBeforeTheSuccessorOffersItsLog) {
+  start_server(1);
+  const ConnectionId link = accept_link_at(2);
+  deliver_frame(client_, allocate_frame(make_header(Operation::kCommit), 0));
+  EXPECT_THAT(take_indexes(FrameType::kRequest), ElementsAre(1));
+
+  transport_.break_connection(link);
+  transport_.advance_time(kHeartbeatInterval);
+  deliver_frame(transport_.find_connection("s2:1"), encode_message(LinkPing{}));
+  deliver_frame(client_, allocate_frame(make_header(Operation::kCommit), 0));
+  EXPECT_THAT(take_indexes(FrameType::kRequest), IsEmpty());
+  accept_link_at(2);
+  EXPECT_THAT(take_indexes(FrameType::kRequest), ElementsAre(1, 2));
+}
+
+TEST_F(MemberTest, AReconnectedLinkRepeatsTheDurableIndex) {
+  map_.durability = Durability::kDisk;
+  for (ServerRecord& server : map_.servers) server.info.disk_id = DiskId{to_underlying(server.info.id)};
+  start_server(1);
+  const ConnectionId link = accept_link_at(2);
+  deliver_frame(client_, allocate_frame(make_header(Operation::kCommit), 0));
+  EXPECT_THAT(take_indexes(FrameType::kDurable), ElementsAre(1));
+
+  transport_.break_connection(link);
+  transport_.advance_time(kHeartbeatInterval);
+  accept_link_at(2, 1);
+  EXPECT_THAT(take_indexes(FrameType::kDurable), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace chainps
