@@ -58,6 +58,11 @@ struct PushPullFutures {
   Future pull;
 };
 
+struct WorkerProgress {
+  uint64_t worker_hash = 0;  // Servers know a worker id only by its hash. See Client::get_worker_hash().
+  uint64_t last_step = 0;
+};
+
 /// One worker's session with a cluster. It retries through failovers by itself.
 ///
 /// All methods are thread-safe and throw Error. Invalid arguments are refused before anything is sent. Inputs are
@@ -91,6 +96,14 @@ class Client {
   /// Like pull(), with get_state_dim(spec) words of optimizer state per row. A tensor needs explicit `ids`.
   void pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout timeout = {});
 
+  // These three begin with sync(), so they reflect every push that was acknowledged to any worker.
+  /// Returns the number of rows that were ever written.
+  uint64_t count_rows(const Table& table, Timeout timeout = {});
+  /// Returns the ids of those rows, in ascending order.
+  std::vector<uint64_t> list_ids(const Table& table, Timeout timeout = {});
+  /// Returns the workers that have pushed, except anonymous ones whose sessions have ended.
+  std::vector<WorkerProgress> list_workers(Timeout timeout = {});
+
   /// Applies one optimizer step to each row, exactly once and atomically across tables and ranges. Returns when the
   /// push is acknowledged. Each table may appear once. The limit is 256 MiB of distinct ids and their values.
   void push(const std::vector<TablePush>& pushes, const PushOptions& options = {});
@@ -100,6 +113,8 @@ class Client {
   void assign(const std::vector<TablePush>& pushes, const PushOptions& options = {});
   Future assign_async(const std::vector<TablePush>& pushes, const PushOptions& options = {},
                       Completion completion = {});
+  /// Like assign(), with get_state_dim(spec) values of optimizer state per row. The rows keep their values.
+  void assign_optimizer_state(const std::vector<TablePush>& pushes, const PushOptions& options = {});
 
   /// Like push() followed by pull(), in one round trip and with half the messages. The rows reflect this push, but may
   /// show it before other workers can see it: see docs/guarantees.md. After an error the outputs are unspecified, and
@@ -124,6 +139,10 @@ class Client {
 
   /// Returns the last acknowledged step, and 0 for a new worker id.
   [[nodiscard]] uint64_t get_last_step() const;
+  /// Leaves a gap in the steps: a later push without a step receives at least `step`.
+  void set_min_default_step(uint64_t step);
+  /// Identifies this worker in the result of list_workers().
+  [[nodiscard]] uint64_t get_worker_hash() const;
   /// Returns the counters as of the last completed call.
   [[nodiscard]] ClientCounters get_counters() const;
   [[nodiscard]] std::shared_ptr<EventLoopThread> get_io_thread() const;

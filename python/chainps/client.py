@@ -18,7 +18,9 @@ from chainps._arguments import (
     convert_string,
     convert_timeout,
 )
-from chainps.errors import ArgumentTypeError, Error, InvalidArgumentError
+from chainps._command import run_command
+from chainps._push_window import PushWindow
+from chainps.errors import ArgumentTypeError, ConflictError, Error, InvalidArgumentError
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
@@ -58,7 +60,7 @@ def connect(
         convert_integer("max_pending_bytes", max_pending_bytes),
         check_type("bfloat16", bfloat16, bool, "a bool"),
     )
-    return Client(native, Path(cluster_file).absolute())
+    return Client(native, Path(cluster_file).absolute(), worker_id)
 
 
 class Client:
@@ -68,9 +70,12 @@ class Client:
     seconds; None selects the one given to `connect`.
     """
 
-    def __init__(self, native: _native.Client, cluster_file: Path) -> None:
+    def __init__(self, native: _native.Client, cluster_file: Path, worker_id: str | None) -> None:
         self._native = native
         self.cluster_file = cluster_file
+        self.worker_id = worker_id
+        self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
+        self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
         weakref.finalize(self, _close_abandoned_client, native)
 
     def __enter__(self) -> Self:
@@ -88,6 +93,8 @@ class Client:
     @property
     def last_step(self) -> int:
         """The last acknowledged step, and 0 for a new worker id."""
+        if self._last_step_error is not None:
+            raise ConflictError(self._last_step_error)
         return self._native.get_last_step()
 
     def create_table(
@@ -155,11 +162,16 @@ class Client:
         Raises:
             PushTimeoutError: The push is still in flight. Until it is awaited or repeated, `step` is required.
         """
-        self._native.push(_make_pushes(updates, "gradients", lr), convert_step(step), convert_timeout(timeout))
+        pushes = _make_pushes(updates, "gradients", lr)
+        if self._admit_push(step):
+            self._native.push(pushes, convert_step(step), convert_timeout(timeout))
 
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
-        return Future(self._native.push_async(_make_pushes(updates, "gradients", lr), convert_step(step)), None, self)
+        pushes = _make_pushes(updates, "gradients", lr)
+        if not self._admit_push(step):
+            return Future(self._native.pull_async([]), None, self)  # Completes at once.
+        return Future(self._native.push_async(pushes, convert_step(step)), None, self)
 
     def push_pull(
         self,
@@ -176,13 +188,17 @@ class Client:
         whether only the pull failed. Repeating the call with its step is safe.
         """
         pushes = _make_pushes(updates, "gradients", lr)
+        if not self._admit_push(step):
+            return self.pull(ids, timeout=timeout)
         pulls, rows = _make_pulls(ids)
         self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout))
         return rows
 
     def assign(self, updates: Updates, step: int | None = None, *, timeout: float | None = None) -> None:
         """A push of `(ids, values)` that overwrites rows and resets their optimizer state."""
-        self._native.assign(_make_pushes(updates, "values", None), convert_step(step), convert_timeout(timeout))
+        pushes = _make_pushes(updates, "values", None)
+        if self._admit_push(step):
+            self._native.assign(pushes, convert_step(step), convert_timeout(timeout))
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all workers see this one's pushes. Raises the error of a failed push that nobody awaited."""
@@ -192,9 +208,26 @@ class Client:
         """Flushes, then waits until this worker sees every push that was acknowledged to any worker before the call."""
         self._native.sync(convert_timeout(timeout))
 
+    def save_checkpoint(self, directory: str | os.PathLike[str]) -> None:
+        """Runs `chainps checkpoint`, and returns when the checkpoint is synced. Other workers keep training.
+
+        Args:
+            directory: A new or empty directory on the servers' machines. It receives every table with its optimizer
+                state, each named worker's `last_step`, and every push that this client has submitted.
+        """
+        if not os.fspath(check_type("directory", directory, str | os.PathLike, "a path")):
+            raise InvalidArgumentError("directory must not be empty")
+        self.flush()
+        run_command("checkpoint", cluster=self.cluster_file, output=os.fsdecode(directory))
+
     def close(self, timeout: float | None = None) -> None:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
         self._native.close(convert_timeout(timeout))
+
+    def _admit_push(self, step: int | None) -> bool:
+        """Returns False for a push that `chainps.torch.Job` knows to be applied already. A retry by `step` is sent."""
+        self._last_step_error = None
+        return step is not None or self._push_window is None or self._push_window.admit_push(self._native)
 
 
 def _close_abandoned_client(native: _native.Client) -> None:

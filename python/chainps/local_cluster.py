@@ -5,7 +5,6 @@ import json
 import os
 import shutil
 import subprocess
-import sysconfig
 import tempfile
 import threading
 import time
@@ -13,10 +12,10 @@ import weakref
 from pathlib import Path
 from typing import Any, Self
 
+from chainps._command import check_exit_code, make_command, run_command
 from chainps.client import Client, connect
-from chainps.errors import Error, InvalidArgumentError, NotFoundError, TimeoutError
+from chainps.errors import TimeoutError
 
-_USAGE_EXIT_CODE = 2
 _POLL_INTERVAL_S = 0.05
 
 
@@ -44,7 +43,7 @@ class LocalCluster:
         self.cluster_file = self.data_dir / "cluster.toml"
         options |= {"data_dir": self.data_dir, "servers": servers, "spares": spares, "ranges": ranges}
         options.setdefault("temporary", data_dir is None)
-        process = _start_process(_make_command("up", stop_with_parent=True, **options))
+        process = _start_process(make_command("up", stop_with_parent=True, **options))
         self._finalizer = weakref.finalize(
             process, _stop_process, process, os.getpid(), self.data_dir, data_dir is None
         )
@@ -66,7 +65,7 @@ class LocalCluster:
 
     def get_status(self) -> dict[str, Any]:
         """Returns the output of `chainps status --json`."""
-        return dict(json.loads(_run_command("status", cluster=self.cluster_file, json=True)))
+        return dict(json.loads(run_command("status", cluster=self.cluster_file, json=True)))
 
     def wait_until_healthy(self, timeout: float = 60.0) -> None:
         """Waits until every range has all its replicas."""
@@ -78,53 +77,28 @@ class LocalCluster:
 
     def verify_replicas(self) -> None:
         """Raises Error unless the replicas of every range are identical."""
-        _run_command("verify", cluster=self.cluster_file)
+        run_command("verify", cluster=self.cluster_file)
 
     def kill_node(self, name: str) -> None:
-        _run_command("local kill", name, data_dir=self.data_dir)
+        run_command("local kill", name, data_dir=self.data_dir)
 
     def pause_node(self, name: str) -> None:
-        _run_command("local pause", name, data_dir=self.data_dir)
+        run_command("local pause", name, data_dir=self.data_dir)
 
     def resume_node(self, name: str) -> None:
-        _run_command("local resume", name, data_dir=self.data_dir)
+        run_command("local resume", name, data_dir=self.data_dir)
 
     def restart_node(self, name: str) -> None:
-        _run_command("local restart", name, data_dir=self.data_dir)
+        run_command("local restart", name, data_dir=self.data_dir)
 
     def add_server(self, *, spare: bool = False) -> str:
         """Starts one more server, and returns its name."""
-        return _run_command("local add-server", data_dir=self.data_dir, spare=spare).strip()
+        return run_command("local add-server", data_dir=self.data_dir, spare=spare).strip()
 
     def stop(self) -> None:
         """Saves the model and stops every node. If saving fails, the cluster keeps running. Idempotent."""
         if result := self._finalizer():
-            _check_exit_code(*result)
-
-
-def _make_command(subcommand: str, *operands: str, **options: object) -> list[str]:
-    # A wheel installs the command beside the interpreter, which need not be on PATH.
-    executable = shutil.which("chainps", path=os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()]))
-    if executable is None:
-        raise NotFoundError("the chainps command is not on PATH")
-    flags = [
-        "--" + name.replace("_", "-") + ("" if value is True else f"={value}")
-        for name, value in options.items()
-        if value is not None and value is not False
-    ]
-    return [executable, *subcommand.split(), *flags, *(["--", *operands] if operands else [])]
-
-
-def _check_exit_code(exit_code: int, output: str) -> None:
-    if exit_code != 0:
-        error_class = InvalidArgumentError if exit_code == _USAGE_EXIT_CODE else Error
-        raise error_class(output.strip() or f"chainps exited with code {exit_code}")
-
-
-def _run_command(subcommand: str, *operands: str, **options: object) -> str:
-    result = subprocess.run(_make_command(subcommand, *operands, **options), capture_output=True, errors="replace")
-    _check_exit_code(result.returncode, result.stdout + result.stderr)
-    return result.stdout
+            check_exit_code(*result)
 
 
 def _start_process(command: list[str]) -> subprocess.Popen[str]:
@@ -154,7 +128,7 @@ def _wait_until_serving(process: subprocess.Popen[str]) -> None:
         if line.startswith("The cluster is serving"):
             return
         output += line
-    _check_exit_code(process.wait() or 1, output)
+    check_exit_code(process.wait() or 1, output)
 
 
 def _stop_process(

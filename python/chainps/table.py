@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from chainps import _native
-from chainps._arguments import convert_float, convert_ids, convert_timeout, convert_values
+from chainps._arguments import convert_float, convert_ids, convert_step, convert_timeout, convert_values
 from chainps.errors import ArgumentTypeError
 from chainps.future import Future
 
@@ -55,6 +55,14 @@ class Table:
         self.client._native.pull_optimizer_state([(self._native, id_array, state)], convert_timeout(timeout))
         return state
 
+    def count_rows(self, *, timeout: float | None = None) -> int:
+        """Returns the number of rows that any worker has written."""
+        return self.client._native.count_rows(self._native, convert_timeout(timeout))
+
+    def list_ids(self, *, timeout: float | None = None) -> NDArray[np.uint64]:
+        """Returns the ids of the rows that any worker has written, in ascending order."""
+        return self.client._native.list_ids(self._native, convert_timeout(timeout))
+
     def push(
         self,
         ids: Ids,
@@ -73,6 +81,16 @@ class Table:
 
     def assign(self, ids: Ids, values: ArrayLike, *, step: int | None = None, timeout: float | None = None) -> None:
         self.client.assign({self: (ids, values)}, step=step, timeout=timeout)
+
+    def assign_optimizer_state(
+        self, ids: ArrayLike, state: ArrayLike, *, step: int | None = None, timeout: float | None = None
+    ) -> None:
+        """A push that overwrites what `pull_optimizer_state` returns. The rows keep their values."""
+        id_array = convert_ids(ids)
+        shape = (*id_array.shape, self._native.get_spec().get_state_dim())
+        push = (self._native, id_array, convert_values(f"state of table {self.name!r}", state, shape), None)
+        if self.client._admit_push(step):
+            self.client._native.assign_optimizer_state([push], convert_step(step), convert_timeout(timeout))
 
     def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:
         """Returns the converted ids and the shape of their values."""

@@ -5,8 +5,11 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include "base/hash.h"
 #include "chainps/client.h"
 #include "gil.h"
+#include "os/resources.h"
+#include "store/row_initializer.h"
 
 namespace chainps {
 namespace {
@@ -81,6 +84,28 @@ void call_push_pull(Client& client, const Pushes& pushes, Pulls pulls, std::opti
   client.push_pull(push_arguments, pull_arguments, {step, timeout});
 }
 
+Array<uint64_t> call_list_ids(Client& client, const Table& table, Timeout timeout) {
+  const std::vector<uint64_t> ids = [&] {
+    const GilRelease release;
+    return client.list_ids(table, timeout);
+  }();
+  return Array<uint64_t>(std::ssize(ids), ids.data());
+}
+
+Array<float> compute_initial_rows(const TableSpec& spec, const Array<uint64_t>& ids) {
+  Array<float> rows({ids.size(), py::ssize_t{spec.dim}});
+  const RowInitializer initializer(spec);
+  for (py::ssize_t index = 0; index < ids.size(); ++index)
+    initializer.fill_values(ids.data()[index], rows.mutable_data(index));
+  return rows;
+}
+
+Array<float> compute_initial_state(const TableSpec& spec) {
+  Array<float> state(get_state_dim(spec));
+  RowInitializer(spec).fill_state(state.mutable_data());
+  return state;
+}
+
 Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
                       size_t max_pending_bytes, bool bfloat16) {
   return Client::connect(cluster_file, {.worker_id = worker_id,
@@ -128,6 +153,7 @@ void bind_tables(py::module_& module) {
       .def_static("make_rowwise_adagrad", &Optimizer::make_rowwise_adagrad)
       .def_static("make_adam", &Optimizer::make_adam)
       .def_static("make_ftrl", &Optimizer::make_ftrl)
+      .def("get_name", [](const Optimizer& optimizer) { return get_optimizer_name(optimizer.kind); })
       .def_readonly("learning_rate", &Optimizer::learning_rate);
   py::class_<Initializer>(module, "Initializer")
       .def_static("make_constant", &Initializer::make_constant)
@@ -138,7 +164,10 @@ void bind_tables(py::module_& module) {
       .def_readonly("name", &TableSpec::name)
       .def_readonly("dim", &TableSpec::dim)
       .def_readonly("optimizer", &TableSpec::optimizer)
+      .def_readonly("initializer", &TableSpec::initializer)
       .def_readonly("tensor_shape", &TableSpec::tensor_shape)
+      .def("compute_initial_rows", &compute_initial_rows)
+      .def("compute_initial_state", &compute_initial_state)
       .def("get_state_dim", &get_state_dim);
   py::class_<Table>(module, "Table").def("get_spec", &Table::get_spec);
 }
@@ -148,6 +177,9 @@ void bind_client(py::module_& module) {
       .def("is_ready", &Future::is_ready)
       .def("get_step", &Future::get_step)
       .def("wait", &Future::wait, WithoutGil());
+  py::class_<WorkerProgress>(module, "WorkerProgress")
+      .def_readonly("worker_hash", &WorkerProgress::worker_hash)
+      .def_readonly("last_step", &WorkerProgress::last_step);
   py::class_<Client>(module, "Client")
       .def_static("connect", &connect_client, WithoutGil())
       .def("create_table", &Client::create_table, WithoutGil())
@@ -158,13 +190,19 @@ void bind_client(py::module_& module) {
       .def("pull", &call_pull<&Client::pull>)
       .def("pull_optimizer_state", &call_pull<&Client::pull_optimizer_state>)
       .def("pull_async", &call_pull_async)
+      .def("count_rows", &Client::count_rows, WithoutGil())
+      .def("list_ids", &call_list_ids)
+      .def("list_workers", &Client::list_workers, WithoutGil())
       .def("push", &call_push<&Client::push>)
       .def("assign", &call_push<&Client::assign>)
+      .def("assign_optimizer_state", &call_push<&Client::assign_optimizer_state>)
       .def("push_async", &call_push_async)
       .def("push_pull", &call_push_pull)
       .def("flush", &Client::flush, WithoutGil())
       .def("sync", &Client::sync, WithoutGil())
       .def("close", &Client::close, WithoutGil())
+      .def("set_min_default_step", &Client::set_min_default_step)
+      .def("get_worker_hash", &Client::get_worker_hash)
       .def("get_last_step", &Client::get_last_step);
 }
 
@@ -174,6 +212,9 @@ void bind_client(py::module_& module) {
 PYBIND11_MODULE(_native, module) {
   module.attr("VERSION") = CHAINPS_VERSION;
   module.attr("MAX_DIM") = chainps::kMaxDim;
+  module.def("get_default_memory_limit", &chainps::get_default_memory_limit);
+  module.def("hash_worker_id",
+             [](std::string_view id) { return chainps::to_underlying(chainps::hash_worker_name(id)); });
   chainps::bind_errors(module);
   chainps::bind_tables(module);
   chainps::bind_client(module);

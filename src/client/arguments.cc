@@ -44,7 +44,7 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
                                      std::string_view parameter, size_t element_count) {
   const TableSpec& spec = table.record.spec;
   const bool is_tensor = !spec.tensor_shape.empty();
-  if (is_tensor && ids.empty() && kind != SectionKind::kReadState) {
+  if (is_tensor && ids.empty() && !is_optimizer_state(kind)) {
     if (element_count == count_elements(spec.tensor_shape)) return get_block_ids(table);
     throw_error(kInvalid, "tensor {:?}: {} has {} elements, expected {}", spec.name, parameter, element_count,
                 count_elements(spec.tensor_shape));
@@ -53,7 +53,11 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
     throw_error(kInvalid, "tensor {:?} has {} blocks, got block id {}", spec.name, count_blocks(spec),
                 std::ranges::max(ids));
   }
-  const size_t dim = kind == SectionKind::kReadState ? get_state_dim(spec) : spec.dim;
+  const size_t dim = get_section_dim(spec, kind);
+  if (kind == SectionKind::kAssignState && dim == 0) {
+    throw_error(kInvalid, "table {:?} uses {}, which has no optimizer state", spec.name,
+                get_optimizer_name(spec.optimizer.kind));
+  }
   if (element_count == ids.size() * dim) return ids;
   throw_error(kInvalid, "table {:?}: {} has {} elements, expected {} ({} ids times dim {})", spec.name, parameter,
               element_count, ids.size() * dim, ids.size(), dim);
@@ -66,6 +70,10 @@ Table make_table(ClusterId cluster_id, const TableRecord& record) {
   handle->cluster_id = cluster_id;
   handle->record = record;
   return Table(handle);
+}
+
+const TableRecord& get_table_record(ClusterId cluster_id, const Table& table) {
+  return get_handle(cluster_id, table).record;
 }
 
 uint32_t select_block_size(const std::vector<uint64_t>& shape) {

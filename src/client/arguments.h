@@ -19,6 +19,7 @@ struct TableHandle {
 };
 
 Table make_table(ClusterId cluster_id, const TableRecord& record);
+const TableRecord& get_table_record(ClusterId cluster_id, const Table& table);
 /// Returns the dim of the table that stores a tensor. It depends on nothing else, so that creation is idempotent.
 uint32_t select_block_size(const std::vector<uint64_t>& shape);
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "client/arguments.h"
 #include "client/client_core.h"
+#include "session/listing_calls.h"
 
 namespace chainps {
 namespace {
@@ -126,6 +127,22 @@ Call start_flush(ClientCore& core, ClientCore::CallStarter starter, const Deadli
   return call;
 }
 
+/// Syncs, then runs a call of session/listing_calls.h. The references to `arguments` stay valid, because the call has
+/// completed when await_or_cancel_call() returns or throws.
+template <class CallType, class... Arguments>
+void run_listing_call(ClientCore& core, std::string_view call_name, Timeout timeout, const TableRecord* table,
+                      Arguments&... arguments) {
+  const Deadline deadline = core.begin_blocking_call(timeout);
+  core.await_or_cancel_call(start_flush(core, &Session::sync, deadline), call_name, deadline);
+  const auto starter = [&](Session& session, Completion completion) {
+    if (table != nullptr) session.add_table(*table);
+    return session.run_range_call<CallType>(std::move(completion), arguments...);
+  };
+  const Call call = make_call({}, {});
+  core.submit_call(call, starter, deadline);
+  core.await_or_cancel_call(call, call_name, deadline);
+}
+
 }  // namespace
 
 const TableSpec& Table::get_spec() const { return handle_->record.spec; }
@@ -185,6 +202,31 @@ void Client::pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout t
                               deadline);
 }
 
+uint64_t Client::count_rows(const Table& table, Timeout timeout) {
+  const TableRecord& record = get_table_record(core_->get_cluster_id(), table);
+  uint64_t row_count = 0;
+  run_listing_call<CountRowsCall>(*core_, "count_rows", timeout, &record, record.id, row_count);
+  return row_count;
+}
+
+std::vector<uint64_t> Client::list_ids(const Table& table, Timeout timeout) {
+  const TableRecord& record = get_table_record(core_->get_cluster_id(), table);
+  std::vector<uint64_t> ids;
+  run_listing_call<ListIdsCall>(*core_, "list_ids", timeout, &record, record.id, ids);
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return ids;
+}
+
+std::vector<WorkerProgress> Client::list_workers(Timeout timeout) {
+  std::map<WorkerId, uint64_t> last_steps;
+  run_listing_call<ListSessionsCall>(*core_, "list_workers", timeout, nullptr, last_steps);
+  std::vector<WorkerProgress> workers;
+  workers.reserve(last_steps.size());
+  for (const auto& [worker, step] : last_steps) workers.push_back({to_underlying(worker), step});
+  return workers;
+}
+
 void Client::push(const std::vector<TablePush>& pushes, const PushOptions& options) {
   const Deadline deadline = core_->begin_blocking_call(options.timeout);
   core_->await_call(start_push(*core_, pushes, SectionKind::kGradients, options.step, deadline), deadline);
@@ -203,6 +245,11 @@ void Client::assign(const std::vector<TablePush>& pushes, const PushOptions& opt
 Future Client::assign_async(const std::vector<TablePush>& pushes, const PushOptions& options, Completion completion) {
   const Deadline deadline = core_->make_deadline(options.timeout);
   return {core_, start_push(*core_, pushes, SectionKind::kAssign, options.step, deadline, std::move(completion))};
+}
+
+void Client::assign_optimizer_state(const std::vector<TablePush>& pushes, const PushOptions& options) {
+  const Deadline deadline = core_->begin_blocking_call(options.timeout);
+  core_->await_call(start_push(*core_, pushes, SectionKind::kAssignState, options.step, deadline), deadline);
 }
 
 void Client::push_pull(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
@@ -240,6 +287,10 @@ Future Client::sync_async(Completion completion) {
 void Client::close(Timeout timeout) { core_->close(timeout); }
 
 uint64_t Client::get_last_step() const { return core_->get_last_step(); }
+
+void Client::set_min_default_step(uint64_t step) { core_->set_min_default_step(step); }
+
+uint64_t Client::get_worker_hash() const { return to_underlying(core_->get_worker()); }
 
 ClientCounters Client::get_counters() const { return core_->get_counters(); }
 

@@ -38,6 +38,7 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
       if (status.is_ok()) {
         const Lock lock(core->mutex_);
         core->cluster_id_ = core->session_->get_cluster_id();
+        core->worker_ = core->session_->get_worker();
         core->range_index_ = core->session_->get_range_index();
         core->steps_ = StepTracker(core->session_->get_commit().step);
       }
@@ -61,6 +62,11 @@ std::shared_ptr<const RangeIndex> ClientCore::get_range_index() const {
 uint64_t ClientCore::get_last_step() const {
   const Lock lock = lock_state();
   return steps_.get_last_step();
+}
+
+void ClientCore::set_min_default_step(uint64_t step) {
+  const Lock lock = lock_state();
+  steps_.set_min_default_step(step);
 }
 
 ClientCounters ClientCore::get_counters() const {

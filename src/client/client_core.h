@@ -30,10 +30,13 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
 
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] ClusterId get_cluster_id() const { return cluster_id_; }
+  [[nodiscard]] WorkerId get_worker() const { return worker_; }
   [[nodiscard]] std::shared_ptr<const RangeIndex> get_range_index() const;
   [[nodiscard]] uint64_t get_last_step() const;
   [[nodiscard]] ClientCounters get_counters() const;
   [[nodiscard]] bool is_ready(const Call& call) const;
+
+  void set_min_default_step(uint64_t step);
 
   [[nodiscard]] Deadline make_deadline(Timeout timeout) const;
   /// Like make_deadline(), but throws on the I/O thread, before the caller has submitted anything.
@@ -83,6 +86,7 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   const ClientOptions options_;
   const EventLoopThread& io_thread_;
   ClusterId cluster_id_{};            // Constant after connect().
+  WorkerId worker_{};                 // Constant after connect().
   std::unique_ptr<Session> session_;  // Used only by the I/O thread.
 
   mutable std::mutex mutex_;  // Guards the members below.

@@ -18,7 +18,7 @@ StepTracker::Push StepTracker::submit_push(const Push& push, std::optional<uint6
                 "for its future, or retry it with step={0}",
                 timed_out_pushes_.begin()->first);
   }
-  push->step = step.value_or(get_highest_step() + 1);
+  push->step = step.value_or(std::max(get_highest_step() + 1, min_default_step_));
   if (push->step == 0) throw_error(StatusCode::kInvalidArgument, "step must be from 1 to {}, got 0", UINT64_MAX);
   if (push->step > get_highest_step()) return pending_pushes_[push->step] = push;
 

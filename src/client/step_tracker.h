@@ -19,6 +19,8 @@ class StepTracker {
   [[nodiscard]] uint64_t get_last_step() const { return last_push_->step; }
   [[nodiscard]] uint64_t get_highest_step() const;
 
+  void set_min_default_step(uint64_t step) { min_default_step_ = step; }
+
   /// Gives `push` its step and returns it, or returns the earlier push that it repeats. Throws for an invalid step.
   Push submit_push(const Push& push, std::optional<uint64_t> step);
   /// Call it in step order, after setting the status. The step of a push that is not committed may be used again.
@@ -34,6 +36,7 @@ class StepTracker {
  private:
   [[nodiscard]] Push find_push(uint64_t step) const;
 
+  uint64_t min_default_step_ = 0;
   Push last_push_;
   std::map<uint64_t, Push> pending_pushes_;
   std::map<uint64_t, Push> timed_out_pushes_;

@@ -35,6 +35,7 @@ RowWrites index_writes(const Buffer& fragment, std::vector<Buffer>& storage) {
 void preview_write(const RowTable& table, uint64_t id, const RowWrite& write, float* values,
                    std::vector<float>& scratch_row) {
   const TableSpec& spec = table.get_spec();
+  if (write.section->kind == SectionKind::kAssignState) return;
   if (write.section->kind == SectionKind::kAssign) {
     std::copy_n(write.values, spec.dim, values);
     return;

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "wire/codec.h"
+#include "wire/listing_messages.h"
 #include "wire/request.h"
 
 namespace chainps {
@@ -10,7 +11,9 @@ namespace chainps {
 /// The result of a log entry, or the head's refusal of a request. Only the replica that replies encodes it.
 struct Outcome {
   ReplyCode code = ReplyCode::kOk;
-  std::variant<std::monostate, Ballot, TableId, MapVersion, std::string, FenceReply, BarrierReply, DigestReply> body;
+  std::variant<std::monostate, Ballot, TableId, MapVersion, std::string, FenceReply, BarrierReply, DigestReply,
+               ListRowsReply, ListSessionsReply>
+      body;
 
   [[nodiscard]] bool is_ok() const { return code == ReplyCode::kOk; }
 };

@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "range/digest.h"
 #include "range/fused_read.h"
+#include "range/listing.h"
 #include "wire/bfloat16_frames.h"
 
 namespace chainps {
@@ -60,6 +61,8 @@ Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation)
     case Operation::kCommit:
     case Operation::kBarrier:
     case Operation::kDigest:
+    case Operation::kListRows:
+    case Operation::kListSessions:
       break;
   }
   return {};
@@ -77,6 +80,11 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
     case Operation::kDigest:
       if (tables.is_shared()) return encode_reply(entry, {ReplyCode::kRetry});
       return encode_reply(entry, {ReplyCode::kOk, compute_digest(*this, decode_body<DigestCursor>(entry), server)});
+    case Operation::kListRows:
+      return encode_reply(entry,
+                          list_rows(tables, get_header<RequestHeader>(entry).arc, decode_body<ListRowsRequest>(entry)));
+    case Operation::kListSessions:
+      return encode_reply(entry, list_sessions(sessions));
     default:
       return encode_reply(entry, outcome);
   }

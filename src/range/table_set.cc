@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "range/row_separation.h"
+#include "store/optimizer_step.h"
 #include "wire/row_records.h"
 #include "wire/sections.h"
 
@@ -129,10 +130,13 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
       return;
     }
     const TableSpec& spec = table->get_spec();
-    const uint32_t expected_dim = header.kind == SectionKind::kReadState ? get_state_dim(spec) : spec.dim;
+    const uint32_t expected_dim = get_section_dim(spec, header.kind);
     if (header.dim != expected_dim) {
       outcome = {ReplyCode::kInvalidRequest,
                  fmt::format("dim is {}, but table '{}' expects {}", header.dim, spec.name, expected_dim)};
+    } else if (header.kind == SectionKind::kAssignState) {
+      Status status = validate_optimizer_states(spec, section.values);
+      if (!status.is_ok()) outcome = {ReplyCode::kInvalidRequest, std::move(status.message)};
     }
   });
   return outcome;
@@ -149,6 +153,8 @@ void TableSet::apply_fragment(const Buffer& fragment) {
     const uint64_t previous_row_count = table->get_row_count();
     if (section.header.kind == SectionKind::kAssign) {
       table->assign_rows(section.ids, section.values.data(), missing_rows_);
+    } else if (section.header.kind == SectionKind::kAssignState) {
+      table->assign_states(section.ids, section.values.data(), missing_rows_);
     } else {
       Buffer storage;
       const float* gradients = section.decode_values(storage).data();

@@ -34,7 +34,7 @@ PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts) {
   outputs.reserve(parts.size());
   for (const PullPart& part : parts) {
     const TableSpec& spec = part.table->spec;
-    const uint32_t dim = part.kind == SectionKind::kReadState ? get_state_dim(spec) : spec.dim;
+    const uint32_t dim = get_section_dim(spec, part.kind);
     id_parts.push_back({{.table = part.table->id, .kind = part.kind, .dim = dim}, part.ids});
     if (dim == 0) id_parts.back().ids = {};
     outputs.push_back(part.output);

@@ -18,8 +18,11 @@ RowPartition partition_rows(const RangeIndex& ranges, std::span<const PushPart> 
   for (const PushPart& part : parts) {
     const TableSpec& spec = part.table->spec;
     const float learning_rate = part.learning_rate.value_or(spec.optimizer.learning_rate);
-    id_parts.push_back(
-        {{.table = part.table->id, .kind = part.kind, .dim = spec.dim, .learning_rate = learning_rate}, part.ids});
+    id_parts.push_back({{.table = part.table->id,
+                         .kind = part.kind,
+                         .dim = get_section_dim(spec, part.kind),
+                         .learning_rate = learning_rate},
+                        part.ids});
   }
   return {ranges, id_parts};
 }
@@ -38,7 +41,7 @@ void merge_row(const RowPartition& partition, const Row& row, const PushPart& pa
   std::fill(std::copy(first.begin(), first.end(), output.begin()), output.end(), 0.0F);
   partition.for_each_duplicate(row, [&](uint32_t id_index) {
     const auto duplicate = get_matrix_row(part.values, id_index, output.size());
-    if (part.kind == SectionKind::kAssign) {
+    if (part.kind != SectionKind::kGradients) {
       std::copy(duplicate.begin(), duplicate.end(), output.begin());
     } else {
       std::transform(duplicate.begin(), duplicate.end(), output.begin(), output.begin(), std::plus());

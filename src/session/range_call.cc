@@ -33,7 +33,13 @@ void BatchCall::send_requests() {
   for (Buffer& request : requests_) send_request(std::move(request));
 }
 
-void BarrierCall::send_requests() { send_request(make_request({.operation = Operation::kBarrier})); }
+// Invariant: after sync(), every range knows the worker's commit. A checkpoint's cut is each worker's highest commit at
+// any range's stop mark, so a cut that has a push begun after the sync() also has this worker's pushes before it.
+void BarrierCall::send_requests() {
+  const Router& router = get_router();
+  send_request(
+      make_request({.operation = Operation::kBarrier, .worker = router.get_worker(), .commit = router.get_commit()}));
+}
 
 // A poll's tag is the index of the range's first barrier.
 void BarrierCall::handle_success(const Reply& reply) {

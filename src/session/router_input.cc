@@ -2,6 +2,7 @@
 #include "base/test_hooks.h"
 #include "session/router.h"
 #include "wire/bfloat16_frames.h"
+#include "wire/listing_messages.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -17,6 +18,10 @@ bool is_valid_result(const PendingRequest& request, std::span<const std::byte> b
       return decode_value<BarrierReply>(body).has_value();
     case Operation::kDigest:
       return decode_value<DigestReply>(body).has_value();
+    case Operation::kListRows:
+      return decode_value<ListRowsReply>(body).has_value();
+    case Operation::kListSessions:
+      return decode_value<ListSessionsReply>(body).has_value();
     default:
       return true;
   }

@@ -191,14 +191,6 @@ Completion Session::continue_call(CallId call, Continuation next) {
   };
 }
 
-template <class CallType, class... Arguments>
-void Session::call_ranges(CallId call, Continuation next, Arguments&&... arguments) {
-  std::unique_ptr<RangeCall>& range_call = calls_.at(call).range_call;
-  range_call =
-      std::make_unique<CallType>(*router_, continue_call(call, std::move(next)), std::forward<Arguments>(arguments)...);
-  range_call->start();
-}
-
 template <class Response, class Request, class Handler>
 void Session::call_manager(CallId call, const Request& request, Handler handler) {
   calls_.at(call).manager_call_id = managers_.start_call<Response>(request, std::move(handler));

@@ -63,6 +63,12 @@ class Session {
                    Completion pull_completion);
   CallId flush(Completion completion);
   CallId sync(Completion completion);
+  /// Runs a RangeCall, whose constructor receives `arguments` after the router and the completion.
+  template <class CallType, class... Arguments>
+  CallId run_range_call(Completion completion, Arguments&&... arguments) {
+    return start_call(std::move(completion),
+                      [&](CallId call) { call_ranges<CallType>(call, {}, std::forward<Arguments>(arguments)...); });
+  }
   /// Flushes, deletes an anonymous worker's records, then stops.
   CallId close(Completion completion);
 
@@ -90,7 +96,12 @@ class Session {
   /// Returns the completion of one step of `call`. It runs `next`, or finishes the call on an error or without `next`.
   Completion continue_call(CallId call, Continuation next);
   template <class CallType, class... Arguments>
-  void call_ranges(CallId call, Continuation next, Arguments&&... arguments);
+  void call_ranges(CallId call, Continuation next, Arguments&&... arguments) {
+    std::unique_ptr<RangeCall>& range_call = calls_.at(call).range_call;
+    range_call = std::make_unique<CallType>(*router_, continue_call(call, std::move(next)),
+                                            std::forward<Arguments>(arguments)...);
+    range_call->start();
+  }
   template <class Response, class Request, class Handler>
   void call_manager(CallId call, const Request& request, Handler handler);
 

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <limits>
 
+#include "base/error.h"
 #include "base/simd.h"
 
 namespace chainps {
@@ -164,6 +165,24 @@ void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size
                            2 * optimizer.l2 + optimizer.beta / learning_rate});
       break;
   }
+}
+
+Status validate_optimizer_states(const TableSpec& spec, std::span<const float> states) {
+  constexpr float kMaxStepCount = 1 << 24;
+  const size_t state_dim = get_state_dim(spec);
+  const bool is_adam = spec.optimizer.kind == OptimizerKind::kAdam;
+  for (size_t index = 0; index < states.size(); ++index) {
+    const size_t column = index % state_dim;
+    // Only Adam's first moments and FTRL's linear terms have a sign. Steps take the square root of most other values.
+    const bool is_signed = is_adam ? column < spec.dim : column >= spec.dim;
+    const float maximum = is_adam && column + 1 == state_dim ? kMaxStepCount : kMaxFloat;
+    if (!is_signed && (states[index] < 0 || states[index] > maximum)) {
+      return make_status(StatusCode::kInvalidArgument,
+                         "table {:?}: column {} of the optimizer state must be from 0 to {}, got {}", spec.name, column,
+                         maximum, states[index]);
+    }
+  }
+  return {};
 }
 
 }  // namespace chainps

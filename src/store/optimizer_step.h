@@ -13,4 +13,7 @@ namespace chainps {
 void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size_t dim, std::span<float* const> rows,
                            const float* gradients);
 
+/// Returns kInvalidArgument unless optimizer steps can produce `states`: get_state_dim(spec) finite values per row.
+Status validate_optimizer_states(const TableSpec& spec, std::span<const float> states);
+
 }  // namespace chainps

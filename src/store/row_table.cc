@@ -164,6 +164,19 @@ void RowTable::assign_rows(std::span<const uint64_t> ids, const float* values, M
   });
 }
 
+void RowTable::assign_states(std::span<const uint64_t> ids, const float* states, MissingRows missing) {
+  const size_t state_dim = get_state_dim(spec_);
+  for (const uint64_t id : ids) {
+    float* row = find_row(id);
+    if (row == nullptr && missing == MissingRows::kCreate) {
+      row = append_row(id);
+      initializer_.fill_values(id, row);
+    }
+    if (row != nullptr) std::copy_n(states, state_dim, row + spec_.dim);
+    states += state_dim;
+  }
+}
+
 void RowTable::export_records(uint64_t first_row_index, size_t row_count, std::byte* records) const {
   CHAINPS_CHECK(first_row_index <= get_row_count() && row_count <= get_row_count() - first_row_index);
   rows_.copy_records(static_cast<RowIndex>(first_row_index), row_count, records);

@@ -26,6 +26,7 @@ class RowTable {
 
   [[nodiscard]] const TableSpec& get_spec() const { return spec_; }
   [[nodiscard]] uint64_t get_row_count() const { return rows_.get_row_count(); }
+  [[nodiscard]] uint64_t get_id(RowIndex row_index) const { return read_record_id(rows_.get_record(row_index)); }
 
   /// The two dependent loads of a lookup, for a caller that overlaps the cache misses of several tables.
   void prefetch_buckets(std::span<const uint64_t> ids) const;
@@ -44,6 +45,8 @@ class RowTable {
   void apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate, MissingRows missing);
   /// Overwrites the values, and resets the optimizer state.
   void assign_rows(std::span<const uint64_t> ids, const float* values, MissingRows missing);
+  /// Overwrites the optimizer state. A new row receives its initial values.
+  void assign_states(std::span<const uint64_t> ids, const float* states, MissingRows missing);
 
   /// A record is a row's 8-byte id, its values and its optimizer state, without padding.
   [[nodiscard]] size_t get_record_bytes() const { return rows_.get_record_bytes(); }

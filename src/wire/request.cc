@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/value_check.h"
 #include "wire/codec.h"
+#include "wire/listing_messages.h"
 #include "wire/row_records.h"
 #include "wire/sections.h"
 
@@ -13,7 +14,7 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 Status validate_section_header(const SectionHeader& header, Operation operation, size_t remaining_bytes) {
   const bool is_fused_read = header.kind == SectionKind::kRead && operation == Operation::kStage;
-  if (header.kind > SectionKind::kBfloat16Gradients ||
+  if (header.kind > SectionKind::kAssignState ||
       (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
     return make_status(kInvalid, "section kind {} is not valid in operation {}", to_underlying(header.kind),
                        to_underlying(operation));
@@ -105,6 +106,9 @@ Status validate_request(const Buffer& frame) {
       return validate_body<DigestCursor>(frame);
     case Operation::kImportRows:
       return validate_import_request(frame);
+    case Operation::kListRows:
+      return validate_body<ListRowsRequest>(frame);
+    case Operation::kListSessions:
     case Operation::kCommit:
     case Operation::kResolve:
     case Operation::kCloseSession:

@@ -28,17 +28,19 @@ inline constexpr size_t kMaxRequestBytes = 4 * kMiB;
 
 /// Every operation first applies the request's `commit`, if the worker has a session record.
 enum class Operation : uint16_t {
-  kStage = 0,         // Body: sections with values (wire/sections.h). Reply: empty, or the rows of its fused reads.
-  kPull = 1,          // Body: sections without values. Reply: the float32 values of all rows, in request order.
-  kCommit = 2,        // No body.
-  kFence = 3,         // Body: FenceRequest. Reply: FenceReply.
-  kResolve = 4,       // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
-  kCloseSession = 5,  // No body. Deletes an anonymous worker's record: after a flush, or the recovery of `ballot`.
-  kBarrier = 6,       // No body. Reply: BarrierReply.
-  kCreateTable = 7,   // Body: TableRecord.
-  kDropTable = 8,     // Body: TableId.
-  kDigest = 9,        // Body: DigestCursor. Every member replies, with a DigestReply.
-  kImportRows = 10,   // Body: records with optimizer state (wire/row_records.h). Only a restore sends it.
+  kStage = 0,          // Body: sections with values (wire/sections.h). Reply: empty, or the rows of its fused reads.
+  kPull = 1,           // Body: sections without values. Reply: the float32 values of all rows, in request order.
+  kCommit = 2,         // No body.
+  kFence = 3,          // Body: FenceRequest. Reply: FenceReply.
+  kResolve = 4,        // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
+  kCloseSession = 5,   // No body. Deletes an anonymous worker's record: after a flush, or the recovery of `ballot`.
+  kBarrier = 6,        // No body. Reply: BarrierReply.
+  kCreateTable = 7,    // Body: TableRecord.
+  kDropTable = 8,      // Body: TableId.
+  kDigest = 9,         // Body: DigestCursor. Every member replies, with a DigestReply.
+  kImportRows = 10,    // Body: records with optimizer state (wire/row_records.h). Only a restore sends it.
+  kListRows = 11,      // Body: ListRowsRequest (wire/listing_messages.h). Reply: ListRowsReply.
+  kListSessions = 12,  // No body. Reply: ListSessionsReply.
 };
 
 /// RequestHeader::flags: the client cannot hear the tail, so the reply returns along the chain.

@@ -20,7 +20,17 @@ enum class SectionKind : uint32_t {
   kGradients = 2,          // In kStage: one optimizer step per row.
   kAssign = 3,             // In kStage: overwrites the rows and resets their optimizer state.
   kBfloat16Gradients = 4,  // In kStage: kGradients with two bytes per value.
+  kAssignState = 5,        // In kStage: overwrites the optimizer state. `dim` is as for kReadState.
 };
+
+inline bool is_optimizer_state(SectionKind kind) {
+  return kind == SectionKind::kReadState || kind == SectionKind::kAssignState;
+}
+
+/// Returns the SectionHeader::dim that a section of `kind` must have.
+inline uint32_t get_section_dim(const TableSpec& spec, SectionKind kind) {
+  return is_optimizer_state(kind) ? get_state_dim(spec) : spec.dim;
+}
 
 struct SectionHeader {
   TableId table{};

@@ -93,6 +93,8 @@ std::vector<FuzzInput> generate_seeds() {
         allocate_frame(make_header(kBarrier), 0),
         build_row_request(make_header(kPull, 1), {2, 3}, kDim),
         encode_frame(make_header(kDigest), DigestCursor{kTable}),
+        encode_frame(make_header(kListRows), ListRowsRequest{.table = kTable, .max_id_count = 1}),
+        allocate_frame(make_header(kListSessions), 0),
         encode_frame(make_header(kDropTable), kTable),
         allocate_frame(make_header(kCloseSession), 0),
         encode_message(MapRequest{}),

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "range/session_table.h"
+#include "range/table_set.h"
+
+namespace chainps {
+
+/// Answers kListRows for the range with `arc`.
+Outcome list_rows(const TableSet& tables, const Arc& arc, const ListRowsRequest& request);
+/// Answers kListSessions.
+Outcome list_sessions(const SessionTable& sessions);
+
+}  // namespace chainps

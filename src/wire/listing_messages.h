@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "ring/arc.h"
+
+// The bodies of kListRows and kListSessions, which change no state.
+namespace chainps {
+
+inline constexpr uint32_t kMaxListedIdCount = 8192;
+
+/// Asks for the ids of consecutive rows. Rows are never deleted, and all replicas keep them in creation order, so
+/// `first_row_index` stays valid through pushes and failovers.
+struct ListRowsRequest {
+  TableId table{};
+  Arc arc;  // Of the range to which `first_row_index` refers. A split renumbers the rows, so other arcs start at 0.
+  uint64_t first_row_index = 0;
+  uint32_t max_id_count = 0;  // A server returns at most kMaxListedIdCount.
+};
+
+struct ListRowsReply {
+  uint64_t row_count = 0;  // Of the table in this range.
+  uint64_t next_row_index = 0;
+  std::vector<uint64_t> ids;
+};
+
+struct WorkerStep {
+  WorkerId worker{};
+  uint64_t step = 0;
+};
+
+/// The sessions of which the range knows a committed push.
+struct ListSessionsReply {
+  std::vector<WorkerStep> last_steps;
+};
+
+}  // namespace chainps
