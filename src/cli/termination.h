@@ -12,6 +12,7 @@ class TerminationSignals {
     sigemptyset(&signals_);
     sigaddset(&signals_, SIGINT);
     sigaddset(&signals_, SIGTERM);
+    if (!is_ignored(SIGHUP)) sigaddset(&signals_, SIGHUP);  // A blocked signal would be delivered despite nohup.
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
   }
 
@@ -26,6 +27,12 @@ class TerminationSignals {
   void unblock_signals() const { pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr); }
 
  private:
+  static bool is_ignored(int signal_number) {
+    struct sigaction action{};
+    sigaction(signal_number, nullptr, &action);
+    return action.sa_handler == SIG_IGN;
+  }
+
   sigset_t signals_{};
 };
 

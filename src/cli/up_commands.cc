@@ -36,8 +36,9 @@ LocalCluster start_cluster(const UpArguments& arguments) {
 }
 
 void save_and_stop(LocalCluster& cluster, const std::string& output_directory = "") {
-  if (const auto directory = cluster.save_model(output_directory)) fmt::print("Saved {}\n", directory->native());
+  const auto directory = cluster.save_model(output_directory);
   cluster.stop();
+  if (directory) fmt::print("Saved {}\n", directory->native());  // Last, because it throws after a hangup.
   if (const auto outcome = cluster.describe_unsaved_model()) fmt::print(stderr, "chainps: {}\n", *outcome);
 }
 

@@ -9,16 +9,19 @@
 #include "os/unix_time.h"
 
 namespace chainps {
-namespace {
-
-constexpr const char* kModelFileName = "model.json";
-
-}  // namespace
 
 NLOHMANN_JSON_SERIALIZE_ENUM(ModelState, {{ModelState::kLost, "lost"},
                                           {ModelState::kServing, "serving"},
                                           {ModelState::kSaved, "saved"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ModelRecord, format_version, state, checkpoint, start_unix_time_s, durability)
+
+namespace {
+
+constexpr const char* kModelFileName = "model.json";
+
+std::string format_model_record(const ModelRecord& record) { return nlohmann::json(record).dump(2) + "\n"; }
+
+}  // namespace
 
 LocalModel::LocalModel(std::filesystem::path data_directory) : data_directory_(std::move(data_directory)) {
   const std::filesystem::path path = data_directory_ / kModelFileName;
@@ -32,7 +35,7 @@ LocalModel::LocalModel(std::filesystem::path data_directory) : data_directory_(s
 
 void LocalModel::write_record(ModelRecord record) {
   record_ = std::move(record);
-  write_file_atomically(data_directory_ / kModelFileName, nlohmann::json(record_).dump(2) + "\n");
+  write_file_atomically(data_directory_ / kModelFileName, format_model_record(record_));
 }
 
 std::optional<CheckpointDirectory> LocalModel::select_checkpoint(const LocalClusterOptions& options) {
@@ -57,8 +60,12 @@ std::filesystem::path LocalModel::save_model(const std::filesystem::path& output
       output_directory.empty() ? make_automatic_checkpoint_path(cluster).lexically_proximate(data_directory_)
                                : std::filesystem::absolute(output_directory);
   std::filesystem::path directory = data_directory_ / checkpoint;
+  const ModelRecord saved{.state = ModelState::kSaved, .checkpoint = checkpoint, .durability = record_.durability};
+  // The servers refuse workers for good after a final checkpoint, so a full or read-only disk must fail before it.
+  const StagedFile record_file(data_directory_ / kModelFileName, format_model_record(saved));
   save_checkpoint(cluster, directory, CheckpointKind::kFinal);
-  write_record({.state = ModelState::kSaved, .checkpoint = checkpoint, .durability = record_.durability});
+  record_file.commit_content();
+  record_ = saved;
   return directory;
 }
 
@@ -72,9 +79,7 @@ void LocalModel::remove_old_checkpoints() const {
   }
 }
 
-void LocalModel::discard_model() const {
-  if (record_.state != ModelState::kSaved) std::filesystem::remove(data_directory_ / kModelFileName);
-}
+void LocalModel::discard_model() const { std::filesystem::remove(data_directory_ / kModelFileName); }
 
 std::vector<std::filesystem::path> LocalModel::list_automatic_checkpoints() const {
   std::vector<std::filesystem::path> directories;

@@ -36,7 +36,7 @@ class LocalModel {
   std::filesystem::path save_model(const std::filesystem::path& output_directory);
   /// Call it once the managers have exited. Does nothing unless the model is saved.
   void remove_old_checkpoints() const;
-  /// Lets the next cluster start empty, unless the model is saved. Checkpoints remain.
+  /// Lets the next cluster start empty. Checkpoints remain.
   void discard_model() const;
   /// Says what is lost without a final checkpoint, and how to continue.
   [[nodiscard]] std::string describe_loss() const;

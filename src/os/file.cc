@@ -88,18 +88,27 @@ void create_output_directory(const std::filesystem::path& path) {
 }
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  std::string temporary_path = fmt::format("{}.XXXXXX{}", path.native(), kTemporaryFileExtension);
-  const FileDescriptor file(mkostemps(temporary_path.data(), kTemporaryFileExtension.size(), O_CLOEXEC));
-  if (!file) throw_errno("cannot create {}", path.native());
-  if (fchmod(file.get(), mode) != 0 || !write_all(file, content) || fsync(file.get()) != 0 ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
+  StagedFile(path, content, mode).commit_content();
+}
+
+StagedFile::StagedFile(std::filesystem::path path, std::string_view content, mode_t mode)
+    : path_(std::move(path)), temporary_path_(fmt::format("{}.XXXXXX{}", path_.native(), kTemporaryFileExtension)) {
+  const FileDescriptor file(mkostemps(temporary_path_.data(), kTemporaryFileExtension.size(), O_CLOEXEC));
+  if (!file) throw_errno("cannot create {}", path_.native());
+  if (fchmod(file.get(), mode) != 0 || !write_all(file, content) || fsync(file.get()) != 0) {
     const int error = errno;
-    unlink(temporary_path.c_str());
+    unlink(temporary_path_.c_str());
     errno = error;
-    throw_errno("cannot write {}", path.native());
+    throw_errno("cannot write {}", path_.native());
   }
-  const FileDescriptor directory = open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY);
-  if (fsync(directory.get()) != 0) throw_errno("cannot sync the directory of {}", path.native());
+}
+
+StagedFile::~StagedFile() { unlink(temporary_path_.c_str()); }
+
+void StagedFile::commit_content() const {
+  if (rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_errno("cannot write {}", path_.native());
+  const FileDescriptor directory = open_file(std::filesystem::absolute(path_).parent_path(), O_RDONLY);
+  if (fsync(directory.get()) != 0) throw_errno("cannot sync the directory of {}", path_.native());
 }
 
 }  // namespace chainps

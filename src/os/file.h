@@ -63,4 +63,22 @@ void create_output_directory(const std::filesystem::path& path);
 /// After a crash or a power loss, `path` has either its old content or `content`. Returns once `content` is durable.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode = kPublicFileMode);
 
+/// write_file_atomically() in two steps, of which only the first needs free space.
+class StagedFile {
+ public:
+  /// Makes `content` durable in a temporary file beside `path`.
+  StagedFile(std::filesystem::path path, std::string_view content, mode_t mode = kPublicFileMode);
+  /// Removes the temporary file.
+  ~StagedFile();
+  StagedFile(const StagedFile&) = delete;
+  StagedFile& operator=(const StagedFile&) = delete;
+
+  /// Durably renames the temporary file to `path`.
+  void commit_content() const;
+
+ private:
+  std::filesystem::path path_;
+  std::string temporary_path_;
+};
+
 }  // namespace chainps

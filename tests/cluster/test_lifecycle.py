@@ -1,6 +1,8 @@
 """Starting and stopping local clusters."""
 
 import os
+import pty
+import resource
 import shutil
 import signal
 import socket
@@ -8,6 +10,16 @@ import subprocess
 
 import pytest
 from harness import TIMEOUT_S, get_error, list_pids, list_servers, wait_until
+
+import chainps
+
+
+def push_row(cluster):
+    """Adds 1 to a row, and returns its value."""
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 1, chainps.SGD(lr=1), chainps.Zeros())
+        table.push([7], [[-1]])
+        return table.pull([7])[0, 0]
 
 
 def test_down_ends_paused_restarted_and_added_nodes(cluster):
@@ -30,6 +42,35 @@ def test_foreground_cluster_ends_with_up(cluster, stop_signal):
             process.send_signal(stop_signal)
         assert process.wait(TIMEOUT_S) == (0 if stop_signal == signal.SIGINT else -signal.SIGKILL)
     wait_until(lambda: list_pids(cluster.data_directory) == [])
+
+
+def test_closing_the_terminal_of_up_saves_the_model(cluster):
+    controller, terminal = pty.openpty()
+    command = ["setsid", "--ctty", "chainps", "up", "--data-dir", cluster.data_directory]
+    with subprocess.Popen(command, stdin=terminal, stdout=terminal, stderr=terminal), open(controller) as output:
+        os.close(terminal)
+        assert "serving" in output.readline()
+        assert push_row(cluster) == 1
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_discard_after_a_saving_down_empties_the_next_cluster(cluster):
+    cluster.start()
+    push_row(cluster)
+    cluster.stop()
+    cluster.stop("--discard")
+    cluster.start()
+    assert push_row(cluster) == 1
+
+
+def test_down_that_cannot_record_its_checkpoint_leaves_the_cluster_serving(cluster):
+    def forbid_file_writes():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+    cluster.start()
+    assert "model.json" in get_error("down", "--data-dir", cluster.data_directory, preexec_fn=forbid_file_writes)
+    assert push_row(cluster) == 1
 
 
 def test_directory_is_reusable_only_after_down(cluster):
