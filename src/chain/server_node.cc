@@ -85,7 +85,12 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
     answer_map_request(connection, *request);
   } else if (auto notice = decode_message<CommitNotice>(frame)) {
     replicas_.route_commit(*std::move(notice));
-  } else if (!decode_message<ClientHeartbeat>(frame)) {
+  } else if (decode_message<ClientHeartbeat>(frame)) {
+    // The answer shows the client that it can reach this thread, as any queued frame does.
+    if (transport_.get_queued_bytes(connection) == 0) {
+      transport_.send_frame(connection, encode_message(MapNotice{map_.version}));
+    }
+  } else {
     return make_malformed_status(frame);
   }
   return {};
