@@ -4,6 +4,7 @@
 #include "checkpoint/remote_files.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "client/blocking_calls.h"
 #include "manager/restore.h"
 #include "os/unix_time.h"
 #include "safetensors/export.h"
@@ -100,19 +101,23 @@ struct ImportArguments {
   float learning_rate = 0;
 };
 
+/// Returns an upper bound on the bytes of one copy of the model.
+uint64_t compute_model_capacity(const StatusResponse& status) {
+  uint64_t limit_bytes = 0;
+  for (const ServerStatus& server : status.servers) limit_bytes = std::max(limit_bytes, server.memory_limit_bytes);
+  if (limit_bytes == 0) return UINT64_MAX;  // The manager has just started, and has heard from no server.
+  return limit_bytes * status.servers.size() / status.map.replica_count;
+}
+
 void run_import(const ImportArguments& arguments, const ClusterArguments& cluster) {
-  ImportOptions options;
-  for (const std::string& selection : arguments.selections) {
-    const size_t separator = selection.find('=');
-    options.table_names[selection.substr(0, separator)] =
-        separator == std::string::npos ? selection : selection.substr(separator + 1);
-  }
+  ImportOptions options{arguments.selections};
   if (!arguments.optimizer_name.empty())
     options.optimizer = list_optimizers(arguments.learning_rate).at(arguments.optimizer_name);
+  const TensorReader reader(arguments.path);
   Client client = Client::connect(cluster.cluster_file, {.timeout = cluster.timeout});
-  import_tensors(client, arguments.path, options, [](const TableSpec& spec, uint64_t row_count) {
-    fmt::print("Imported {} {} into {:?}.\n", row_count, spec.tensor_shape.empty() ? "rows" : "blocks", spec.name);
-  });
+  const StatusResponse status = fetch_status(ClusterFile::read(cluster.cluster_file), cluster.timeout);
+  import_tensors(client, reader, options, compute_model_capacity(status),
+                 [](const std::string& line) { fmt::print("{}\n", line); });
 }
 
 void add_import_command(CLI::App& app) {
@@ -120,7 +125,9 @@ void add_import_command(CLI::App& app) {
   CLI::App& command = add_cluster_command(
       app, "import", "Assign the tensors of a safetensors file to tables",
       [arguments](const ClusterArguments& cluster) { run_import(*arguments, cluster); }, kCheckpointTimeout);
-  command.add_option("file", arguments->path, "An export, or a saved state dict")->type_name("FILE")->required();
+  command.add_option("file", arguments->path, "A safetensors file, the index of a sharded one, or their directory")
+      ->type_name("PATH")
+      ->required();
   command
       .add_option("--tensor", arguments->selections,
                   "Import only this tensor; repeatable (default: all, each to the table of its name)")

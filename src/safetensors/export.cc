@@ -141,7 +141,7 @@ class ExportWriter {
 std::filesystem::path export_checkpoint(const CheckpointDirectory& checkpoint,
                                         const std::filesystem::path& output_directory) {
   create_output_directory(output_directory);
-  std::filesystem::path path = output_directory / "model.safetensors";
+  std::filesystem::path path = output_directory / kModelFileName;
   const std::filesystem::path temporary_path = path.native() + ".partial";
   ExportWriter writer(temporary_path, plan_export(checkpoint));
   try {

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include <optional>
+
 #include "base/error.h"
 #include "wire/frame.h"
 
@@ -10,6 +12,22 @@ namespace {
 
 constexpr const char* kTablesKey = "chainps.tables";
 constexpr uint64_t kMaxHeaderBytes = 100'000'000;  // The format's limit.
+
+/// The tensors must cover the data exactly once. The format has no checksum, so only this reveals shifted data.
+std::optional<std::string> find_layout_error(const SafetensorsHeader& header, uint64_t data_bytes) {
+  std::multimap<std::pair<uint64_t, uint64_t>, std::string_view> keys_by_offsets;
+  for (const auto& [key, tensor] : header.tensors) keys_by_offsets.emplace(tensor.data_offsets, key);
+  uint64_t covered_bytes = 0;
+  for (const auto& [offsets, key] : keys_by_offsets) {
+    const auto [begin, end] = offsets;
+    if (begin > end || end > data_bytes) return fmt::format("tensor {:?} is truncated", key);
+    if (begin != covered_bytes)
+      return fmt::format("tensor {:?} starts at byte {}, expected {}", key, begin, covered_bytes);
+    covered_bytes = end;
+  }
+  if (covered_bytes == data_bytes) return std::nullopt;
+  return fmt::format("it has {} bytes of data, but its header declares {}", data_bytes, covered_bytes);
+}
 
 }  // namespace
 
@@ -38,16 +56,14 @@ SafetensorsHeader SafetensorsHeader::read(const FileDescriptor& file, const std:
     auto document = nlohmann::json::parse(std::string_view(reinterpret_cast<const char*>(text.data()), text.size()));
     if (const auto& tables = document[kMetadataKey][kTablesKey]; !tables.is_null()) {
       nlohmann::json::parse(tables.get<std::string>()).get_to(header.tables);
+      header.is_export = true;
     }
     document.erase(kMetadataKey);
     document.get_to(header.tensors);
   } catch (const nlohmann::json::exception& error) {
     reject_file(error.what());
   }
-  for (const auto& [key, tensor] : header.tensors) {
-    const auto [begin, end] = tensor.data_offsets;
-    if (begin > end || end > file_bytes - data_offset) reject_file(fmt::format("tensor {:?} is truncated", key));
-  }
+  if (const auto error = find_layout_error(header, file_bytes - data_offset)) reject_file(*error);
   return header;
 }
 

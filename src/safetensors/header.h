@@ -15,6 +15,7 @@ namespace chainps {
 inline constexpr const char* kIdsSuffix = ".ids";
 inline constexpr const char* kValuesSuffix = ".values";
 inline constexpr const char* kMetadataKey = "__metadata__";
+inline constexpr const char* kModelFileName = "model.safetensors";
 
 struct TensorEntry {
   std::string dtype;
@@ -25,6 +26,7 @@ struct TensorEntry {
 struct SafetensorsHeader {
   std::map<std::string, TensorEntry> tensors;
   std::vector<TableSpec> tables;  // In the metadata of an export.
+  bool is_export = false;
 
   /// Throws an Error that names `path`. Sets `data_offset` to the end of the header.
   static SafetensorsHeader read(const FileDescriptor& file, const std::filesystem::path& path, uint64_t& data_offset);

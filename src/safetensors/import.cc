@@ -1,179 +1,113 @@
 #include "safetensors/import.h"
 
-#include <fcntl.h>
-#include <fmt/ranges.h>
-
-#include <bit>
+#include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <numeric>
 
-#include "base/bfloat16.h"
-#include "base/containers.h"
-#include "base/error.h"
-#include "safetensors/header.h"
+#include "base/value_check.h"
+#include "wire/row_records.h"
 
 namespace chainps {
 namespace {
 
 constexpr uint64_t kImportBatchElements = 4 * kMiB;
 
-float convert_bfloat16(uint16_t bits) { return decode_bfloat16(Bfloat16{bits}); }
-
-float convert_float16(uint16_t bits) {
-  constexpr uint32_t kExponentMask = 0x7c00;
-  if ((bits & kExponentMask) == kExponentMask) return NAN;  // Or infinite, which is as invalid.
-  // The factor corrects the exponent's bias, for subnormal values too.
-  return std::bit_cast<float>((bits & 0x8000U) << 16 | (bits & 0x7fffU) << 13) * 0x1p112F;
-}
-
-/// Returns 0 for a type that cannot be imported as values.
-size_t get_value_bytes(const TensorEntry& tensor) {
-  if (tensor.dtype == "F32") return sizeof(float);
-  return tensor.dtype == "F16" || tensor.dtype == "BF16" ? sizeof(uint16_t) : 0;
-}
-
-/// One table's tensors.
-struct ImportSource {
-  std::string key;  // Without a suffix.
-  const TensorEntry* values = nullptr;
-  const TensorEntry* ids = nullptr;
+struct ImportBatch {
+  uint64_t first_row_index = 0;
+  std::vector<uint64_t> ids;
+  std::vector<float> values;  // The last block of a dense tensor is padded with zeros.
 };
 
-class Importer {
- public:
-  Importer(Client& client, const std::filesystem::path& path)
-      : client_(client),
-        path_(path),
-        file_(open_file(path, O_RDONLY)),
-        header_(SafetensorsHeader::read(file_, path, data_offset_)) {}
+void for_each_batch(const TensorReader& reader, const TableImport& table_import,
+                    const std::function<void(const ImportBatch&)>& visitor) {
+  const ImportSource& source = table_import.source;
+  const uint64_t dim = table_import.spec.dim;
+  const uint64_t row_count = table_import.get_row_count();
+  for (ImportBatch batch; batch.first_row_index < row_count; batch.first_row_index += batch.ids.size()) {
+    batch.ids.resize(std::min(kImportBatchElements / dim, row_count - batch.first_row_index));
+    std::iota(batch.ids.begin(), batch.ids.end(), batch.first_row_index);
+    if (source.ids_key) reader.read_ids(*source.ids_key, batch.first_row_index, batch.ids);
+    batch.values.assign(batch.ids.size() * dim, 0);
+    const uint64_t first_element_index = batch.first_row_index * dim;
+    const uint64_t element_count = std::min(batch.values.size(), table_import.element_count - first_element_index);
+    reader.read_values(source.values_key, first_element_index, std::span(batch.values).first(element_count));
+    visitor(batch);
+  }
+}
 
-  /// Omits integer and boolean tensors, such as the counters in a state dict.
-  [[nodiscard]] std::vector<ImportSource> list_sources() const {
-    std::vector<ImportSource> sources;
-    for (const auto& [key, tensor] : header_.tensors) {
-      if (tensor.dtype.find('F') == std::string::npos) continue;
-      const std::string stem = key.substr(0, key.rfind('.'));
-      const auto ids = header_.tensors.find(stem + kIdsSuffix);
-      const bool has_ids = key.ends_with(kValuesSuffix) && ids != header_.tensors.end();
-      sources.push_back({has_ids ? stem : key, &tensor, has_ids ? &ids->second : nullptr});
+void check_finite_values(const TensorReader& reader, const TableImport& table_import) {
+  for_each_batch(reader, table_import, [&](const ImportBatch& batch) {
+    if (const std::optional<size_t> index = find_invalid_value(batch.values, INFINITY)) {
+      reject_tensor(reader, table_import.source.values_key,
+                    fmt::format("has the float32 value {} at element {}; NaN and infinity are invalid",
+                                batch.values[*index], batch.first_row_index * table_import.spec.dim + *index));
     }
-    return sources;
-  }
+  });
+}
 
-  Table open_table(const ImportSource& source, const std::string& name, const std::optional<Optimizer>& optimizer) {
-    check_source(source);
-    Table table = find_or_create_table(source, name, optimizer);
-    const TableSpec& spec = table.get_spec();
-    const std::vector<uint64_t>& shape = source.values->shape;
-    if (spec.tensor_shape.empty() && (shape.size() != 2 || shape[1] != spec.dim)) {
-      reject_source(source, fmt::format("has shape {}, but table {:?} has dim {}", shape, name, spec.dim));
-    }
-    if (!spec.tensor_shape.empty() &&
-        (source.ids != nullptr || (shape.empty() ? std::vector<uint64_t>{1} : shape) != spec.tensor_shape)) {
-      reject_source(
-          source, fmt::format("has shape {}, but {:?} is a dense tensor of shape {}", shape, name, spec.tensor_shape));
-    }
-    return table;
+/// Takes 8 bytes of memory per row. The ids of an export, which may be billions, are distinct by construction.
+void check_distinct_ids(const TensorReader& reader, const TableImport& table_import) {
+  const std::optional<std::string>& key = table_import.source.ids_key;
+  if (!key || reader.get_header().is_export || table_import.get_row_count() == 0) return;
+  std::vector<uint64_t> ids(table_import.get_row_count());
+  reader.read_ids(*key, 0, ids);
+  std::ranges::sort(ids);
+  if (const auto duplicate = std::ranges::adjacent_find(ids); duplicate != ids.end()) {
+    reject_tensor(reader, *key, fmt::format("has the id {} more than once", *duplicate));
   }
+}
 
-  /// Returns the number of rows.
-  uint64_t assign_rows(const ImportSource& source, const Table& table) {
-    const uint64_t dim = table.get_spec().dim;
-    const uint64_t element_count = count_tensor_bytes(source.values->shape, 1);
-    const uint64_t row_count = (element_count + dim - 1) / dim;
-    std::vector<uint64_t> ids;
-    std::vector<float> values;
-    for (uint64_t first_row = 0; first_row < row_count; first_row += ids.size()) {
-      ids.resize(std::min(kImportBatchElements / dim, row_count - first_row));
-      std::iota(ids.begin(), ids.end(), first_row);
-      if (source.ids != nullptr) read_elements(*source.ids, first_row, std::span(ids));
-      values.assign(ids.size() * dim, 0);
-      read_values(*source.values, first_row * dim,
-                  std::span(values).first(std::min(values.size(), element_count - first_row * dim)));
-      client_.assign({{table, ids, values}});
-    }
-    return row_count;
+void check_capacity(const TensorReader& reader, const ImportPlan& plan, uint64_t capacity_bytes) {
+  uint64_t byte_count = 0;
+  for (const TableImport& table_import : plan.imports) {
+    byte_count += table_import.get_row_count() * get_record_bytes(table_import.spec);
   }
+  if (byte_count <= capacity_bytes) return;
+  throw_error(
+      StatusCode::kResourceExhausted,
+      "the rows of {} need {} bytes with their optimizer state, but the servers' --memory-limit allows at most {}",
+      reader.get_path().native(), byte_count, capacity_bytes);
+}
 
- private:
-  [[noreturn]] void reject_source(const ImportSource& source, std::string_view reason) const {
-    throw_error(StatusCode::kInvalidArgument, "{}: tensor {:?} {}", path_.native(), source.key, reason);
-  }
-
-  void check_source(const ImportSource& source) const {
-    const auto has_size = [](const TensorEntry& tensor, size_t element_bytes) {
-      return count_tensor_bytes(tensor.shape, element_bytes) == tensor.data_offsets.second - tensor.data_offsets.first;
-    };
-    const TensorEntry& values = *source.values;
-    if (get_value_bytes(values) == 0)
-      reject_source(source, fmt::format("has dtype {:?}; expected F32, F16 or BF16", values.dtype));
-    if (!has_size(values, get_value_bytes(values))) reject_source(source, "has data_offsets that contradict its shape");
-    const TensorEntry* ids = source.ids;
-    if (ids != nullptr && ((ids->dtype != "I64" && ids->dtype != "U64") || !has_size(*ids, sizeof(uint64_t)) ||
-                           values.shape.size() != 2 || ids->shape != std::vector{values.shape[0]})) {
-      reject_source(source, "needs a matrix of values and one 64-bit id per row");
-    }
-  }
-
-  Table find_or_create_table(const ImportSource& source, const std::string& name,
-                             const std::optional<Optimizer>& optimizer) {
-    try {
-      return client_.get_table(name);
-    } catch (const Error& error) {
-      if (error.get_code() != StatusCode::kNotFound) throw;
-    }
-    if (const TableSpec* spec = find_element(header_.tables, source.key, &TableSpec::name)) {
-      return client_.create_table(
-          {name, spec->dim, optimizer.value_or(spec->optimizer), spec->initializer, spec->tensor_shape});
-    }
-    if (!optimizer)
-      reject_source(source, fmt::format("has no table {:?}: create it, or pass --optimizer and --learning-rate", name));
-    const std::vector<uint64_t>& shape = source.values->shape;
-    if (shape.size() != 2 || shape[1] > kMaxDim) return client_.create_tensor(name, shape, *optimizer);
-    return client_.create_table({name, static_cast<uint32_t>(shape[1]), *optimizer});
-  }
-
-  template <class Element>
-  void read_elements(const TensorEntry& tensor, uint64_t first_index, std::span<Element> output) const {
-    const uint64_t offset = data_offset_ + tensor.data_offsets.first + first_index * sizeof(Element);
-    const Buffer bytes = read_file_range(file_, path_, offset, output.size_bytes());
-    if (bytes.size() < output.size_bytes()) throw_error(StatusCode::kDataLoss, "{} was truncated", path_.native());
-    std::memcpy(output.data(), bytes.data(), bytes.size());
-  }
-
-  void read_values(const TensorEntry& tensor, uint64_t first_index, std::span<float> output) const {
-    if (tensor.dtype == "F32") return read_elements(tensor, first_index, output);
-    std::vector<uint16_t> bits(output.size());
-    read_elements(tensor, first_index, std::span(bits));
-    std::ranges::transform(bits, output.begin(), tensor.dtype == "F16" ? convert_float16 : convert_bfloat16);
-  }
-
-  Client& client_;
-  const std::filesystem::path& path_;
-  FileDescriptor file_;
-  uint64_t data_offset_ = 0;
-  SafetensorsHeader header_;
-};
+/// Returns the line to report.
+std::string assign_table(Client& client, const TensorReader& reader, const TableImport& table_import) {
+  const TableSpec& spec = table_import.spec;
+  const Table table = client.create_table(spec);
+  for_each_batch(reader, table_import,
+                 [&](const ImportBatch& batch) { client.assign({{table, batch.ids, batch.values}}); });
+  return fmt::format("Imported {} {} into {:?}.", table_import.get_row_count(),
+                     spec.tensor_shape.empty() ? "rows" : "blocks", spec.name);
+}
 
 }  // namespace
 
-void import_tensors(Client& client, const std::filesystem::path& path, const ImportOptions& options,
-                    const std::function<void(const TableSpec&, uint64_t row_count)>& report) {
-  Importer importer(client, path);
-  const std::vector<ImportSource> sources = importer.list_sources();
-  std::map<std::string, std::string> table_names = options.table_names;
-  if (table_names.empty()) {
-    for (const ImportSource& source : sources) table_names[source.key] = source.key;
+void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options, uint64_t capacity_bytes,
+                    const std::function<void(const std::string&)>& report) {
+  std::vector<TableSpec> existing_tables;
+  for (const Table& table : client.list_tables()) existing_tables.push_back(table.get_spec());
+  ImportPlan plan = plan_import(reader, existing_tables, options);
+  check_capacity(reader, plan, capacity_bytes);
+  for (const TableImport& table_import : plan.imports) {
+    check_finite_values(reader, table_import);
+    check_distinct_ids(reader, table_import);
   }
-  std::vector<std::pair<const ImportSource*, Table>> imports;
-  for (const auto& [key, name] : table_names) {
-    const ImportSource* source = find_element(sources, key, &ImportSource::key);
-    if (source == nullptr)
-      throw_error(StatusCode::kNotFound, "{} has no floating-point tensor {:?}", path.native(), key);
-    imports.emplace_back(source, importer.open_table(*source, name, options.optimizer));
+  for (const auto& [key, reason] : plan.skipped_tensors) report(fmt::format("Skipped {:?}, because {}.", key, reason));
+
+  // New tables come first: they need the most memory, and only their import can be undone.
+  std::ranges::stable_partition(plan.imports, &TableImport::is_new_table);
+  for (size_t index = 0; index < plan.imports.size(); ++index) {
+    const TableImport& table_import = plan.imports[index];
+    try {
+      report(assign_table(client, reader, table_import));
+    } catch (const Error& error) {
+      if (!table_import.is_new_table || error.get_code() != StatusCode::kResourceExhausted) {
+        throw_error(error.get_code(), "the import stopped in table {:?} and must be repeated: {}",
+                    table_import.spec.name, error.get_status().message);
+      }
+      for (const TableImport& started : std::span(plan.imports).first(index + 1)) client.drop_table(started.spec.name);
+      throw_error(error.get_code(), "the import was undone: {}", error.get_status().message);
+    }
   }
-  for (const auto& [source, table] : imports) report(table.get_spec(), importer.assign_rows(*source, table));
   client.flush();
 }
 

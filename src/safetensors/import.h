@@ -1,26 +1,18 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
-#include <map>
-#include <optional>
-#include <string>
 
 #include "chainps/client.h"
+#include "safetensors/import_plan.h"
 
 namespace chainps {
 
-struct ImportOptions {
-  /// If not empty, only these tensors are imported, each into the named table.
-  std::map<std::string, std::string> table_names;
-  /// For the tables that do not exist yet. An export records its own.
-  std::optional<Optimizer> optimizer;
-};
-
-/// Assigns the floating-point tensors of a safetensors file to tables, and calls `report` for each with the number of
-/// rows. NAME.ids with NAME.values is a sparse table, and so is any other matrix, with its row numbers as ids, unless
-/// the table is defined as dense. All shapes are checked before the first row is assigned. Throws Error.
-void import_tensors(Client& client, const std::filesystem::path& path, const ImportOptions& options,
-                    const std::function<void(const TableSpec&, uint64_t row_count)>& report);
+/// Assigns the tensors of `reader` to tables, and passes a line to `report` for each one that it imports or skips.
+/// `capacity_bytes` is the size of the largest model that the servers could hold. Throws Error.
+///
+/// It checks every header, id and value before it creates a table or assigns a row, so bad input changes nothing.
+/// If the servers run out of memory, it drops the tables that it has created.
+void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options, uint64_t capacity_bytes,
+                    const std::function<void(const std::string&)>& report);
 
 }  // namespace chainps

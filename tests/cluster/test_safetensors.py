@@ -1,3 +1,5 @@
+import json
+
 import numpy as np
 import pytest
 import torch
@@ -81,3 +83,115 @@ def test_import_of_a_state_dict(cluster, tmp_path):
     for content in [path.read_bytes()[:-1], b"", b"not a safetensors file", b"\2\0\0\0\0\0\0\0[]"]:
         path.write_bytes(content)
         assert "not a valid safetensors file" in get_error(*import_arguments)
+
+
+NEW_TABLE_OPTIONS = ["--optimizer", "sgd", "--learning-rate", 1]
+ONES = np.ones((5, 2), np.float32)
+
+
+def test_refused_import_changes_nothing(cluster, tmp_path):
+    cluster.start()
+    path = tmp_path / "model.safetensors"
+
+    def encode_with_valid_tensors(tensors):
+        return safetensors.numpy.save({"a": ONES, "a-new": ONES} | tensors)
+
+    valid_content = encode_with_valid_tensors({})
+    invalid_tensors = {
+        '"z" has the float32 value nan at element 1': {"z": ONES * [1, np.nan]},
+        '"z" has the float32 value inf': {"z": np.full((5, 2), 1e300)},
+        '"z" has the float32 value -inf': {"z": np.full((5, 2), -np.inf, np.float16)},
+        '"z" has dtype "I8"': {"z": ONES.astype(np.int8)},
+        '"z" has shape [10]': {"z": ONES.ravel()},
+        '"z.ids" has the id 7 more than once': {"z.ids": np.array([7, 1, 2, 7, 3]), "z.values": ONES},
+        '"z" has the name of a sparse table': {"z": ONES, "z.ids": np.arange(5), "z.values": ONES},
+        "table name length": {"z" * 2000: ONES},
+    }
+    cases = [(encode_with_valid_tensors(tensors), [], text) for text, tensors in invalid_tensors.items()]
+    cases += [
+        (valid_content[:-8] + valid_content, [], "its header declares 80"),
+        (valid_content.replace(b"[40,80]", b"[ 0,40]"), [], "starts at byte 0, expected 40"),
+        (valid_content, ["--tensor", "a", "--tensor", "a-new=a"], 'would overwrite tensor "a"'),
+        (valid_content, ["--tensor", "a", "--tensor", "missing=z"], 'no tensor "missing"'),
+        (safetensors.numpy.save({"count": np.arange(3)}), [], "no floating-point value"),
+    ]
+    with chainps.connect(cluster.file) as client:
+        tables = [client.create_table(name, 2) for name in "az"]
+        for content, options, expected_text in cases:
+            path.write_bytes(content)
+            assert expected_text in get_error("import", path, "--cluster", cluster.file, *NEW_TABLE_OPTIONS, *options)
+        client.sync()
+        assert len(client.list_tables()) == 2
+        assert not any(table.pull(np.arange(8)).any() for table in tables)
+
+
+@pytest.mark.parametrize(("row_count", "expected_text"), [(70_000, "allows at most"), (64_900, "was undone")])
+def test_import_beyond_the_memory_limit_changes_nothing(cluster, tmp_path, row_count, expected_text):
+    cluster.start("--memory-limit", "64MiB", "--threads", 1, ranges=3)
+    path = tmp_path / "model.safetensors"
+    safetensors.numpy.save_file({"a": ONES, "large": np.ones((row_count, 256), np.float16)}, path)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("other", 256).assign(np.arange(30_000), np.ones((30_000, 256), np.float32))
+        table = client.create_table("a", 2)
+        assert expected_text in get_error("import", path, "--cluster", cluster.file, *NEW_TABLE_OPTIONS)
+        client.sync()
+        assert len(client.list_tables()) == 2
+        assert not table.pull(np.arange(5)).any()
+
+
+def test_import_reports_skipped_tensors_and_fills_each_selected_table(cluster, tmp_path):
+    cluster.start()
+    path = tmp_path / "model.safetensors"
+    safetensors.numpy.save_file({"k=1": ONES, "count": np.arange(3), "placeholder": np.empty(0, np.float32)}, path)
+    assert cluster.run_command("import", path, *NEW_TABLE_OPTIONS).stdout.splitlines() == [
+        'Skipped "count", because its dtype is "I64".',
+        'Skipped "placeholder", because it has no elements.',
+        'Imported 5 rows into "k=1".',
+    ]
+    cluster.run_command("import", path, *NEW_TABLE_OPTIONS, "--tensor", "k=1=user", "--tensor", "k=1=item")
+    with chainps.connect(cluster.file) as client:
+        assert all(client.get_table(name).pull(np.arange(5)).all() for name in ("k=1", "user", "item"))
+
+
+def test_import_of_sharded_files(cluster, tmp_path):
+    cluster.start()
+    safetensors.numpy.save_file({"a": ONES, "b.ids": np.arange(10, 15)}, tmp_path / "1.safetensors")
+    safetensors.numpy.save_file({"b.values": np.full((5, 2), 2.0)}, tmp_path / "2.safetensors")
+    weight_map = {"a": "1.safetensors", "b.ids": "1.safetensors", "b.values": "2.safetensors"}
+    index_file = tmp_path / "model.safetensors.index.json"
+    for invalid_map, expected_text in [
+        (weight_map | {"c": "3.safetensors"}, "3.safetensors"),
+        (weight_map | {"c": "2.safetensors"}, 'has no tensor "c"'),
+        (weight_map | {"c": "x/../../2.safetensors"}, "is not in its directory"),
+        ({"a": "1.safetensors"}, 'omits tensor "b.ids"'),
+        (7, "not a valid safetensors index"),
+    ]:
+        index_file.write_text(json.dumps({"weight_map": invalid_map}))
+        assert expected_text in get_error("import", index_file, "--cluster", cluster.file, *NEW_TABLE_OPTIONS)
+
+    index_file.write_text(json.dumps({"metadata": {}, "weight_map": weight_map}, indent=2), "utf-8-sig", newline="\r\n")
+    cluster.run_command("import", tmp_path, *NEW_TABLE_OPTIONS)
+    with chainps.connect(cluster.file) as client:
+        assert (client.get_table("a").pull(np.arange(5)) == 1).all()
+        assert (client.get_table("b").pull(np.arange(10, 15)) == 2).all()
+
+
+def test_import_accepts_an_export_with_extreme_values_and_names(cluster, tmp_path):
+    def export_and_import(directory):
+        cluster.run_command("checkpoint", "--output", directory / "checkpoint")
+        run_chainps("export", directory / "checkpoint", "--output", directory / "export")
+        for table in client.list_tables():
+            client.drop_table(table.name)
+        cluster.run_command("import", directory / "export")
+
+    cluster.start()
+    with chainps.connect(cluster.file) as client:
+        export_and_import(tmp_path / "no tables")
+        client.create_table("saturated", 2, chainps.SGD(lr=1e30)).push([0], [[1e19, -1e-5]])
+        for name in ("dense.ids", "dense.values"):
+            client.create_tensor(name, (5, 2), chainps.SGD(lr=1)).push(None, -ONES)
+        expected_row = client.get_table("saturated").pull([0])
+        assert expected_row[0, 0] == np.finfo(np.float32).min
+        export_and_import(tmp_path / "extreme")
+        assert np.array_equal(client.get_table("saturated").pull([0]), expected_row)
+        assert all(np.array_equal(client.get_table(name).pull(), ONES) for name in ("dense.ids", "dense.values"))
