@@ -80,7 +80,7 @@ struct TableSpec {
 ///   adagrad          dim accumulators
 ///   rowwise_adagrad  one accumulator
 ///   adam             dim first moments, dim second moments, the step count (which stops at 2^24)
-///   ftrl             dim accumulators, dim linear terms
+///   ftrl             dim accumulators, dim linear terms (-0.0 after an assignment, while the value implies the term)
 uint32_t get_state_dim(const TableSpec& spec);
 
 /// Returns kInvalidArgument unless `learning_rate` is finite and not negative.

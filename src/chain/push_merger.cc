@@ -75,7 +75,7 @@ bool is_mergeable(const Buffer& request, const TableSet& tables) {
   bool is_linear = count_read_bytes(request) == 0;
   for_each_section(request, [&](const Section& section) {
     const auto table = tables.get_tables().find(section.header.table);
-    is_linear = is_linear && section.header.kind != SectionKind::kAssign && table != tables.get_tables().end() &&
+    is_linear = is_linear && section.header.has_gradients() && table != tables.get_tables().end() &&
                 table->second->get_spec().optimizer.kind == OptimizerKind::kSgd;
   });
   return is_linear && tables.check_sections(request).is_ok();

@@ -36,7 +36,7 @@ void preview_write(const RowTable& table, uint64_t id, const RowWrite& write, fl
                    std::vector<float>& scratch_row) {
   const TableSpec& spec = table.get_spec();
   if (write.section->kind == SectionKind::kAssignState) return;
-  if (write.section->kind == SectionKind::kAssign) {
+  if (!write.section->has_gradients()) {
     std::copy_n(write.values, spec.dim, values);
     return;
   }

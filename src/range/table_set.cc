@@ -153,6 +153,10 @@ void TableSet::apply_fragment(const Buffer& fragment) {
     const uint64_t previous_row_count = table->get_row_count();
     if (section.header.kind == SectionKind::kAssign) {
       table->assign_rows(section.ids, section.values.data(), missing_rows_);
+    } else if (section.header.kind == SectionKind::kAssignVersion1) {
+      // The replay of a log must produce the rows that its writer served.
+      table->assign_rows(section.ids, section.values.data(), missing_rows_);
+      table->reset_states(section.ids);
     } else if (section.header.kind == SectionKind::kAssignState) {
       table->assign_states(section.ids, section.values.data(), missing_rows_);
     } else {

@@ -50,16 +50,17 @@ void merge_row(const RowPartition& partition, const Row& row, const PushPart& pa
 }
 
 void check_values(const Section& section, const PushPart& part) {
-  const std::optional<size_t> index = find_invalid_value(section.values);
+  const std::optional<size_t> index = find_invalid_value(section.values, section.header.get_magnitude_limit());
   if (!index) return;
   const size_t dim = section.header.dim;
   const uint64_t id = section.ids[*index / dim];
   const std::string location = part.table->spec.tensor_shape.empty()
                                    ? fmt::format("id {}, column {} (after duplicate ids are merged)", id, *index % dim)
                                    : fmt::format("element {}", id * dim + *index % dim);
-  throw_error(StatusCode::kInvalidArgument,
-              "table {:?}: the value of {} is {}; NaN, infinity and values whose square overflows float32 are invalid",
-              part.table->spec.name, location, section.values[*index]);
+  throw_error(
+      StatusCode::kInvalidArgument,
+      "table {:?}: the value of {} is {}; NaN, infinity and gradients whose square overflows float32 are invalid",
+      part.table->spec.name, location, section.values[*index]);
 }
 
 Buffer build_fragment(const RowPartition& partition, const RequestHeader& header, std::span<const Row> rows,

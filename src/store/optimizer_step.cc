@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -111,6 +112,15 @@ struct AdamStep {
   }
 };
 
+/// FTRL computes each value from its linear term and the learning rate, so it would erase an assigned value, and a
+/// linear term computed once would fit only one learning rate. This marker stands for the linear term that yields the
+/// current value. It lasts until the value becomes 0, which many terms yield. No sum that starts at +0 produces it.
+constexpr float kImpliedLinearTerm = -0.0F;
+
+bool is_implied_linear_term(float term) {
+  return std::bit_cast<uint32_t>(term) == std::bit_cast<uint32_t>(kImpliedLinearTerm);
+}
+
 /// keras.optimizers.Ftrl with learning_rate_power = -0.5 and no shrinkage.
 struct FtrlStep {
   float inverse_learning_rate;
@@ -125,11 +135,18 @@ struct FtrlStep {
       const float accumulator = limit_above(accumulators[i] + gradient[i] * gradient[i], kMaxFloat);
       const float root = std::sqrt(accumulator);
       const float sigma = limit_above((root - std::sqrt(accumulators[i])) * inverse_learning_rate, kMaxFloat);
-      const float linear = limit_magnitude(linear_terms[i] + (gradient[i] - sigma * values[i]));
       const float quadratic = limit_below(root * inverse_learning_rate + quadratic_offset, kMinDivisor);
+      const float value = values[i];
+      const float stored_linear = linear_terms[i] + (gradient[i] - sigma * value);
+      const float implied_linear = gradient[i] - value * quadratic - std::copysign(l1, value);
+      const bool is_implied = is_implied_linear_term(linear_terms[i]) && value != 0;
+      const float linear = limit_magnitude(is_implied ? implied_linear : stored_linear);
+      // While an implied term keeps its sign, l1 cancels. The shorter formula does not round the value away.
+      const bool keeps_sign = is_implied && std::copysign(1.0F, value) * gradient[i] <= std::abs(value) * quadratic;
+      const float quotient = (keeps_sign ? gradient[i] : limit_magnitude(linear, l1) - linear) / quadratic;
+      values[i] = limit_magnitude(keeps_sign ? value - quotient : quotient);
       accumulators[i] = accumulator;
-      linear_terms[i] = linear;
-      values[i] = limit_magnitude((limit_magnitude(linear, l1) - linear) / quadratic);
+      linear_terms[i] = is_implied && values[i] != 0 ? kImpliedLinearTerm : linear;
     }
   }
 };
@@ -165,6 +182,10 @@ void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size
                            2 * optimizer.l2 + optimizer.beta / learning_rate});
       break;
   }
+}
+
+void prepare_warm_start(const TableSpec& spec, float* state) {
+  if (spec.optimizer.kind == OptimizerKind::kFtrl) std::fill_n(state + spec.dim, spec.dim, kImpliedLinearTerm);
 }
 
 Status validate_optimizer_states(const TableSpec& spec, std::span<const float> states) {

@@ -13,6 +13,9 @@ namespace chainps {
 void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size_t dim, std::span<float* const> rows,
                            const float* gradients);
 
+/// Turns the initial `state` of a row into one from which steps continue at the row's values, whatever they are.
+void prepare_warm_start(const TableSpec& spec, float* state);
+
 /// Returns kInvalidArgument unless optimizer steps can produce `states`: get_state_dim(spec) finite values per row.
 Status validate_optimizer_states(const TableSpec& spec, std::span<const float> states);
 

@@ -158,10 +158,17 @@ void RowTable::assign_rows(std::span<const uint64_t> ids, const float* values, M
       if (row != nullptr) {
         std::copy_n(values + index * spec_.dim, spec_.dim, row);
         initializer_.fill_state(row + spec_.dim);
+        prepare_warm_start(spec_, row + spec_.dim);
       }
       ++index;
     }
   });
+}
+
+void RowTable::reset_states(std::span<const uint64_t> ids) {
+  for (const uint64_t id : ids) {
+    if (float* row = find_row(id)) initializer_.fill_state(row + spec_.dim);
+  }
 }
 
 void RowTable::assign_states(std::span<const uint64_t> ids, const float* states, MissingRows missing) {

@@ -43,8 +43,10 @@ class RowTable {
   [[nodiscard]] size_t compute_growth_bytes(uint64_t new_row_count) const;
   /// Takes one optimizer step per element of `ids`, in order.
   void apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate, MissingRows missing);
-  /// Overwrites the values, and resets the optimizer state.
+  /// Overwrites the values, and restarts the optimizer from them.
   void assign_rows(std::span<const uint64_t> ids, const float* values, MissingRows missing);
+  /// Gives the existing rows the optimizer state of a row that was never written.
+  void reset_states(std::span<const uint64_t> ids);
   /// Overwrites the optimizer state. A new row receives its initial values.
   void assign_states(std::span<const uint64_t> ids, const float* states, MissingRows missing);
 

@@ -14,8 +14,7 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 Status validate_section_header(const SectionHeader& header, Operation operation, size_t remaining_bytes) {
   const bool is_fused_read = header.kind == SectionKind::kRead && operation == Operation::kStage;
-  if (header.kind > SectionKind::kAssignState ||
-      (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
+  if (header.kind > SectionKind::kAssign || (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
     return make_status(kInvalid, "section kind {} is not valid in operation {}", to_underlying(header.kind),
                        to_underlying(operation));
   }
@@ -36,7 +35,7 @@ Status validate_section_rows(const Section& section, const Arc& arc) {
   }
   Buffer storage;
   const std::span<const float> values = section.decode_values(storage);
-  if (const auto index = find_invalid_value(values)) {
+  if (const auto index = find_invalid_value(values, section.header.get_magnitude_limit())) {
     return make_status(kInvalid, "value {} for id {} of table {} is not finite, or its square overflows",
                        values[*index], section.ids[*index / section.header.dim], to_underlying(table));
   }

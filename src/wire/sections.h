@@ -1,9 +1,11 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <span>
 
 #include "base/bfloat16.h"
+#include "base/value_check.h"
 #include "wire/request.h"
 
 // The body of a kStage or kPull request is a sequence of sections, one per table:
@@ -18,9 +20,10 @@ enum class SectionKind : uint32_t {
   kRead = 0,               // In kPull and kStage.
   kReadState = 1,          // In kPull: reads the optimizer state. `dim` is the number of 4-byte words of state per row.
   kGradients = 2,          // In kStage: one optimizer step per row.
-  kAssign = 3,             // In kStage: overwrites the rows and resets their optimizer state.
+  kAssignVersion1 = 3,     // In files of format version 1: like kAssign, but leaves the state of a row without steps.
   kBfloat16Gradients = 4,  // In kStage: kGradients with two bytes per value.
   kAssignState = 5,        // In kStage: overwrites the optimizer state. `dim` is as for kReadState.
+  kAssign = 6,             // In kStage: overwrites the rows, and restarts the optimizer from these values.
 };
 
 inline bool is_optimizer_state(SectionKind kind) {
@@ -42,6 +45,9 @@ struct SectionHeader {
 
   [[nodiscard]] bool is_read() const { return kind == SectionKind::kRead || kind == SectionKind::kReadState; }
   [[nodiscard]] bool is_bfloat16() const { return kind == SectionKind::kBfloat16Gradients; }
+  [[nodiscard]] bool has_gradients() const { return kind == SectionKind::kGradients || is_bfloat16(); }
+  /// Optimizers square gradients. Any finite value may be assigned, because steps can produce it too.
+  [[nodiscard]] float get_magnitude_limit() const { return has_gradients() ? kMagnitudeLimit : INFINITY; }
   [[nodiscard]] size_t get_value_count() const { return is_read() ? 0 : size_t{row_count} * dim; }
   [[nodiscard]] size_t get_value_bytes() const {
     return get_value_count() * (is_bfloat16() ? sizeof(Bfloat16) : sizeof(float));

@@ -125,5 +125,21 @@ TEST_F(RangeStateTest, ALateFenceDoesNotRecreateAClosedSession) {
   EXPECT_TRUE(state_.sessions.list_records().empty());
 }
 
+TEST(TableSetTest, AssignmentOfFormatVersion1IsReplayedAsItWasApplied) {
+  for (const auto& [kind, expected_value] :
+       {std::pair{SectionKind::kAssign, 2.0F}, {SectionKind::kAssignVersion1, 0.0F}}) {
+    HeapMemory memory;
+    RangeState state(memory);
+    const TableRecord record{kTable, {"item", 1, Optimizer::make_ftrl(1)}};
+    state.apply_entry(encode_frame(RequestHeader{.operation = Operation::kCreateTable}, record));
+    const Buffer assignment = build_row_request({.operation = Operation::kStage}, {9}, 1, 2);
+    reinterpret_cast<SectionHeader*>(get_body<RequestHeader>(assignment).data())->kind = kind;
+    state.tables.apply_fragment(assignment);
+    state.tables.apply_fragment(build_row_request({.operation = Operation::kStage}, {9}, 1, 0));
+    const Buffer reply = state.tables.answer_pull(build_row_request({.operation = Operation::kPull}, {9}, 1));
+    EXPECT_EQ(*reinterpret_cast<const float*>(get_body<ReplyHeader>(reply).data()), expected_value);
+  }
+}
+
 }  // namespace
 }  // namespace chainps

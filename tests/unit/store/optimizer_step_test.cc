@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <cfloat>
 #include <cmath>
+#include <set>
 
 #include "base/simd.h"
 #include "base/value_check.h"
@@ -106,6 +108,7 @@ TEST_P(OptimizerTest, EverySimdLevelGivesTheGoldenHash) {
 
 TEST_P(OptimizerTest, ExtremeValidInputLeavesEverythingFinite) {
   constexpr uint32_t kDim = 19;
+  constexpr std::array kAssignedValues{0.0F, FLT_TRUE_MIN, -1.0F, 1e25F, FLT_MAX, -FLT_MAX};
   uint64_t counter = 0;
   const auto choose_value = [&](const Values& choices) { return choices[mix_bits(++counter) % choices.size()]; };
   const auto choose_parameter = [&] { return choose_value({0, FLT_TRUE_MIN, 1e-20F, 1, 1e20F, FLT_MAX}); };
@@ -124,12 +127,16 @@ TEST_P(OptimizerTest, ExtremeValidInputLeavesEverythingFinite) {
                               choose_parameter()};
     TestTable table({"item", kDim, optimizer});
     ASSERT_TRUE(validate_table_spec(table.rows.get_spec()).is_ok());
+    table.rows.assign_rows(Ids{2}, Values(kDim, kAssignedValues[trial % kAssignedValues.size()]).data(),
+                           MissingRows::kCreate);
     for (int step = 0; step < 10; ++step) {
       Values gradient(kDim, choose_value(magnitudes));
       for (float& value : gradient) value *= choose_value({-1, 0, 1});
-      table.rows.apply_gradients(Ids{1}, gradient.data(), choose_parameter(), MissingRows::kCreate);
-      ASSERT_TRUE(std::ranges::all_of(table.read_rows({1}), is_finite)) << "trial " << trial;
-      ASSERT_TRUE(std::ranges::all_of(table.read_states({1}), is_finite)) << "trial " << trial;
+      const float learning_rate = choose_parameter();
+      for (const uint64_t id : {1, 2})
+        table.rows.apply_gradients(Ids{id}, gradient.data(), learning_rate, MissingRows::kCreate);
+      ASSERT_TRUE(std::ranges::all_of(table.read_rows({1, 2}), is_finite)) << "trial " << trial;
+      ASSERT_TRUE(std::ranges::all_of(table.read_states({1, 2}), is_finite)) << "trial " << trial;
     }
   }
 }
@@ -144,6 +151,50 @@ TEST(AdagradTest, UnderflowWithZeroEpsilonStepsByAtMostTheLearningRate) {
   TestTable table({"item", 3, Optimizer::make_adagrad(1, 0)});
   table.apply_gradients({1}, {0, 1e-30F, 1e-23F});
   for (const float value : table.read_rows({1})) EXPECT_LE(std::abs(value), 1);
+}
+
+TEST_P(OptimizerTest, ZeroGradientKeepsAnAssignedRowAtAnyLearningRate) {
+  const Values assigned{2, -0.5F, 0, 1e-30F, FLT_MAX};
+  for (const float initial_accumulator : {0.0F, 0.1F}) {
+    Optimizer optimizer = GetParam().optimizer;
+    optimizer.initial_accumulator = initial_accumulator;
+    TestTable table({"item", 5, optimizer});
+    table.apply_gradients({1}, make_random_values(5, 0));
+    table.rows.assign_rows(Ids{1}, assigned.data(), MissingRows::kCreate);
+    for (const float learning_rate : {1e-6F, 0.1F, 10.0F}) {
+      table.rows.apply_gradients(Ids{1}, Values(5).data(), learning_rate, MissingRows::kCreate);
+      EXPECT_EQ(table.read_rows({1}), assigned) << "learning rate " << learning_rate;
+    }
+  }
+}
+
+TEST(FtrlTest, AssignedRowContinuesFromTheLinearTermThatYieldsIt) {
+  constexpr uint32_t kDim = 93;
+  const Optimizer optimizer = Optimizer::make_ftrl(0.5F, 0.5F, 0.3F, 0.7F);
+  const double quadratic =
+      (optimizer.beta + std::sqrt(optimizer.initial_accumulator)) / optimizer.learning_rate + 2 * optimizer.l2;
+  const Values assigned = make_random_values(kDim, 1000);
+  std::set<uint64_t> hashes;
+  for (const SimdLevel level : list_simd_levels()) {
+    set_simd_level(level);
+    TestTable table({"item", kDim, optimizer});
+    table.rows.assign_rows(Ids{5}, assigned.data(), MissingRows::kCreate);
+    ReferenceRow expected(assigned);
+    for (size_t i = 0; i < kDim; ++i)
+      expected.sums[i] = -assigned[i] * quadratic - std::copysign(optimizer.l1, assigned[i]);
+    ptrdiff_t zero_count = 0;
+    for (int step = 0; step < 300; ++step) {
+      const Values gradient = make_random_values(kDim, step);
+      table.apply_gradients({5}, gradient);
+      expected.apply_gradient(optimizer, gradient);
+      const Values actual = table.read_rows({5});
+      for (size_t i = 0; i < kDim; ++i) ASSERT_NEAR(actual[i], expected.values[i], 1e-5) << "step " << step;
+      zero_count += std::ranges::count(actual, 0);
+    }
+    EXPECT_GT(zero_count, 0);
+    hashes.insert(table.hash_records());
+  }
+  EXPECT_EQ(hashes.size(), 1);
 }
 
 }  // namespace
