@@ -12,7 +12,7 @@ constexpr Duration kKeepAliveInterval = 250ms;
 ParticipantPoller::ParticipantPoller(Transport& transport, std::vector<Peer> peers)
     : transport_(transport), peers_(std::move(peers)) {
   for (Peer& peer : peers_)
-    peer.connection = transport.open_connection({peer.server.address, peer.thread_index}, *this);
+    peer.connection = transport.open_connection(make_endpoint(peer.server, peer.thread_index), *this);
 }
 
 ParticipantPoller::~ParticipantPoller() {

@@ -9,11 +9,13 @@
 
 namespace chainps {
 
-/// An event loop on its own thread. It may be destroyed on any thread, its own included, and in a forked child.
+/// The workers' event loop, on its own thread. It may be destroyed on any thread, its own included, and in a forked
+/// child.
 class EventLoopThread {
  public:
   explicit EventLoopThread(const Credentials& credentials)
-      : loop_(std::make_shared<EventLoop>(credentials)),
+      : loop_(std::make_shared<EventLoop>(
+            Credentials{.secret = credentials.secret, .encryption = credentials.encryption, .is_worker = true})),
         thread_(std::make_unique<std::thread>([loop = loop_] { loop->run(); })) {}
   ~EventLoopThread();
 

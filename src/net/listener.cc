@@ -1,5 +1,7 @@
 #include "net/listener.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace chainps {
@@ -12,6 +14,10 @@ constexpr int kListenerCloseRank = 4;
 constexpr int kLivenessCloseRank = 32;
 constexpr Duration kOverloadPause = 20ms;
 constexpr Duration kOverloadHandshakeTimeout = 1s;
+
+/// Returns how many descriptors workers must leave for chain links, heartbeats, files and the operator's commands.
+/// A failover needs new ones, and a server that cannot open them would be evicted.
+int get_reserved_descriptor_count(int descriptor_limit) { return std::clamp(descriptor_limit / 8, 48, 4096); }
 
 }  // namespace
 
@@ -59,8 +65,18 @@ void Listener::accept_connections() {
       if (errno != EAGAIN && errno != ECONNABORTED) pause_accepting(std::generic_category().message(errno));
       return;
     }
-    handshakes_.add_handshake(Handshake(std::move(socket), ConnectionRole::kAcceptor, credentials_, {server_}),
+    // The kernel assigns the lowest free descriptor, so at most this many remain.
+    const int descriptor_limit = getdtablesize();
+    const int free_count = descriptor_limit - socket.get_descriptor();
+    const int reserved_count = get_reserved_descriptor_count(descriptor_limit);
+    handshakes_.add_handshake(Handshake(std::move(socket), ConnectionRole::kAcceptor, credentials_, {server_},
+                                        /*refuses_workers=*/free_count <= reserved_count),
                               std::bind_front(&Listener::dispatch_connection, this));
+    // Only its handshake identifies a worker, and the handshakes of refused workers must not use up the reserve.
+    if (free_count <= reserved_count / 2) {
+      pause_accepting(fmt::format("nearly all of {} file descriptors are in use", descriptor_limit));
+      return;
+    }
   }
 }
 

@@ -51,6 +51,28 @@ TEST_F(ListenerTest, InvalidAddressIsRejected) {
   EXPECT_EQ(wait_for_close(client), CloseReason::kBroken);
 }
 
+TEST_F(ListenerTest, WorkersLeaveDescriptorsForOtherPeers) {
+  const Endpoint endpoint = start_listener(credentials);
+  EventLoop worker_loop({.secret = credentials.secret, .is_worker = true});
+  RecordingHandler worker;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = 128;
+  setrlimit(RLIMIT_NOFILE, &limit);
+
+  for (size_t count = 1; worker.close_reasons.empty(); ++count) {
+    worker_loop.open_connection(endpoint, worker);
+    run_until([&] {
+      worker_loop.run_iteration(0s);
+      return !worker.close_reasons.empty() || server.connections.size() == count;
+    });
+  }
+  wait_for_log("the peer has no file descriptors for more workers");
+  EXPECT_GT(std::exchange(server.connections, {}).size(), 20);
+  for (int count = 0; count < 20; ++count) connect_and_wait(endpoint);
+  raise_descriptor_limit();
+}
+
 TEST_F(ListenerTest, RecoversFromDescriptorExhaustion) {
   Listener delayed("127.0.0.1:0", credentials);
   const Endpoint endpoint{delayed.get_address()};
