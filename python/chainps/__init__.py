@@ -16,6 +16,7 @@ from chainps.errors import (
     SupersededError,
     TimeoutError,
     UnauthenticatedError,
+    UnsupportedOperationError,
     WrongClusterError,
 )
 from chainps.future import Future
@@ -54,6 +55,7 @@ __all__ = [
     "TimeoutError",
     "UnauthenticatedError",
     "Uniform",
+    "UnsupportedOperationError",
     "WrongClusterError",
     "Zeros",
     "connect",

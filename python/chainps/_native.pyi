@@ -42,6 +42,7 @@ class TableSpec:
     name: str
     dim: int
     optimizer: Optimizer
+    initializer: Initializer
     tensor_shape: list[int]
     def __init__(self, name: str, dim: int, optimizer: Optimizer, initializer: Initializer, /) -> None: ...
     def compute_initial_rows(self, ids: NDArray[np.uint64], /) -> NDArray[np.float32]: ...

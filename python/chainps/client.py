@@ -2,8 +2,9 @@
 
 import logging
 import os
+import threading
 import weakref
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NoReturn, Self, TypeAlias
 
@@ -60,7 +61,7 @@ def connect(
         convert_integer("max_pending_bytes", max_pending_bytes),
         check_type("bfloat16", bfloat16, bool, "a bool"),
     )
-    return Client(native, Path(cluster_file).absolute(), worker_id)
+    return Client(native, Path(cluster_file).absolute(), worker_id, timeout)
 
 
 class Client:
@@ -70,12 +71,19 @@ class Client:
     seconds; None selects the one given to `connect`.
     """
 
-    def __init__(self, native: _native.Client, cluster_file: Path, worker_id: str | None) -> None:
+    def __init__(
+        self, native: _native.Client, cluster_file: Path, worker_id: str | None, timeout: float | None
+    ) -> None:
         self._native = native
         self.cluster_file = cluster_file
         self.worker_id = worker_id
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
+        self._timeout = timeout
+        self._auxiliary_client: Client | None = None
+        # Each publishes writes to the parameters of chainps.torch. Any use of a table runs the entry of its name.
+        self._deferred_writes: dict[Hashable, Callable[[], None]] = {}
+        self._deferred_write_lock = threading.RLock()
         weakref.finalize(self, _close_abandoned_client, native)
 
     def __enter__(self) -> Self:
@@ -85,6 +93,7 @@ class Client:
         if exception_type is None:
             self.close()
         else:
+            self._end_deferred_writes()
             _close_abandoned_client(self._native)
 
     def __reduce__(self) -> NoReturn:
@@ -202,10 +211,12 @@ class Client:
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all workers see this one's pushes. Raises the error of a failed push that nobody awaited."""
+        self._run_deferred_writes()
         self._native.flush(convert_timeout(timeout))
 
     def sync(self, timeout: float | None = None) -> None:
         """Flushes, then waits until this worker sees every push that was acknowledged to any worker before the call."""
+        self._run_deferred_writes()
         self._native.sync(convert_timeout(timeout))
 
     def save_checkpoint(self, directory: str | os.PathLike[str]) -> None:
@@ -222,7 +233,39 @@ class Client:
 
     def close(self, timeout: float | None = None) -> None:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
-        self._native.close(convert_timeout(timeout))
+        try:
+            self._run_deferred_writes()
+        finally:
+            self._end_deferred_writes()
+            self._native.close(convert_timeout(timeout))
+
+    def _open_session(self, worker_id: str | None) -> "Client":
+        """Returns another client of this cluster, with the same timeout, that does not round values."""
+        return connect(self.cluster_file, worker_id, timeout=self._timeout)
+
+    def _get_auxiliary_client(self) -> "Client":
+        with self._deferred_write_lock:
+            if self._auxiliary_client is None:
+                self._auxiliary_client = self._open_session(None)
+            return self._auxiliary_client
+
+    def _run_deferred_write(self, key: Hashable) -> None:
+        if key in self._deferred_writes:
+            with self._deferred_write_lock:
+                if write := self._deferred_writes.get(key):
+                    write()
+
+    def _run_deferred_writes(self) -> None:
+        for key in list(self._deferred_writes):
+            self._run_deferred_write(key)
+        if self._auxiliary_client is not None:
+            self._auxiliary_client.flush()
+
+    def _end_deferred_writes(self) -> None:
+        self._deferred_writes.clear()
+        auxiliary_client, self._auxiliary_client = self._auxiliary_client, None
+        if auxiliary_client is not None:
+            _close_abandoned_client(auxiliary_client._native)
 
     def _admit_push(self, step: int | None) -> bool:
         """Returns False for a push that `chainps.torch.Job` knows to be applied already. A retry by `step` is sent."""

@@ -25,6 +25,10 @@ class ArgumentTypeError(Error, TypeError):
     """An argument has an invalid type. The call changed nothing."""
 
 
+class UnsupportedOperationError(Error, RuntimeError):
+    """A PyTorch operation cannot give the result that it gives with `torch.nn`. The message names an alternative."""
+
+
 class NotFoundError(Error, LookupError):
     """The table or file does not exist."""
 

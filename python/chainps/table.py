@@ -57,10 +57,12 @@ class Table:
 
     def count_rows(self, *, timeout: float | None = None) -> int:
         """Returns the number of rows that any worker has written."""
+        self.client._run_deferred_write(self.name)
         return self.client._native.count_rows(self._native, convert_timeout(timeout))
 
     def list_ids(self, *, timeout: float | None = None) -> NDArray[np.uint64]:
         """Returns the ids of the rows that any worker has written, in ascending order."""
+        self.client._run_deferred_write(self.name)
         return self.client._native.list_ids(self._native, convert_timeout(timeout))
 
     def push(
@@ -94,6 +96,7 @@ class Table:
 
     def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:
         """Returns the converted ids and the shape of their values."""
+        self.client._run_deferred_write(self.name)
         if ids is not None:
             id_array = convert_ids(ids)
             return id_array, (*id_array.shape, self.dim)

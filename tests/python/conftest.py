@@ -32,6 +32,13 @@ def table(client, name):
 
 
 @pytest.fixture
+def configure_torch():
+    torch = pytest.importorskip("torch")
+    torch.set_num_threads(1)  # Spinning threads make tiny operations slow on a busy machine.
+    torch.manual_seed(0)
+
+
+@pytest.fixture
 def run_script(tmp_path):
     """Runs Python source in a new process, and returns its output."""
 

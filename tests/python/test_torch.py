@@ -10,7 +10,7 @@ from torch import nn
 from torch.nn.utils import parameters_to_vector
 from torch.testing import assert_close
 
-pytest.importorskip("torch", minversion="2.1")
+pytest.importorskip("torch", minversion="2.3")
 
 import chainps
 from chainps.torch import Dense, Embedding, EmbeddingBag, EmbeddingCollection, Optimizer, prefetch
@@ -20,11 +20,7 @@ ALL_IDS = torch.arange(ID_COUNT)
 IDS = torch.tensor([7, 2, 2, 9, 4, 7, 2, 0])
 OFFSETS = torch.tensor([0, 0, 1, 3, 3, 8])
 
-
-@pytest.fixture(autouse=True)
-def configure_torch():
-    torch.set_num_threads(1)  # Spinning threads make tiny operations slow on a busy machine.
-    torch.manual_seed(0)
+pytestmark = pytest.mark.usefixtures("configure_torch")
 
 
 @pytest.fixture
@@ -163,9 +159,10 @@ def test_local_optimizer_with_a_closure_skips_server_parameters(embedding):
         embedding([1, 2]).sum().backward()
 
     local_optimizer.step(compute_gradients)
+    Optimizer(embedding).step()
     local_optimizer.step(closure=compute_gradients)
     Optimizer(embedding).step()
-    assert (local_optimizer.state, embedding(1).tolist()) == ({}, [-1] * DIM)
+    assert (local_optimizer.state, embedding(1).tolist()) == ({}, [-2] * DIM)
 
 
 def test_gradient_scaler_unscales_and_skips_overflows(client, embedding):
@@ -175,7 +172,7 @@ def test_gradient_scaler_unscales_and_skips_overflows(client, embedding):
         scaler.scale(embedding([1]).sum() * factor).backward()
         scaler.step(optimizer)
         scaler.update()
-    assert (client.last_step, embedding(1).tolist()) == (1, [-1] * DIM)
+    assert (client.last_step, embedding(1).tolist()) == (2, [-1] * DIM)
 
 
 def test_module_follows_dtype_and_state_dict_conventions(embedding):
@@ -184,8 +181,8 @@ def test_module_follows_dtype_and_state_dict_conventions(embedding):
     assert_close(embedding([9]), -model[1].weight)
     assert list(model.state_dict()) == ["1.weight", "1.bias"]
     model.load_state_dict(model.state_dict())
-    with pytest.raises(RuntimeError, match=r"Unexpected key.*0\.weight"):
-        model.load_state_dict(model.state_dict() | {"0.weight": torch.ones(ID_COUNT, DIM)})
+    model.load_state_dict(model.state_dict() | {"0.weight": torch.ones(ID_COUNT, DIM)})
+    assert embedding(ALL_IDS).eq(1).all()
 
 
 def test_unbounded_embedding_accepts_hashes(client, name):

@@ -2,9 +2,10 @@
 
 import torch
 
-if torch.__version__ < "2.1":
-    raise ImportError(f"chainps.torch requires PyTorch 2.1 or later, got {torch.__version__}")
+if torch.__version__ < "2.3":
+    raise ImportError(f"chainps.torch requires PyTorch 2.3 or later, got {torch.__version__}")
 
+from chainps.torch import distributed, local_optimizers  # noqa: F401 (they register hooks with PyTorch)
 from chainps.torch.collection import EmbeddingCollection
 from chainps.torch.dense import Dense
 from chainps.torch.embedding import Embedding, EmbeddingBag

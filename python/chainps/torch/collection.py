@@ -8,19 +8,22 @@ import torch
 from chainps._arguments import check_type
 from chainps.errors import InvalidArgumentError
 from chainps.table import Ids
-from chainps.torch.module import ServerModule, prefetch
+from chainps.torch.embedding import EmbeddingBag
+from chainps.torch.module import ServerModule, prefetch, run_eagerly
 
 
 class EmbeddingCollection(torch.nn.ModuleDict):
     """A dictionary of `Embedding` and `EmbeddingBag` modules of one client, whose rows are pulled in one call.
 
     Inputs map some or all of its keys to the module's ids, or to a tuple of its arguments, such as `(ids, offsets)`.
+    A list of tensors, to which a DataLoader converts that tuple, has the same meaning.
     """
 
+    @run_eagerly
     def forward(self, inputs: Mapping[str, Any]) -> dict[str, torch.Tensor]:
         ids = self._get_ids(inputs)
         prefetch({module: ids[module] for module in ids if not module._is_prefetched(ids[module])})
-        return {key: self[key](*_get_arguments(value)) for key, value in inputs.items()}
+        return {key: self[key](*_get_arguments(self[key], value)) for key, value in inputs.items()}
 
     def prefetch(self, inputs: Mapping[str, Any]) -> None:
         """Calls `chainps.torch.prefetch` for a later forward pass with `inputs`."""
@@ -32,9 +35,13 @@ class EmbeddingCollection(torch.nn.ModuleDict):
             module = self._modules.get(key)
             if not isinstance(module, ServerModule):
                 raise InvalidArgumentError(f"inputs has the key {key!r}, which names no chainps.torch module")
-            ids.setdefault(module, _get_arguments(value)[0])  # A module with several keys pulls the others by itself.
+            # A module with several keys pulls the others by itself.
+            ids.setdefault(module, _get_arguments(module, value)[0])
         return ids
 
 
-def _get_arguments(value: Any) -> tuple[Any, ...]:
-    return value if isinstance(value, tuple) else (value,)
+def _get_arguments(module: torch.nn.Module, value: Any) -> tuple[Any, ...]:
+    is_tensor_list = isinstance(value, list) and value and isinstance(value[0], torch.Tensor) and value[0].dim() > 0
+    if isinstance(value, tuple) or (is_tensor_list and (len(value) == 1 or isinstance(module, EmbeddingBag))):
+        return tuple(value)
+    return (value,)

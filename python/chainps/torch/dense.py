@@ -1,59 +1,104 @@
-"""Small dense modules whose parameters are on the servers."""
+"""Small dense modules whose parameters and buffers are on the servers."""
 
-import warnings
 from typing import Any
 
 import torch
 
+from chainps._arguments import check_type, convert_string
 from chainps.client import Client
 from chainps.errors import InvalidArgumentError
-from chainps.optimizers import SGD, Optimizer
-from chainps.table import Ids
-from chainps.torch.initialization import UNINITIALIZED, initialize_once
-from chainps.torch.module import Selection, ServerModule
-from chainps.torch.parameter import ServerParameter
+from chainps.initializers import Zeros
+from chainps.optimizers import Optimizer
+from chainps.table import Ids, Table
+from chainps.torch.dense_store import DenseStore
+from chainps.torch.module import Selection, ServerModule, run_eagerly
+from chainps.torch.parameter import Phase, select_server_parameters
+from chainps.torch.tables import TableSettings
 
 
 class Dense(ServerModule):
-    """Stores each parameter of `module` in the tensor `{name}.{parameter name}`, and pulls all in each forward pass.
+    """Stores each parameter and persistent buffer of `module` in the tensor `{name}.{key}`.
 
-    The first worker's values initialize the tensors. Buffers, such as batch normalization statistics, stay local.
+    The first worker's values initialize the tensors. Each forward pass pulls the parameters, and in evaluation mode the
+    buffers too. `optimizer` and `create` are those of `Embedding`.
     """
 
-    def __init__(self, module: torch.nn.Module, *, client: Client, name: str, optimizer: Optimizer = SGD()) -> None:
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        *,
+        client: Client,
+        name: str,
+        optimizer: Optimizer | None = None,
+        create: bool = True,
+    ) -> None:
         super().__init__(client)
-        parameters = dict(module.named_parameters(prefix=name))
-        if not parameters or any(isinstance(parameter, ServerParameter) for parameter in parameters.values()):
+        parameters = list(check_type("module", module, torch.nn.Module, "a torch.nn.Module").parameters())
+        if not parameters or select_server_parameters(parameters):
             raise InvalidArgumentError(f"module {name!r} must have parameters, and none that is already on the servers")
+        for key, parameter in module.named_parameters():
+            if torch.nn.parameter.is_lazy(parameter) or parameter.is_meta or not parameter.is_floating_point():
+                raise InvalidArgumentError(
+                    f"the parameter {key} of {name!r} has no floating-point values; materialize a lazy or meta module "
+                    "before passing it to Dense"
+                )
         self.module = module
-        self._server_parameters = [
-            ServerParameter.convert_in_place(
-                parameter, client.create_tensor(tensor_name, parameter.shape, optimizer, UNINITIALIZED)
-            )
-            for tensor_name, parameter in parameters.items()
-        ]
-        initialize_once(client, name, [{parameter.table: (None, parameter) for parameter in self._server_parameters}])
-        self.pull_parameters()
+        settings = TableSettings(client, optimizer, None, Zeros(), create)
+        self._store = DenseStore(module, convert_string("name", name), settings)
+        self.register_load_state_dict_post_hook(  # type: ignore[no-untyped-call]
+            lambda dense, _: dense.assign_parameters()
+        )
+
+    @property
+    def tables(self) -> dict[str, Table]:
+        """The tensor of each parameter and buffer of `module`."""
+        self._store.publish_writes()
+        return self._store.tables
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
-        self.pull_parameters()
-        return self.module(*args, **kwargs)
+        self._prepare_forward()
+        output = self.module(*args, **kwargs)
+        self._finish_forward()
+        return output
 
-    @torch.inference_mode(False)  # Inference tensors could not be trained later.
     def pull_parameters(self) -> None:
-        """Updates the parameters of `module` from the servers."""
-        _, values = self._fetch_rows(None)
-        for parameter in self._server_parameters:
-            # Copying in place would invalidate the graph of an earlier forward pass.
-            parameter.data = torch.from_numpy(values[parameter.table].reshape(parameter.shape)).to(parameter)
+        """Updates the parameters and buffers of `module` from the servers."""
+        self._fetch_parameters()
+        self._store.pull_buffers()
+
+    def assign_parameters(self) -> None:
+        """Overwrites the servers' tensors, trained or not, with the parameters and buffers of `module`."""
+        self._store.assign_all()
+
+    @run_eagerly
+    def _prepare_forward(self) -> None:
+        self._store.check_parameters()
+        self._fetch_parameters()
+        self._store.enter_phase(Phase.READING)
+        if not self.module.training:
+            self._store.pull_buffers()
+
+    @run_eagerly
+    def _finish_forward(self) -> None:
+        self._store.publish_buffers()
+
+    def _fetch_parameters(self) -> None:
+        if self._prefetches:
+            self._store.publish_writes()  # A write invalidates them.
+        self._store.set_parameters(self._fetch_rows(None)[1])
 
     def _select_rows(self, input: Ids) -> Selection:
-        return Selection({parameter.table: None for parameter in self._server_parameters})
+        self._store.publish_writes()
+        return Selection(self._store.select_parameters())
+
+    def _get_write_count(self) -> int:
+        return self._store.write_count
 
     def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
         self._prefetches.clear()
         self.pull_parameters()
 
-    def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
-        if keys := [key for key, _ in self.module.named_parameters(prefix + "module") if key in state_dict]:
-            warnings.warn(f"the servers' values replace {keys}; overwrite them with Table.assign()", stacklevel=2)
+    def _load_from_state_dict(self, *args: Any, **kwargs: Any) -> None:
+        self._prefetches.clear()
+        self.pull_parameters()  # The tensors that the state lacks keep the servers' values.
+        super()._load_from_state_dict(*args, **kwargs)

@@ -4,6 +4,7 @@ Both pull the distinct rows of a batch, and pass them to PyTorch's own function 
 """
 
 import dataclasses
+from collections.abc import Callable
 from typing import Any, Self
 
 import numpy as np
@@ -11,17 +12,19 @@ import torch
 from numpy.typing import ArrayLike, NDArray
 from torch.nn import functional
 
-from chainps._arguments import convert_ids, convert_integer
+from chainps import _native
+from chainps._arguments import check_type, convert_ids, convert_integer
 from chainps.client import Client
-from chainps.errors import IdOutOfRangeError, InvalidArgumentError
+from chainps.errors import IdOutOfRangeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.initializers import Initializer, Normal
-from chainps.optimizers import SGD, Optimizer
-from chainps.table import Ids
-from chainps.torch.initialization import UNINITIALIZED, initialize_once
-from chainps.torch.module import Selection, ServerModule
-from chainps.torch.parameter import ServerParameter, find_distinct_ids
-
-_ASSIGNMENT_ELEMENT_COUNT = 1 << 22
+from chainps.optimizers import Optimizer
+from chainps.table import Ids, Table
+from chainps.torch.gradient import find_distinct_ids
+from chainps.torch.matrix import TableMatrix
+from chainps.torch.module import Selection, ServerModule, run_eagerly
+from chainps.torch.parameter import Phase, ServerParameter
+from chainps.torch.tables import TableSettings
+from chainps.torch.weight import TableWeight
 
 
 @dataclasses.dataclass(frozen=True)
@@ -34,6 +37,8 @@ class _Lookup:
 
 
 class _EmbeddingBase(ServerModule):
+    weight: TableWeight
+
     def __init__(
         self,
         num_embeddings: int | None,
@@ -44,48 +49,112 @@ class _EmbeddingBase(ServerModule):
         scale_grad_by_freq: bool = False,
         sparse: bool = False,
         _weight: torch.Tensor | None = None,
+        _freeze: bool = False,
         *,
         device: torch.device | str | None = None,
         dtype: torch.dtype | None = None,
         client: Client,
         name: str,
-        optimizer: Optimizer = SGD(),
-        initializer: Initializer = Normal(),
+        optimizer: Optimizer | None = None,
+        initializer: Initializer | None = None,
+        create: bool = True,
     ) -> None:
         super().__init__(client)
         if max_norm is not None:
             raise InvalidArgumentError(f"max_norm must be None, because a pull cannot modify rows, got {max_norm}")
         if num_embeddings is not None:
             num_embeddings = convert_integer("num_embeddings", num_embeddings, minimum=1, maximum=2**63)
+        embedding_dim = convert_integer("embedding_dim", embedding_dim, minimum=1, maximum=_native.MAX_DIM)
         if _weight is not None and _weight.shape != (num_embeddings, embedding_dim):
             raise InvalidArgumentError(f"_weight must have shape {num_embeddings, embedding_dim}, got {_weight.shape}")
         self.num_embeddings = num_embeddings
         self.embedding_dim = embedding_dim
         self.padding_idx = None if padding_idx is None else _convert_padding_id(padding_idx, num_embeddings)
         self.scale_grad_by_freq = scale_grad_by_freq
-        self.table = client.create_table(
-            name, embedding_dim, optimizer, initializer if _weight is None else UNINITIALIZED
-        )
-        parameter = torch.nn.Parameter(torch.empty(0, embedding_dim, device=device, dtype=dtype))
-        self.touched_rows = ServerParameter.convert_in_place(parameter, self.table)
-        self._has_zero_padding = _weight is None
+        self.max_norm, self.norm_type, self.sparse = max_norm, norm_type, sparse
+        # With `_weight` no row of this module comes from the initializer, so any existing one is accepted.
+        required_initializer = initializer if _weight is None else None
+        settings = TableSettings(client, optimizer, required_initializer, initializer or Normal(), create)
+        matrix = TableMatrix(settings.open_table(name, embedding_dim), num_embeddings)
         if _weight is not None:
-            self._initialize_rows(_weight)
+            matrix.initialize_rows(_weight)
+        elif self.padding_idx is not None:
+            matrix.initialize_padding(self.padding_idx)
+        if not create:
+            matrix.enter_phase(Phase.READING)
+        template = (torch.empty if _weight is None else _weight.new_empty)(0, device=device, dtype=dtype)
+        self.weight = TableWeight.create(matrix, template, requires_grad=not _freeze)
+
+    @classmethod
+    def from_table(cls, table: Table, num_embeddings: int | None = None, **options: Any) -> Self:
+        """Opens an existing table, such as `client.get_table(name)`, with its own dimension and settings."""
+        check_type("table", table, Table, "a chainps.Table")
+        return cls(num_embeddings, table.dim, client=table.client, name=table.name, create=False, **options)
 
     @classmethod
     def from_pretrained(cls, embeddings: torch.Tensor, freeze: bool = True, **options: Any) -> Self:
-        """Creates a table that holds `embeddings`. If it exists, its rows are kept, so a restart loses no training."""
+        """Writes the rows of `embeddings` that the table does not store yet, so a restart loses no training."""
         if embeddings.dim() != 2:
             raise InvalidArgumentError(f"embeddings must have 2 dimensions, got shape {tuple(embeddings.shape)}")
         return cls(len(embeddings), embeddings.shape[1], _weight=embeddings, **options).requires_grad_(not freeze)
 
-    def extra_repr(self) -> str:
-        return f"{self.num_embeddings}, {self.embedding_dim}, name={self.table.name!r}"
+    @property
+    def table(self) -> Table:
+        return self._get_weight().table
 
-    def _initialize_rows(self, weight: torch.Tensor) -> None:
-        row_count = _ASSIGNMENT_ELEMENT_COUNT // self.embedding_dim
-        chunks = zip(torch.arange(len(weight)).split(row_count), weight.split(row_count), strict=True)
-        initialize_once(self.client, self.table.name, [{self.table: chunk} for chunk in chunks])
+    def reset_parameters(self) -> None:
+        """Returns the rows to the values of the table's initializer."""
+        self.weight.matrix.reset_rows()
+
+    def register_parameter(self, name: str, param: torch.nn.Parameter | None) -> None:
+        """`module.weight = parameter` writes its values to the table, and ties it to the modules that share it."""
+        if name == "weight" and "weight" in self._parameters:
+            self._adopt_weight(param)
+        super().register_parameter(name, param)
+
+    def __delattr__(self, name: str) -> None:
+        if name == "weight":
+            raise UnsupportedOperationError(
+                f"the weight of {self.table.name!r} cannot be removed or reparametrized; transform the output instead"
+            )
+        super().__delattr__(name)
+
+    def extra_repr(self) -> str:
+        return f"{self.num_embeddings}, {self.embedding_dim}, name={self.weight.table.name!r}"
+
+    def _adopt_weight(self, parameter: torch.nn.Parameter | None) -> None:
+        weight = self.weight
+        if not isinstance(parameter, TableWeight):
+            weight.matrix.check_size(len(weight))
+        if parameter is None or parameter.shape != weight.shape:
+            shape = None if parameter is None else tuple(parameter.shape)
+            raise InvalidArgumentError(f"weight must have shape {tuple(weight.shape)}, got {shape}")
+        if not isinstance(parameter, TableWeight):
+            if isinstance(parameter, ServerParameter):
+                raise InvalidArgumentError(f"weight is already stored in the tensor {parameter.table.name!r}")
+            weight.data = parameter
+            TableWeight.convert_in_place(parameter, weight.matrix)
+        self._prefetches.clear()
+
+    def _apply(self, fn: Callable[[torch.Tensor], torch.Tensor], recurse: bool = True) -> Self:
+        """Implements `to()` and its relatives without transferring the rows."""
+        weight = self.weight
+        weight.convert_to(fn(torch.empty(0, dtype=weight.dtype, device=weight.device)))
+        return super()._apply(  # type: ignore[no-any-return, no-untyped-call]
+            lambda tensor: tensor if tensor is weight or tensor is weight.grad else fn(tensor), recurse
+        )
+
+    def _get_weight(self) -> TableWeight:
+        weight = self._parameters.get("weight")
+        if type(weight) is not TableWeight:
+            raise UnsupportedOperationError(
+                "the weight of a chainps.torch embedding was substituted, as by functional_call(), weight_norm() or "
+                "DataParallel; transform the module's output instead, or use DistributedDataParallel"
+            )
+        return weight
+
+    def _get_write_count(self) -> int:
+        return self._get_weight().matrix.write_count
 
     def _select_rows(self, input: Ids) -> Selection:
         ids, row_indices = find_distinct_ids(convert_ids(input).view(np.int64))
@@ -93,18 +162,15 @@ class _EmbeddingBase(ServerModule):
             raise IdOutOfRangeError(
                 f"ids of {self.table.name!r} must be from 0 to {self.num_embeddings - 1}, got {ids[0]} to {ids[-1]}"
             )
-        return Selection({self.table: ids}, row_indices)
+        return Selection({self._get_weight().table: ids}, row_indices)
 
     def _look_up(self, input: ArrayLike) -> _Lookup:
         selection, rows = self._fetch_rows(input)
-        ids, parameter = selection.ids[self.table], self.touched_rows
+        parameter = self._get_weight()
+        ids = selection.ids[parameter.table]
         assert ids is not None and selection.row_indices is not None
         padding_index = None if self.padding_idx is None else _find_index(ids, self.padding_idx)
-        if padding_index is not None and self._has_zero_padding:
-            rows[self.table][padding_index] = 0
-        weight = torch.from_numpy(rows[self.table]).to(parameter)
-        if parameter.requires_grad and torch.is_grad_enabled():
-            _redirect_gradient(weight, parameter, ids, padding_index)
+        weight = parameter.attach_rows(ids, rows[parameter.table], padding_index)
         indices = torch.from_numpy(selection.row_indices.reshape(np.shape(input))).to(parameter.device)
         return _Lookup(indices, weight, padding_index)
 
@@ -113,19 +179,20 @@ class _EmbeddingBase(ServerModule):
         pass
 
     def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
-        self.touched_rows.grad = None
-        self.touched_rows.data = self.touched_rows.new_empty(0, self.embedding_dim)
-        super()._load_from_state_dict(
-            state_dict | {prefix + "touched_rows": self.touched_rows}, prefix, *args, **kwargs
-        )
+        if prefix + "weight" in state_dict:
+            self.weight.enter_phase(Phase.TRAINING)
+            super()._load_from_state_dict(state_dict, prefix, *args, **kwargs)
 
 
 class Embedding(_EmbeddingBase):
     """`torch.nn.Embedding` with its rows in the table `name`, which is created if it does not exist.
 
     With `num_embeddings=None`, every 64-bit integer is an id. `max_norm` is not supported, and `sparse` has no effect.
+    An omitted `optimizer` or `initializer` is that of the existing table, or else `SGD()` and `Normal()`. With
+    `create=False`, a missing table raises NotFoundError.
     """
 
+    @run_eagerly
     def forward(self, input: ArrayLike) -> torch.Tensor:
         lookup = self._look_up(input)
         if self.scale_grad_by_freq:
@@ -167,6 +234,7 @@ class EmbeddingBag(_EmbeddingBase):
         self.mode = mode
         self.include_last_offset = include_last_offset
 
+    @run_eagerly
     def forward(
         self, input: ArrayLike, offsets: torch.Tensor | None = None, per_sample_weights: torch.Tensor | None = None
     ) -> torch.Tensor:
@@ -192,22 +260,3 @@ def _convert_padding_id(padding_idx: int, num_embeddings: int | None) -> int:
 def _find_index(sorted_ids: NDArray[np.int64], row_id: int) -> int | None:
     index = int(sorted_ids.searchsorted(row_id))
     return index if index < len(sorted_ids) and sorted_ids[index] == row_id else None
-
-
-def _redirect_gradient(
-    weight: torch.Tensor, parameter: ServerParameter, ids: NDArray[np.int64], padding_index: int | None
-) -> None:
-    """Makes each backward pass move the gradient of `weight`, without the padding row, to `parameter`."""
-
-    def move_gradient(leaf: torch.Tensor) -> None:
-        gradients, leaf.grad = leaf.grad, None
-        if gradients is None:
-            return
-        if padding_index is None:
-            parameter.accumulate_rows(ids, gradients)
-        else:
-            parameter.accumulate_rows(
-                np.delete(ids, padding_index), torch.cat([gradients[:padding_index], gradients[padding_index + 1 :]])
-            )
-
-    weight.requires_grad_().register_post_accumulate_grad_hook(move_gradient)

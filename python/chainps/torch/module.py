@@ -2,7 +2,8 @@
 
 import collections
 import dataclasses
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, TypeVar, cast
 
 import numpy as np
 import torch
@@ -16,6 +17,13 @@ from chainps.table import Ids, Rows, Table
 
 _MAX_PREFETCH_DEPTH = 8
 
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def run_eagerly(function: _Function) -> _Function:
+    """Keeps torch.compile from tracing `function`, which would recompile the client's code for each batch."""
+    return cast(_Function, torch.compiler.disable(function))
+
 
 @dataclasses.dataclass(frozen=True)
 class Selection:
@@ -27,7 +35,7 @@ class Selection:
 
 @dataclasses.dataclass(frozen=True)
 class _Prefetch:
-    key: bytes
+    key: tuple[int, bytes]
     selection: Selection
     future: Future[dict[Table, Rows]]
     forward_count: int  # The module's, when the pull started.
@@ -49,16 +57,23 @@ class ServerModule(torch.nn.Module):
     def _select_rows(self, input: Ids) -> Selection:
         raise NotImplementedError
 
+    def _get_write_count(self) -> int:
+        raise NotImplementedError
+
+    def _make_key(self, input: Ids) -> tuple[int, bytes]:
+        """A prefetch serves a forward pass with equal ids, unless the program has written to the parameters since."""
+        return self._get_write_count(), b"" if input is None else convert_ids(input).tobytes()
+
     def _is_prefetched(self, input: Ids) -> bool:
-        return bool(self._prefetches) and _make_key(input) in (entry.key for entry in self._prefetches)
+        return bool(self._prefetches) and self._make_key(input) in (entry.key for entry in self._prefetches)
 
     def _fetch_rows(self, input: Ids) -> tuple[Selection, dict[Table, Rows]]:
-        if self._prefetches and (entry := self._take_prefetch(_make_key(input))):
+        if self._prefetches and (entry := self._take_prefetch(self._make_key(input))):
             return entry.selection, entry.future.result()
         selection = self._select_rows(input)
         return selection, self.client.pull(selection.ids)
 
-    def _take_prefetch(self, key: bytes) -> _Prefetch | None:
+    def _take_prefetch(self, key: tuple[int, bytes]) -> _Prefetch | None:
         """Returns the oldest match. Discards skipped and expired entries, so that a much later batch cannot match."""
         self._forward_count += 1
         match = next((entry for entry in self._prefetches if entry.key == key), None)
@@ -69,6 +84,7 @@ class ServerModule(torch.nn.Module):
         return match
 
 
+@run_eagerly
 def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
     """Starts one pull for the ids that each module will receive, or None for a `Dense`.
 
@@ -81,7 +97,8 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
     ids = {table: ids for selection in selections.values() for table, ids in selection.ids.items()}
     future = get_common_client(ids).pull_async(ids)
     for module, selection in selections.items():
-        module._prefetches.append(_Prefetch(_make_key(inputs[module]), selection, future, module._forward_count))
+        key = module._make_key(inputs[module])
+        module._prefetches.append(_Prefetch(key, selection, future, module._forward_count))
 
 
 def get_common_client(tables: Iterable[Table]) -> Client:
@@ -89,7 +106,3 @@ def get_common_client(tables: Iterable[Table]) -> Client:
     if len(clients) != 1:
         raise InvalidArgumentError(f"expected chainps.torch modules of exactly one client, got {len(clients)} clients")
     return clients.pop()
-
-
-def _make_key(input: Ids) -> bytes:
-    return b"" if input is None else convert_ids(input).tobytes()

@@ -1,17 +1,24 @@
 """The optimizer that pushes gradients to the servers."""
 
 import collections
-import functools
-import weakref
-from collections.abc import Callable, Iterable
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+from torch import distributed
 
 from chainps.errors import InvalidArgumentError
-from chainps.torch.module import get_common_client
-from chainps.torch.parameter import ServerParameter
+from chainps.table import Ids, Table
+from chainps.torch.dense_store import DenseParameter
+from chainps.torch.gradient import GradientRows
+from chainps.torch.module import get_common_client, run_eagerly
+from chainps.torch.parameter import Phase, ServerParameter, select_server_parameters
+
+# Options of torch.optim that a push cannot carry. Other keys of a group, such as "name", are the program's own.
+_UNSUPPORTED_OPTIONS = frozenset(
+    ["weight_decay", "momentum", "dampening", "nesterov", "maximize", "betas", "eps", "amsgrad", "alpha", "centered"]
+) | {"rho", "lr_decay", "momentum_decay", "initial_accumulator_value", "l1", "l2", "beta"}
 
 
 class Optimizer(torch.optim.Optimizer):
@@ -23,83 +30,103 @@ class Optimizer(torch.optim.Optimizer):
             form different groups.
     """
 
+    # GradScaler then calls step() after an overflow too, and sets the attributes `found_inf` and `grad_scale`.
+    _step_supports_amp_scaling = True
+
     def __init__(self, params: torch.nn.Module | Iterable[Any], lr: float | None = None) -> None:
         super().__init__(params.parameters() if isinstance(params, torch.nn.Module) else params, {"lr": lr})
         if not self.param_groups:
             raise InvalidArgumentError("params contains no parameter of a chainps.torch module")
-        self.client = get_common_client(parameter.table for parameter in _list_server_parameters(self))
+        self.client = get_common_client(parameter.table for parameter in list_server_parameters(self))
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
-        parameters, lr = param_group["params"], param_group.get("lr", self.defaults["lr"])
-        parameters_by_lr = collections.defaultdict(list)
-        for parameter in [parameters] if isinstance(parameters, torch.Tensor) else parameters:
+        entries, lr = param_group["params"], param_group.get("lr", self.defaults["lr"])
+        entries_by_lr = collections.defaultdict(list)
+        for entry in [entries] if isinstance(entries, torch.Tensor) else entries:
+            parameter = entry[1] if isinstance(entry, tuple) else entry  # named_parameters() yields pairs.
             if isinstance(parameter, ServerParameter):
-                parameters_by_lr[parameter.table.lr if lr is None else lr].append(parameter)
-        for group_lr, group_parameters in parameters_by_lr.items():
-            super().add_param_group(param_group | {"params": group_parameters, "lr": group_lr})
+                entries_by_lr[parameter.table.lr if lr is None else lr].append(entry)
+        for group_lr, group_entries in entries_by_lr.items():
+            _check_options(param_group)
+            super().add_param_group(param_group | {"params": group_entries, "lr": group_lr})
 
+    @run_eagerly
     def step(
         self, closure: Callable[[], Any] | None = None, *, step: int | None = None, timeout: float | None = None
     ) -> Any:
-        """Calls `Client.push`, even without gradients, so that `client.last_step` counts the calls."""
+        """Calls `Client.push` once, even without gradients or after an overflow, so `last_step` counts the calls."""
         with torch.enable_grad():
             loss = None if closure is None else closure()
-        updates, learning_rates = {}, {}
+        parameters = []
+        updates: dict[Table, tuple[Ids, torch.Tensor]] = {}
+        learning_rates = {}
+        has_overflow = bool(getattr(self, "found_inf", False))
         for group in self.param_groups:
+            _check_options(group)
             for parameter in group["params"]:
-                if parameter.grad is not None:
-                    updates[parameter.table] = (parameter.gradient_ids, parameter.grad)
+                if (rows := self._take_gradient(parameter)) is None or has_overflow:
+                    continue
+                parameters.append(parameter)
+                parameter.enter_phase(Phase.TRAINING)
+                if not parameter.is_written_by_other_rank():
+                    ids, values = parameter.prepare_push(rows)
+                    updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
                     learning_rates[parameter.table] = group["lr"]
-        self.client.push(updates, step, lr=learning_rates, timeout=timeout)
+        with self._order_ranks(parameters):
+            self.client.push(updates, step, lr=learning_rates, timeout=timeout)
+            for parameter in list_server_parameters(self):
+                parameter.skipped_gradient = None
+            for parameter in parameters:
+                parameter.finish_push()
         return loss
 
+    def zero_grad(self, set_to_none: bool = True) -> None:
+        super().zero_grad(set_to_none)
+        for parameter in list_server_parameters(self):
+            if parameter.skipped_gradient is not None:
+                parameter.skipped_gradient.is_cleared = True
 
-def _list_server_parameters(optimizer: torch.optim.Optimizer) -> list[ServerParameter]:
-    parameters = (parameter for group in optimizer.param_groups for parameter in group["params"])
-    return [parameter for parameter in parameters if type(parameter) is ServerParameter]
+    def _take_gradient(self, parameter: ServerParameter) -> GradientRows | None:
+        rows, skipped_rows = parameter.get_gradient_rows(), parameter.skipped_gradient
+        if (rows is None or rows.is_cleared) and skipped_rows is not None and not skipped_rows.is_cleared:
+            rows = skipped_rows
+        if rows is not None:
+            rows.is_pushed = True
+            if (scale := getattr(self, "grad_scale", None)) is not None:
+                rows.unscale(1 / float(scale))
+        return rows
 
-
-# A local optimizer is usually given all of model.parameters(). These hooks make its step skip the server parameters,
-# whose gradients change shape and belong to the push.
-_hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
-    weakref.WeakKeyDictionary()
-)
-
-
-def _prepare_step(
-    optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
-) -> tuple[tuple[Any, ...], dict[str, Any]]:
-    if isinstance(optimizer, Optimizer) or not _list_server_parameters(optimizer):
-        return args, kwargs
-    _hide_gradients(optimizer)
-    if len(args) > 1 and callable(args[1]):
-        args = (args[0], functools.partial(_run_closure, optimizer, args[1]), *args[2:])
-    elif closure := kwargs.get("closure"):
-        kwargs = kwargs | {"closure": functools.partial(_run_closure, optimizer, closure)}
-    return args, kwargs
-
-
-def _run_closure(optimizer: torch.optim.Optimizer, closure: Callable[[], Any]) -> Any:
-    _restore_gradients(optimizer)
-    loss = closure()
-    _hide_gradients(optimizer)
-    return loss
-
-
-def _hide_gradients(optimizer: torch.optim.Optimizer) -> None:
-    parameters = _list_server_parameters(optimizer)
-    # The hooks run twice if a subclass's step() calls its base class's.
-    if any(parameter.grad is not None for parameter in parameters):
-        _hidden_gradients[optimizer] = [parameter.grad for parameter in parameters]
-    for parameter in parameters:
-        parameter.grad = None
+    @contextlib.contextmanager
+    def _order_ranks(self, parameters: list[ServerParameter]) -> Iterator[None]:
+        """Makes the push of parameters that DistributedDataParallel wraps a synchronous step of all ranks."""
+        wrapped_parameters = [parameter for parameter in parameters if parameter.process_group is not None]
+        groups = list(dict.fromkeys(parameter.process_group for parameter in wrapped_parameters))
+        is_writer = not all(parameter.is_written_by_other_rank() for parameter in wrapped_parameters)
+        if not is_writer:
+            _wait_for_ranks(groups)  # This rank's last_step must not count a step before rank 0 has applied it.
+        yield
+        if is_writer:
+            self.client.flush()
+            _wait_for_ranks(groups)
+        if stores := {parameter.store for parameter in wrapped_parameters if isinstance(parameter, DenseParameter)}:
+            for store in stores:
+                store.pull_parameters()
+            _wait_for_ranks(groups)  # A write after the step must start from the same values on all ranks.
 
 
-def _restore_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
-    if gradients := _hidden_gradients.pop(optimizer, None):
-        for parameter, gradient in zip(_list_server_parameters(optimizer), gradients, strict=True):
-            parameter.grad = gradient
+def list_server_parameters(optimizer: torch.optim.Optimizer) -> list[ServerParameter]:
+    return select_server_parameters(parameter for group in optimizer.param_groups for parameter in group["params"])
 
 
-register_optimizer_step_pre_hook(_prepare_step)
-register_optimizer_step_post_hook(_restore_gradients)
+def _wait_for_ranks(groups: Iterable["distributed.ProcessGroup | None"]) -> None:
+    for group in groups:
+        distributed.barrier(group)
+
+
+def _check_options(group: dict[str, Any]) -> None:
+    for key, value in group.items():
+        if key in _UNSUPPORTED_OPTIONS and value:
+            raise InvalidArgumentError(
+                f"{key}={value} cannot apply to parameters on the servers, whose groups set only lr; pass the update "
+                "rule to the module, as in optimizer=chainps.Adam(betas=...), and add a penalty to the loss for decay"
+            )

@@ -1,48 +1,97 @@
-"""The parameters through which PyTorch sees the gradients of tables."""
+"""What the parameters of embeddings and of `Dense` have in common."""
 
-import numpy as np
+import enum
+import itertools
+import weakref
+from collections.abc import Iterable
+from typing import Any
+
 import torch
-from numpy.typing import NDArray
+from torch import distributed
 
-from chainps.table import Table
+from chainps.errors import ConflictError
+from chainps.table import Ids, Table
+from chainps.torch.gradient import GradientRows, ServerGradient
+
+
+class Phase(enum.IntEnum):
+    """What a module has done in this process, which determines the meaning of a write to its parameters."""
+
+    # Every worker runs the model's initialization at every start, so a write applies only to untrained values.
+    INITIALIZING = enum.auto()
+    # After a forward pass, a write may be a late initialization or an edit, so it is refused if they would differ.
+    READING = enum.auto()
+    # After a backward pass, a write overwrites the servers' values.
+    TRAINING = enum.auto()
+
+
+def make_ambiguous_write_error(name: str) -> ConflictError:
+    return ConflictError(
+        f"{name!r} holds values that this module has not trained, and the write would erase them; initialize "
+        "parameters before the first forward pass, or overwrite them with Table.assign() or load_state_dict()"
+    )
 
 
 class ServerParameter(torch.nn.Parameter):
-    """Represents `table` in `Module.parameters()`, so that clipping, scaling and `zero_grad` reach its gradient.
-
-    For a dense tensor, it holds the values of the last pull. For a sparse table, its values are meaningless, and `grad`
-    has one row for each of the distinct `gradient_ids`.
-    """
+    """A parameter whose values are in `table`. Only `chainps.torch.Optimizer` applies its gradient."""
 
     table: Table
-    gradient_ids: NDArray[np.int64] | None = None
+    # The ranks that average the gradient, if DistributedDataParallel wraps the parameter.
+    process_group: "distributed.ProcessGroup | None" = None
+    # The gradient that a local optimizer's step has skipped. It outlives that optimizer's zero_grad() until the push.
+    skipped_gradient: GradientRows | None = None
+    skipping_optimizer_id: int | None = None
 
-    @classmethod
-    def convert_in_place(cls, parameter: torch.nn.Parameter, table: Table) -> "ServerParameter":
-        """Preserves the identity of `parameter`, which several modules may share."""
-        parameter.__class__ = cls
-        assert isinstance(parameter, cls)
-        parameter.table = table
-        return parameter
+    def register(self, table: Table) -> None:
+        """Completes the construction."""
+        self.table = table
+        _live_parameters[next(_parameter_numbers)] = self
+        requires_grad = self.requires_grad
+        self.requires_grad_().register_post_accumulate_grad_hook(_finish_accumulation)
+        self.requires_grad_(requires_grad)
 
-    def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
-        """Returns a local parameter."""
-        return torch.nn.Parameter(self.detach().clone(), self.requires_grad)
+    def get_gradient_rows(self) -> GradientRows | None:
+        """Returns the contents of `grad`, which becomes a `ServerGradient` if it is an ordinary tensor."""
+        gradient = self.grad
+        if gradient is None or isinstance(gradient, ServerGradient):
+            return None if gradient is None else gradient.rows
+        rows = GradientRows(None, gradient.detach().to_dense())
+        if not gradient.requires_grad:  # Preserves the graph of backward(create_graph=True).
+            self.grad = ServerGradient(rows, self.shape)
+        return rows
 
-    def accumulate_rows(self, ids: NDArray[np.int64], gradients: torch.Tensor) -> None:
-        """Adds the `gradients` of distinct `ids` to `grad`."""
-        # Rows that zero_grad(set_to_none=False) has cleared are dropped, or every later push would include them.
-        if self.gradient_ids is not None and self.grad is not None and self.grad.any():
-            ids, indices = find_distinct_ids(np.concatenate([self.gradient_ids, ids]))
-            gradients = gradients.new_zeros(len(ids), self.table.dim).index_add_(
-                0, torch.as_tensor(indices, device=self.device), torch.cat([self.grad, gradients])
-            )
-        if self.shape != gradients.shape:
-            self.data = gradients.new_zeros(()).expand_as(gradients)  # PyTorch requires the shapes to be equal.
-        self.grad = gradients
-        self.gradient_ids = ids
+    def is_written_by_other_rank(self) -> bool:
+        """Under DistributedDataParallel all ranks compute the same update, and only the first sends it."""
+        return self.process_group is not None and self.process_group.rank() != 0
+
+    def enter_phase(self, phase: Phase) -> None:
+        """Advances to `phase`, unless it has passed."""
+        raise NotImplementedError
+
+    def make_zero_gradient(self) -> GradientRows:
+        raise NotImplementedError
+
+    def prepare_push(self, rows: GradientRows) -> tuple[Ids, torch.Tensor]:
+        """Returns the ids and gradients to push to `table`."""
+        raise NotImplementedError
+
+    def finish_push(self) -> None:
+        """Is called after a push has changed the values."""
 
 
-def find_distinct_ids(ids: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
-    """Returns the distinct ids in ascending order, and the index in those of each of the flattened `ids`."""
-    return np.unique(ids.ravel(), return_inverse=True)
+_live_parameters: weakref.WeakValueDictionary[int, ServerParameter] = weakref.WeakValueDictionary()
+_parameter_numbers = itertools.count()
+
+
+def list_live_parameters() -> list[ServerParameter]:
+    """Returns the server parameters of this process, in the order of their construction."""
+    return list(_live_parameters.values())
+
+
+def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]:
+    return [parameter for parameter in parameters if issubclass(type(parameter), ServerParameter)]
+
+
+def _finish_accumulation(parameter: ServerParameter) -> None:
+    parameter.enter_phase(Phase.TRAINING)
+    parameter.get_gradient_rows()

@@ -1,0 +1,293 @@
+"""Keeps the parameters and buffers of a local module consistent with tensors on the servers."""
+
+import math
+import zlib
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch.nn.modules.module import register_module_parameter_registration_hook
+from torch.utils._pytree import tree_leaves
+
+from chainps.client import Client
+from chainps.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
+from chainps.table import Ids, Rows, Table
+from chainps.torch.buffers import decode_buffer, encode_buffer
+from chainps.torch.gradient import GradientRows
+from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
+from chainps.torch.sessions import get_auxiliary_client, initialize_once, preserve_optimizer_state
+from chainps.torch.tables import TableSettings
+
+_CHECKSUM_MODULUS = 1 << 32
+
+
+class DenseParameter(ServerParameter):
+    """An ordinary tensor that holds the values of the last pull."""
+
+    store: "DenseStore"
+    key: str  # Its name in the module.
+
+    def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
+        """Returns a local parameter."""
+        return torch.nn.Parameter(self.detach().clone(), self.requires_grad)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return self.__deepcopy__({}).__reduce_ex__(protocol)
+
+    def enter_phase(self, phase: Phase) -> None:
+        self.store.enter_phase(phase)
+
+    def make_zero_gradient(self) -> GradientRows:
+        return GradientRows(None, torch.zeros(self.shape, dtype=self.dtype, device=self.device))
+
+    def prepare_push(self, rows: GradientRows) -> tuple[Ids, torch.Tensor]:
+        self.store.publish_writes([self.key])
+        return self.store.ids[self.table], rows.values
+
+    def finish_push(self) -> None:
+        self.__class__ = _StaleParameter
+
+
+class _StaleParameter(DenseParameter):
+    """The class of a parameter between a push and the next pull. Any use of its values performs that pull."""
+
+    _METADATA = frozenset(
+        ["grad", "requires_grad", "requires_grad_", "is_leaf", "shape", "size", "dim", "numel", "dtype", "device"]
+    )
+
+    @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        descriptor = function.__self__ if function.__name__ in ("__get__", "__set__") else function
+        if getattr(descriptor, "__name__", None) in cls._METADATA:
+            with torch._C.DisableTorchFunctionSubclass():
+                return function(*args, **(kwargs or {}))
+        for leaf in tree_leaves((args, kwargs)):
+            if type(leaf) is _StaleParameter:
+                leaf.store.pull_parameters()
+        return function(*args, **(kwargs or {}))
+
+
+class DenseStore:
+    """Detects writes by comparing the module's tensors with their last known values, and publishes them by `Phase`."""
+
+    def __init__(self, module: torch.nn.Module, name: str, settings: TableSettings) -> None:
+        self.write_count = 0
+        self.tables: dict[str, Table] = {}
+        self.ids: dict[Table, NDArray[np.int64] | None] = {}  # None, except for a matrix in a sparse table.
+        self.parameters: dict[str, DenseParameter] = {}
+        self._module = module
+        self._name = name
+        self._session_name = f"{name}.*"  # An embedding may have the same name, and must not advance the steps.
+        self._client = settings.client
+        self._phase = Phase.INITIALIZING if settings.create else Phase.READING
+        self._lock = self._client._deferred_write_lock  # Any thread may flush the client.
+        self._client._run_deferred_write(("dense", name))  # That of another module with these tensors.
+        self._parameter_keys = [key for key, _ in module.named_parameters()]
+        persistent_keys = module.state_dict().keys()
+        self._buffer_keys = [key for key, buffer in module.named_buffers() if key in persistent_keys and buffer.numel()]
+        self._known_values = {key: self._read_local(key) for key in self._parameter_keys + self._buffer_keys}
+        for key, values in list(self._known_values.items()):
+            self._open_tensor(key, values.shape, settings)
+        self._auxiliary_tables = self._open_tables(get_auxiliary_client(self._client))
+        self._published_checksum = self._compute_checksum(self._known_values)
+        if settings.create:
+            initialize_once(
+                self._client, self._session_name, lambda: bool(_list_empty(self.tables)), self._assign_empty_tensors
+            )
+        for key, parameter in module.named_parameters():
+            self.adopt_parameter(key, parameter)
+        self.pull_parameters()
+        self.pull_buffers()
+        self._client._deferred_writes["dense", name] = self.publish_writes
+
+    def adopt_parameter(self, key: str, parameter: torch.nn.Parameter) -> None:
+        """Preserves the identity of `parameter`, which several modules may share."""
+        if (previous := self.parameters.get(key)) is not None and previous.shape != parameter.shape:
+            raise InvalidArgumentError(f"{key} of {self._name!r} must have {previous.shape}, got {parameter.shape}")
+        if type(previous) is _StaleParameter:
+            self.pull_parameters()
+        parameter.__class__ = DenseParameter
+        assert isinstance(parameter, DenseParameter)
+        parameter.store, parameter.key = self, key
+        parameter.register(self.tables[key])
+        self.parameters[key] = parameter
+
+    def check_parameters(self) -> None:
+        for key, parameter in self._module.named_parameters():
+            if self.parameters.get(getattr(parameter, "key", key)) is not parameter:
+                raise UnsupportedOperationError(
+                    f"the parameter {key} of {self._name!r} is not on the servers; complete the module before "
+                    "passing it to Dense"
+                )
+
+    def enter_phase(self, phase: Phase) -> None:
+        if phase > self._phase:
+            self.publish_writes()
+            self._phase = phase
+
+    def select_parameters(self) -> dict[Table, NDArray[np.int64] | None]:
+        return {parameter.table: self.ids[parameter.table] for parameter in self.parameters.values()}
+
+    def pull_parameters(self) -> None:
+        self.publish_writes()
+        self.set_parameters(self._client.pull(self.select_parameters()))
+
+    @torch.inference_mode(False)  # Inference tensors could not be trained later.
+    def set_parameters(self, values: Mapping[Table, Rows]) -> None:
+        with self._lock:
+            for key, parameter in self.parameters.items():
+                if self._is_written_by_other_rank(key) and self._is_modified(key):
+                    continue  # That rank may not have published the same write yet.
+                parameter.__class__ = DenseParameter
+                known = self._known_values[key] = values[parameter.table].reshape(parameter.shape)
+                # Copying in place would invalidate the graph of an earlier forward pass.
+                parameter.data = torch.from_numpy(known).to(parameter, copy=True)
+
+    @torch.inference_mode(False)
+    def pull_buffers(self) -> None:
+        with self._lock:
+            for key, values in self._pull(self._auxiliary_tables, self._buffer_keys).items():
+                buffer = self._module.get_buffer(key)
+                buffer.data = decode_buffer(values, buffer)
+                self._known_values[key] = encode_buffer(buffer)
+
+    def publish_buffers(self) -> None:
+        """Assigns the buffers that have changed. Statistics are not additive, so the last writer's values remain."""
+        with self._lock:
+            if values := {key: self._read_local(key) for key in self._buffer_keys if self._is_modified(key)}:
+                if not any(parameter.is_written_by_other_rank() for parameter in self.parameters.values()):
+                    self._assign(self._auxiliary_tables, values)
+                self._known_values |= values
+
+    def publish_writes(self, keys: Iterable[str] | None = None) -> None:
+        """Sends the program's writes to the tensors `keys`, by default all, to the servers."""
+        with self._lock:
+            keys = [key for key in keys or self.tables if not self._is_written_by_other_rank(key)]
+            if values := {key: self._read_local(key) for key in keys if self._is_modified(key)}:
+                if self._phase == Phase.TRAINING:
+                    self._overwrite_elements(values)
+                else:
+                    initialize_once(
+                        self._client,
+                        self._session_name,
+                        lambda: True,
+                        lambda session: self._reinitialize(session, values),
+                    )
+                self._known_values |= values
+                self.write_count += 1
+
+    def assign_all(self) -> None:
+        """Overwrites the servers' tensors with the module's, in any phase."""
+        with self._lock:
+            self._phase = Phase.TRAINING
+            values = {key: self._read_local(key) for key in self.tables}
+            self._known_values = {key: np.full_like(array, np.nan) for key, array in values.items()}
+            self._overwrite_elements(values)
+            self._known_values = values
+            self.write_count += 1
+
+    def _open_tensor(self, key: str, shape: tuple[int, ...], settings: TableSettings) -> None:
+        name = f"{self._name}.{key}" if self._name else key
+        try:
+            table = settings.open_tensor(name, shape)
+            if not settings.create and table.count_rows() == 0:
+                raise NotFoundError(f"tensor {name!r} has no values yet")
+        except NotFoundError:
+            if key.rpartition(".")[2] != "num_batches_tracked":
+                raise
+            self._buffer_keys.remove(key)  # `chainps import` skips this integer, which no prediction depends on.
+            return
+        self.tables[key] = table
+        self.ids[table] = None if table.shape else np.arange(shape[0])
+
+    def _assign_empty_tensors(self, session: Client) -> None:
+        tables = self._open_tables(session)
+        if keys := _list_empty(tables):
+            # The step records the checksum of these values, by which any worker can tell that they are untrained.
+            step = (session.last_step // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS + self._published_checksum
+            self._assign(tables, {key: self._known_values[key] for key in keys}, step)
+
+    def _reinitialize(self, session: Client, values: dict[str, Rows]) -> None:
+        """Assigns `values` if the parameters are still those of any worker's constructor, or of this one's writes."""
+        tables = self._open_tables(session)
+        current_values = self._pull(tables, self._parameter_keys)
+        if self._compute_checksum(current_values) in (session.last_step % _CHECKSUM_MODULUS, self._published_checksum):
+            self._assign(tables, values)
+            self._published_checksum = self._compute_checksum(current_values | values)
+        elif self._phase == Phase.READING:
+            self._known_values |= values  # The write is refused once, and the next pull undoes it.
+            self.pull_buffers()
+            raise make_ambiguous_write_error(self._name)
+        else:
+            self.pull_buffers()
+            for key in self._buffer_keys:
+                values.pop(key, None)
+
+    def _overwrite_elements(self, values: Mapping[str, Rows]) -> None:
+        """Elements that the program has not changed keep their precision, and other workers' updates."""
+        self._client._native.flush(None)
+        for key, current in self._pull(self._auxiliary_tables, list(values)).items():
+            table = self._auxiliary_tables[key]
+            merged = np.where(values[key] == self._round_known_values(key), current, values[key])
+            if not np.array_equal(merged, current):
+                with preserve_optimizer_state(table, np.arange(math.ceil(current.size / table.dim))):
+                    self._assign(self._auxiliary_tables, {key: merged})
+        get_auxiliary_client(self._client).flush()
+
+    def _is_written_by_other_rank(self, key: str) -> bool:
+        parameter = self.parameters.get(key)
+        return self._phase == Phase.TRAINING and parameter is not None and parameter.is_written_by_other_rank()
+
+    def _is_modified(self, key: str) -> bool:
+        if type(self.parameters.get(key)) is _StaleParameter:
+            return False
+        return not np.array_equal(self._read_local(key), self._round_known_values(key))
+
+    def _get_tensor(self, key: str) -> torch.Tensor:
+        if key in self.parameters:
+            return self.parameters[key]
+        return self._module.get_buffer(key) if key in self._buffer_keys else self._module.get_parameter(key)
+
+    def _read_local(self, key: str) -> Rows:
+        tensor = self._get_tensor(key).detach()
+        return encode_buffer(tensor) if key in self._buffer_keys else tensor.float().numpy(force=True).copy()
+
+    def _round_known_values(self, key: str) -> Rows:
+        """Returns what `_read_local` returns for an unmodified tensor, whose dtype may be narrower than float32."""
+        dtype, values = self._get_tensor(key).dtype, self._known_values[key]
+        if dtype not in (torch.float16, torch.bfloat16):
+            return values
+        return encode_buffer(torch.from_numpy(values).to(dtype))
+
+    def _compute_checksum(self, values: Mapping[str, Rows]) -> int:
+        return zlib.crc32(b"".join(values[key].tobytes() for key in self._parameter_keys))
+
+    def _open_tables(self, session: Client) -> dict[str, Table]:
+        return {key: session.get_table(table.name) for key, table in self.tables.items()}
+
+    def _pull(self, tables: Mapping[str, Table], keys: list[str]) -> dict[str, Rows]:
+        if not keys:
+            return {}
+        rows = tables[keys[0]].client.pull({tables[key]: self.ids[self.tables[key]] for key in keys})
+        return {key: rows[tables[key]].reshape(self._known_values[key].shape) for key in keys}
+
+    def _assign(self, tables: Mapping[str, Table], values: Mapping[str, Rows], step: int | None = None) -> None:
+        updates = {tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
+        next(iter(updates)).client.assign(updates, step)
+
+
+def _list_empty(tables: Mapping[str, Table]) -> list[str]:
+    return [key for key, table in tables.items() if table.count_rows() == 0]
+
+
+def _adopt_replacement(module: torch.nn.Module, name: str, parameter: torch.nn.Parameter) -> None:
+    """Makes `layer.weight = Parameter(...)` inside a `Dense`, and `load_state_dict(assign=True)`, a write."""
+    previous = module._parameters.get(name)
+    if isinstance(previous, DenseParameter) and not isinstance(parameter, ServerParameter):
+        previous.store.adopt_parameter(previous.key, parameter)
+
+
+register_module_parameter_registration_hook(_adopt_replacement)

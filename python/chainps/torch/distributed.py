@@ -1,0 +1,219 @@
+"""Combines the gradients of server parameters after each backward pass that DistributedDataParallel synchronizes.
+
+A parameter inside the wrapped module behaves as a local one does: every rank receives the average gradient, and the
+servers apply it once. For a parameter outside it, each rank keeps its own gradient and pushes its share of the average.
+The ranks then exchange only norms, so that they clip by the same factor and skip the same overflows.
+"""
+
+import collections
+import dataclasses
+import weakref
+from collections.abc import Iterator, Mapping
+from typing import Any, TypeAlias
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import distributed
+from torch.nn.modules.module import register_module_module_registration_hook
+from torch.nn.parallel import DistributedDataParallel
+
+from chainps.errors import UnsupportedOperationError
+from chainps.torch.gradient import NORM_ORDERS, GradientRows, ServerGradient, sum_rows
+from chainps.torch.module import run_eagerly
+from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters, select_server_parameters
+
+# Identifies a parameter on all ranks: its table's name, and its index among the parameters of that table.
+_Key: TypeAlias = tuple[str, int]
+_Gradient: TypeAlias = tuple[NDArray[np.int64] | None, NDArray[np.float32]]
+
+
+@dataclasses.dataclass
+class _Report:
+    """What one rank sends to the others."""
+
+    gradients: dict[_Key, _Gradient] = dataclasses.field(default_factory=dict)
+    norms: dict[_Key, list[float]] = dataclasses.field(default_factory=dict)  # One for each of NORM_ORDERS.
+
+
+class _GradientExchange:
+    def __init__(self, wrapper: DistributedDataParallel, wrapped_parameters: list[ServerParameter]) -> None:
+        self._wrapper = weakref.proxy(wrapper)
+        self._wrapped_parameters = _index_parameters(wrapped_parameters)
+        self._is_due = False
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy of the wrapper, such as a moving average of the local layers, has no exchange."""
+        return type(None), ()
+
+    def watch_outputs(self, outputs: Any) -> None:
+        if torch.is_grad_enabled() and self._wrapper.require_backward_grad_sync:
+            for tensor in _iterate_tensors(outputs):
+                if tensor.grad_fn is not None:
+                    tensor.register_hook(self._schedule_exchange)
+
+    def shadow_exchange(self) -> None:
+        """Takes part for a rank that has exhausted its inputs under `Join`."""
+        self._gather_reports(_Report())
+
+    def _schedule_exchange(self, _: torch.Tensor) -> None:
+        self._is_due = True
+        torch.autograd.Variable._execution_engine.queue_callback(self._exchange_gradients)
+
+    @run_eagerly
+    def _exchange_gradients(self) -> None:
+        """Runs at the end of the backward pass, when the wrapper has started all its own collectives."""
+        if not self._is_due:
+            return
+        self._is_due = False
+        trainable_parameters = [parameter for parameter in list_live_parameters() if parameter.requires_grad]
+        # The newest comes first, because ranks collect the garbage of earlier models at different times.
+        other_parameters = _index_parameters([p for p in reversed(trainable_parameters) if p.process_group is None])
+        report = _Report()
+        for key, parameter in self._wrapped_parameters.items():
+            if rows := parameter.get_gradient_rows():
+                report.gradients[key] = (rows.ids, rows.values.float().numpy(force=True))
+        for key, parameter in other_parameters.items():
+            if rows := parameter.get_gradient_rows():
+                report.norms[key] = _compute_norms(rows.values)
+        reports = self._gather_reports(report)
+        for key, parameter in self._wrapped_parameters.items():
+            if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
+                _set_average_gradient(parameter, gradients, len(reports))
+        for key, parameter in other_parameters.items():
+            if norms := [report.norms[key] for report in reports if key in report.norms]:
+                _set_global_norms(parameter, norms, len(reports))
+
+    def _gather_reports(self, report: _Report) -> list[_Report]:
+        reports = [report] * self._wrapper.process_group.size()
+        distributed.all_gather_object(reports, report, self._wrapper.process_group)
+        return reports
+
+
+def _index_parameters(parameters: list[ServerParameter]) -> dict[_Key, ServerParameter]:
+    counts: collections.Counter[str] = collections.Counter()
+    parameters_by_key = {}
+    for parameter in parameters:
+        parameters_by_key[parameter.table.name, counts[parameter.table.name]] = parameter
+        counts[parameter.table.name] += 1
+    return parameters_by_key
+
+
+def _iterate_tensors(value: Any) -> Iterator[torch.Tensor]:
+    if isinstance(value, torch.Tensor):
+        yield value
+    elif isinstance(value, Mapping):
+        yield from _iterate_tensors(list(value.values()))
+    elif dataclasses.is_dataclass(value):
+        yield from _iterate_tensors([getattr(value, field.name) for field in dataclasses.fields(value)])
+    elif isinstance(value, list | tuple):
+        for element in value:
+            yield from _iterate_tensors(element)
+
+
+def _compute_norms(values: torch.Tensor) -> list[float]:
+    if values.numel() == 0:
+        return [0.0] * len(NORM_ORDERS)
+    magnitudes = values.double().abs().flatten()  # The square of a scaled float32 gradient may overflow.
+    return torch.stack([magnitudes.sum(), magnitudes.dot(magnitudes).sqrt(), magnitudes.max()]).tolist()
+
+
+def _set_average_gradient(parameter: ServerParameter, gradients: list[_Gradient], rank_count: int) -> None:
+    rows = parameter.make_zero_gradient()
+    terms = [GradientRows(ids, torch.from_numpy(values) / rank_count) for ids, values in gradients]
+    id_arrays = [term.ids for term in terms if term.ids is not None]
+    if len(id_arrays) == len(terms):
+        rows.ids, average = sum_rows(id_arrays, [term.values for term in terms])
+    else:
+        rows.ids, average = None, torch.zeros(parameter.shape, dtype=torch.float32, device="cpu")
+        for term in terms:
+            average += ServerGradient(term, parameter.shape).materialize()
+    rows.values = average.to(rows.values)
+    parameter.grad = ServerGradient(rows, parameter.shape)
+    parameter.enter_phase(Phase.TRAINING)
+
+
+def _set_global_norms(parameter: ServerParameter, norms_by_rank: list[list[float]], rank_count: int) -> None:
+    """The norms are those of the concatenation of all ranks' pushes."""
+    if rank_count == 1:
+        return
+    rows = parameter.get_gradient_rows()
+    if rows is None:
+        rows = parameter.make_zero_gradient()
+        parameter.grad = ServerGradient(rows, parameter.shape)
+    rows.rank_count = rank_count
+    rows.global_reductions = {
+        order: float(np.linalg.norm(norms, order)) / rank_count
+        for order, norms in zip(NORM_ORDERS, np.transpose(norms_by_rank), strict=True)
+    }
+
+
+@run_eagerly
+def _finish_forward(wrapper: Any, inputs: Any, outputs: Any) -> None:
+    if wrapper._chainps_exchange is not None:
+        wrapper._chainps_exchange.watch_outputs(outputs)
+
+
+class _JoinHookFactory:
+    """Replaces the `join_hook` method of a wrapper, whose hook must mirror every collective of a training step."""
+
+    def __init__(self, wrapper: DistributedDataParallel) -> None:
+        self._get_wrapper = weakref.ref(wrapper)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _JoinHookFactory, (self._get_wrapper(),)
+
+    def __call__(self, **kwargs: Any) -> Any:
+        wrapper: Any = self._get_wrapper()
+        if select_server_parameters(wrapper.parameters()):
+            raise UnsupportedOperationError(
+                "join() is not supported when DistributedDataParallel wraps chainps.torch modules, because rank 0 "
+                "pushes for all ranks; wrap only the local layers"
+            )
+        hook = type(wrapper).join_hook(wrapper, **kwargs)
+        shadow_wrapper = hook.main_hook
+
+        def shadow_step() -> None:
+            shadow_wrapper()
+            if wrapper.require_forward_param_sync and wrapper._chainps_exchange is not None:
+                wrapper._chainps_exchange.shadow_exchange()
+
+        hook.main_hook = shadow_step
+        return hook
+
+
+def _prepare_wrapper(wrapper: Any, name: str, module: torch.nn.Module) -> None:
+    """Runs when the constructor of DistributedDataParallel stores its module, before it broadcasts the parameters."""
+    if name != "module" or not issubclass(type(wrapper), DistributedDataParallel):
+        return
+    parameters = select_server_parameters(module.parameters())
+    for key, parameter in module.named_parameters(remove_duplicate=False):
+        if isinstance(parameter, ServerParameter):
+            wrapper.parameters_to_ignore |= {key, f".{key}"}  # The reducer names the root's parameters with a dot.
+            parameter.process_group = wrapper.process_group
+    if parameters:
+        _publish_initial_writes(parameters, wrapper.process_group)
+    if all(isinstance(parameter, ServerParameter) for parameter in module.parameters() if parameter.requires_grad):
+        _disable_reducer(wrapper, parameters)
+    wrapper._chainps_exchange = _GradientExchange(wrapper, parameters)
+    wrapper.join_hook = _JoinHookFactory(wrapper)
+    wrapper.register_forward_hook(_finish_forward)
+
+
+def _publish_initial_writes(parameters: list[ServerParameter], group: "distributed.ProcessGroup") -> None:
+    """Lets the initialization of rank 0 take precedence, as the wrapper's broadcast does."""
+    if group.rank() == 0:
+        for client in {parameter.table.client for parameter in parameters}:
+            client.flush()
+    distributed.barrier(group)
+
+
+def _disable_reducer(wrapper: Any, parameters: list[ServerParameter]) -> None:
+    """A reducer needs a local parameter. The wrapper builds none if the reduction of every parameter is delayed."""
+    attributes = vars(wrapper)
+    wrapper._lazy_init_ran = True
+    wrapper._delay_all_reduce_params = parameters
+    wrapper._register_delay_all_reduce_hook = lambda **_: attributes.update(_delay_all_reduce_all_params=True)
+
+
+register_module_module_registration_hook(_prepare_wrapper)

@@ -1,0 +1,79 @@
+"""Lets a `torch.optim` optimizer be given all of `model.parameters()`: its step skips the server parameters."""
+
+import dataclasses
+import functools
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+
+from chainps.errors import UnsupportedOperationError
+from chainps.torch.module import run_eagerly
+from chainps.torch.optimizer import Optimizer, list_server_parameters
+
+_hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
+    weakref.WeakKeyDictionary()
+)
+
+
+@run_eagerly
+def _prepare_step(
+    optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    if isinstance(optimizer, Optimizer) or not list_server_parameters(optimizer):
+        return args, kwargs
+    _hide_gradients(optimizer)
+    if len(args) > 1 and callable(args[1]):
+        args = (args[0], functools.partial(_run_closure, optimizer, args[1]), *args[2:])
+    elif closure := kwargs.get("closure"):
+        kwargs = kwargs | {"closure": functools.partial(_run_closure, optimizer, closure)}
+    return args, kwargs
+
+
+def _run_closure(optimizer: torch.optim.Optimizer, closure: Callable[[], Any]) -> Any:
+    _restore_gradients(optimizer)
+    loss = closure()
+    _hide_gradients(optimizer)
+    return loss
+
+
+def _hide_gradients(optimizer: torch.optim.Optimizer) -> None:
+    parameters = list_server_parameters(optimizer)
+    # The hooks run twice if a subclass's step() calls its base class's.
+    if any(parameter.grad is not None for parameter in parameters):
+        _hidden_gradients[optimizer] = [parameter.grad for parameter in parameters]
+    for parameter in parameters:
+        parameter.grad = None
+
+
+def _restore_gradients(optimizer: torch.optim.Optimizer) -> None:
+    if gradients := _hidden_gradients.pop(optimizer, None):
+        for parameter, gradient in zip(list_server_parameters(optimizer), gradients, strict=True):
+            parameter.grad = gradient
+
+
+@run_eagerly
+def _finish_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
+    """Keeps each skipped gradient for the push, and raises if that of the previous step has not been pushed."""
+    if optimizer not in _hidden_gradients:
+        return
+    _restore_gradients(optimizer)
+    for parameter in list_server_parameters(optimizer):
+        rows = parameter.get_gradient_rows()
+        if rows is None or rows.is_pushed or rows.is_cleared:
+            continue
+        if parameter.skipped_gradient is None:
+            parameter.skipping_optimizer_id = id(optimizer)
+        elif parameter.skipping_optimizer_id == id(optimizer):
+            raise UnsupportedOperationError(
+                f"{type(optimizer).__name__} cannot train {parameter.table.name!r}, which is on the servers, and its "
+                "previous gradient was not pushed; also call step() of chainps.torch.Optimizer(model.parameters()) in "
+                "every step, or freeze the module with requires_grad_(False)"
+            )
+        parameter.skipped_gradient = dataclasses.replace(rows)
+
+
+register_optimizer_step_pre_hook(_prepare_step)
+register_optimizer_step_post_hook(_finish_step)

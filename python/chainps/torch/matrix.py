@@ -1,0 +1,177 @@
+"""Reads and writes the rows of an embedding's table as one matrix."""
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterator
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from chainps.client import Client
+from chainps.errors import UnsupportedOperationError
+from chainps.table import Rows, Table
+from chainps.torch.parameter import Phase, make_ambiguous_write_error
+from chainps.torch.sessions import (
+    get_auxiliary_client,
+    initialize_once,
+    preserve_optimizer_state,
+    pull_rows,
+    split_requests,
+)
+from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
+
+_MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bits.
+
+
+class TableMatrix:
+    """Gives writes the meaning that `Phase` describes.
+
+    Initial writes go to a local draft, which is published before this client next uses the table, flushes or closes.
+    Another worker therefore never starts from the result of half an initialization. A row is untrained if the servers
+    do not store it, or if it still has the value that this module's initialization gave it.
+    """
+
+    def __init__(self, table: Table, row_count: int | None) -> None:
+        self.table = table
+        self.row_count = row_count
+        self.is_bounded = row_count is not None and row_count * table.dim <= _MAX_TENSOR_ELEMENT_COUNT
+        self.shape = (row_count if row_count and self.is_bounded else 1, table.dim)
+        self.phase = Phase.INITIALIZING
+        self.write_count = 0
+        self._padding_id: int | None = None
+        self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
+        self._draft: Rows | None = None
+
+    def initialize_rows(self, weight: torch.Tensor) -> None:
+        """Gives the values of `weight` to the rows that the servers do not store."""
+        rows = self._published_rows = weight.float().numpy(force=True)
+        ids = np.arange(len(rows))
+        self._assign_once(lambda table: ids[~_test_stored(table, ids)], rows.__getitem__)
+
+    def initialize_padding(self, padding_id: int) -> None:
+        """Stores zeros in the row, unless something else has replaced its initial value."""
+        self._padding_id = padding_id
+        ids = np.array([padding_id])
+        initial_row = _compute_initial_rows(self.table, ids)
+        if initial_row.any():
+            self._assign_once(
+                lambda table: ids[(table.pull(ids) == initial_row).all(1)], lambda _: np.zeros_like(initial_row)
+            )
+
+    def reset_rows(self) -> None:
+        """Returns to the table's initializer."""
+        if self.phase != Phase.TRAINING and (self._published_rows is not None or self._draft is not None):
+            with self.edit_rows(range(self.shape[0])) as rows:
+                rows[:] = self._compute_default_rows(np.arange(len(rows)))
+        elif self.phase != Phase.INITIALIZING:
+            table = self._get_exact_table()
+            ids = table.list_ids().view(np.int64)
+            if self.phase == Phase.READING and (ids != self._padding_id).any():
+                raise make_ambiguous_write_error(table.name)
+            for part in split_requests(len(ids), table.dim):
+                table.assign(ids[part], self._compute_default_rows(ids[part]))
+            table.client.flush()
+            self.write_count += 1
+
+    def check_size(self, row_count: int) -> None:
+        """Raises unless `row_count` rows can be addressed by index and copied into this process."""
+        if not self.is_bounded or row_count * self.table.dim > MAX_MATERIALIZED_ELEMENT_COUNT:
+            raise UnsupportedOperationError(
+                f"the weight of {self.table.name!r}, with num_embeddings={self.row_count}, is too large for this "
+                "operation; pass initializer=chainps.Normal(...) or chainps.Uniform(...) instead of calling nn.init, "
+                "penalize the module's output instead of its weight, and use table.pull(ids) and table.assign(ids, ...)"
+            )
+
+    def read_rows(self, ids: range) -> Rows:
+        self.check_size(len(ids))
+        return pull_rows(self._get_exact_table(), np.arange(ids.start, ids.stop))
+
+    @contextlib.contextmanager
+    def edit_rows(self, ids: range) -> Iterator[Rows]:
+        """Yields rows to modify in place."""
+        self.write_count += 1
+        if self.phase == Phase.TRAINING:
+            old_rows = self.read_rows(ids)
+            yield (rows := old_rows.copy())
+            indices = np.flatnonzero((rows != old_rows).any(1))
+            self._overwrite_rows(ids.start + indices, rows[indices])
+            return
+        self.check_size(self.shape[0])
+        if self._published_rows is None:
+            self._published_rows = self._compute_default_rows(np.arange(self.shape[0]))
+        if self._draft is None:
+            all_ids = np.arange(self.shape[0])
+            if self.phase == Phase.READING and not self._test_untrained(self._get_exact_table(), all_ids).all():
+                raise make_ambiguous_write_error(self.table.name)
+            self.table.client._run_deferred_write(self.table.name)  # That of another module with this table.
+            self._draft = self._published_rows.copy()
+            self.table.client._deferred_writes[self.table.name] = self._publish_draft
+        yield self._draft[ids.start : ids.stop]
+
+    def enter_phase(self, phase: Phase) -> None:
+        if phase > self.phase:
+            self.table.client._run_deferred_write(self.table.name)
+            self.phase = phase
+            if phase == Phase.TRAINING:
+                self._published_rows = None
+
+    def _publish_draft(self) -> None:
+        assert self._draft is not None
+        ids = np.flatnonzero((self._draft != self._published_rows).any(1))
+        self._assign_once(lambda table: ids[self._test_untrained(table, ids)], self._draft.__getitem__)
+        self._published_rows, self._draft = self._draft, None
+        del self.table.client._deferred_writes[self.table.name]
+
+    def _test_untrained(self, table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:
+        assert self._published_rows is not None
+        is_untrained = ~_test_stored(table, ids)
+        stored_indices = np.flatnonzero(~is_untrained)
+        for part in split_requests(len(stored_indices), table.dim):
+            indices = stored_indices[part]
+            is_untrained[indices] = (table.pull(ids[indices]) == self._published_rows[ids[indices]]).all(1)
+        return is_untrained
+
+    def _assign_once(
+        self, select_ids: Callable[[Table], NDArray[np.int64]], get_rows: Callable[[NDArray[np.int64]], Rows]
+    ) -> None:
+        def assign_rows(session: Client) -> None:
+            table = session.get_table(self.table.name)
+            ids = select_ids(table)
+            for part in split_requests(len(ids), table.dim):
+                table.assign(ids[part], get_rows(ids[part]))
+
+        initialize_once(
+            self.table.client, self.table.name, lambda: len(select_ids(self._auxiliary_table)) > 0, assign_rows
+        )
+
+    def _overwrite_rows(self, ids: NDArray[np.int64], rows: Rows) -> None:
+        table = self._auxiliary_table
+        for part in split_requests(len(ids), table.dim):
+            with preserve_optimizer_state(table, ids[part]):
+                table.assign(ids[part], rows[part])
+        table.client.flush()
+
+    def _compute_default_rows(self, ids: NDArray[np.int64]) -> Rows:
+        rows = _compute_initial_rows(self.table, ids)
+        if self._padding_id is not None:
+            rows[ids == self._padding_id] = 0
+        return rows
+
+    def _get_exact_table(self) -> Table:
+        """Returns a handle that reads unrounded values, with all pushes of the module's client."""
+        self.table.client._run_deferred_write(self.table.name)
+        self.table.client._native.flush(None)
+        return self._auxiliary_table
+
+    @functools.cached_property
+    def _auxiliary_table(self) -> Table:
+        return get_auxiliary_client(self.table.client).get_table(self.table.name)
+
+
+def _test_stored(table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:
+    return np.isin(ids, table.list_ids().view(np.int64))
+
+
+def _compute_initial_rows(table: Table, ids: NDArray[np.int64]) -> Rows:
+    return table._native.get_spec().compute_initial_rows(ids.view(np.uint64))

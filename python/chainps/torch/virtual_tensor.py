@@ -1,0 +1,59 @@
+"""The base class of tensors that have a shape but no storage."""
+
+from collections.abc import Iterator
+from typing import Any, TypeAlias
+
+import torch
+from torch.utils._pytree import tree_leaves
+
+from chainps.errors import InvalidArgumentError
+
+Operator: TypeAlias = Any  # An overload of an ATen operator, such as torch.ops.aten.add.Tensor.
+
+# The most values that an operation may copy into a worker's memory: 4 GiB of float32.
+MAX_MATERIALIZED_ELEMENT_COUNT = 1 << 30
+
+
+class VirtualTensor(torch.Tensor):
+    """Subclasses implement every operator in `__torch_dispatch__`. This class covers the methods that bypass it."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
+
+    def materialize(self) -> torch.Tensor:
+        """Returns an ordinary tensor with the current values."""
+        raise NotImplementedError
+
+    @property
+    def data(self) -> torch.Tensor:
+        return self.detach()
+
+    @data.setter
+    def data(self, values: torch.Tensor) -> None:
+        if values.shape != self.shape:
+            raise InvalidArgumentError(f"data must have shape {tuple(self.shape)}, got {tuple(values.shape)}")
+        if values is not self:
+            self.detach().copy_(values.detach())
+
+    def numpy(self, *, force: bool = False) -> Any:
+        array = self.materialize().numpy(force=force)
+        array.flags.writeable = False  # A write to the copy would have no effect.
+        return array
+
+    def tolist(self) -> Any:
+        return self.materialize().tolist()
+
+    def share_memory_(self) -> torch.Tensor:
+        return self
+
+    def __deepcopy__(self, memo: dict[int, object]) -> torch.Tensor:
+        return self.materialize().clone()
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return self.materialize().__reduce_ex__(protocol)
+
+
+def iterate_written_tensors(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Iterator[Any]:
+    """Yields the arguments that `operator` modifies."""
+    for index, argument in enumerate(operator._schema.arguments):
+        if argument.alias_info is not None and argument.alias_info.is_write:
+            yield from tree_leaves(args[index] if index < len(args) else kwargs.get(argument.name))

@@ -1,0 +1,218 @@
+"""The `weight` of an embedding: a tensor without storage, whose operators read and write rows on the servers."""
+
+import contextlib
+from collections.abc import Iterator
+from typing import Any, Self
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import distributed
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+from chainps.table import Ids, Rows
+from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, find_distinct_ids
+from chainps.torch.matrix import TableMatrix
+from chainps.torch.parameter import Phase, ServerParameter
+from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors
+
+aten = torch.ops.aten
+
+# These operators read only the shape, dtype and device of their argument.
+_CONSTANT_FACTORIES = (aten.zeros_like, aten.ones_like, aten.full_like)
+_FACTORIES = (
+    *_CONSTANT_FACTORIES,
+    *(aten.empty_like, aten.rand_like, aten.randn_like),
+    *(aten.new_empty, aten.new_empty_strided, aten.new_zeros, aten.new_ones, aten.new_full),
+)
+_MAX_ALLOCATED_CONSTANT_ELEMENT_COUNT = 1 << 22
+
+
+class WeightView(VirtualTensor):
+    """A strided view of a table's matrix. An operator transfers only the rows that its arguments span."""
+
+    matrix: TableMatrix
+    process_group: "distributed.ProcessGroup | None" = None
+
+    def __new__(cls, matrix: TableMatrix, layout: torch.Tensor, device: torch.device) -> Self:
+        """`layout` is a meta tensor with the view's shape, strides, offset and dtype."""
+        view = torch.Tensor._make_wrapper_subclass(
+            cls, layout.shape, layout.stride(), layout.storage_offset(), dtype=layout.dtype, device=device
+        )
+        view.matrix = matrix
+        return view
+
+    def __repr__(self, *, tensor_contents: Any = None) -> str:
+        return f"{type(self).__name__}({self.matrix.table.name!r}, size={tuple(self.shape)}, dtype={self.dtype})"
+
+    def __getitem__(self, index: Any) -> torch.Tensor:
+        self.matrix.check_size(0)
+        return super().__getitem__(index)
+
+    def __setitem__(self, index: Any, value: Any) -> None:
+        self.matrix.check_size(0)
+        super().__setitem__(index, value)
+
+    def materialize(self) -> torch.Tensor:
+        return self.detach().clone()
+
+    @classmethod
+    def __torch_dispatch__(  # type: ignore[override]
+        cls, operator: Operator, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        # Inference mode dispatches composite operators, such as reshape(), which may or may not return a view.
+        if (result := operator.decompose(*args, **kwargs)) is not NotImplemented:
+            return result
+        if operator.overloadpacket in _FACTORIES:
+            return _call_factory(operator, *args, **kwargs)
+        if operator.is_view and operator is not aten.view.dtype:
+            view = args[0]
+            with torch.inference_mode(view.is_inference()):
+                return tree_map_only(torch.Tensor, view._make_view, operator(view._get_layout(), *args[1:], **kwargs))
+        return _call_with_rows(operator, args, kwargs)
+
+    def _get_layout(self) -> torch.Tensor:
+        matrix = torch.empty(self.matrix.shape, dtype=self.dtype, device="meta")
+        return matrix.as_strided(self.shape, self.stride(), self.storage_offset())
+
+    def _make_view(self, layout: torch.Tensor) -> "WeightView":
+        view = WeightView(self.matrix, layout, self.device)
+        view.process_group = self.process_group
+        return view
+
+    def _get_id_range(self) -> range:
+        first_offset, dim = int(self.storage_offset()), self.matrix.table.dim
+        extent = sum((size - 1) * stride for size, stride in zip(self.shape, self.stride(), strict=True))
+        return range(first_offset // dim, (first_offset + extent) // dim + 1 if self.numel() else first_offset // dim)
+
+
+class TableWeight(WeightView, ServerParameter):
+    """The whole matrix. A table without `num_embeddings` has the nominal shape (1, dim), and refuses its values."""
+
+    @classmethod
+    def create(cls, matrix: TableMatrix, template: torch.Tensor, requires_grad: bool = True) -> "TableWeight":
+        """Returns a weight with the dtype and device of `template`."""
+        weight = cls._allocate(matrix, template, requires_grad)
+        weight.register(matrix.table)
+        return weight
+
+    @classmethod
+    def convert_in_place(cls, parameter: torch.nn.Parameter, matrix: TableMatrix) -> None:
+        """Preserves the identity of `parameter`, which other modules may share."""
+        torch.utils.swap_tensors(parameter, cls._allocate(matrix, parameter, parameter.requires_grad))
+        assert isinstance(parameter, cls)
+        parameter.register(matrix.table)
+
+    @classmethod
+    def _allocate(cls, matrix: TableMatrix, template: torch.Tensor, requires_grad: bool) -> "TableWeight":
+        # The meta device exists to save memory, which a weight does not use. to_empty() then keeps the rows.
+        device = torch.device("cpu") if template.is_meta else template.device
+        weight = cls(matrix, torch.empty(matrix.shape, dtype=template.dtype, device="meta"), device)
+        weight.requires_grad = requires_grad
+        return weight
+
+    def convert_to(self, template: torch.Tensor) -> None:
+        """Adopts the dtype and device of `template`. The servers keep float32."""
+        if (template.dtype, template.device) != (self.dtype, self.device):
+            gradient, self.grad = self.grad, None
+            torch.Tensor.data.__set__(self, self._allocate(self.matrix, template, False))  # type: ignore[attr-defined]
+            self.grad = None if gradient is None else gradient.to(self.device, self.dtype)
+
+    def attach_rows(self, ids: NDArray[np.int64], rows: Rows, padding_index: int | None = None) -> torch.Tensor:
+        """Returns the pulled `rows` of distinct `ids` as a tensor whose gradient flows to this weight."""
+        self.matrix.enter_phase(Phase.READING)
+        return _AttachRows.apply(self, ids, rows, padding_index)  # type: ignore[no-any-return, no-untyped-call]
+
+    def __getitem__(self, index: Any) -> torch.Tensor:
+        """`weight[ids]` is a lookup, which transfers only those rows."""
+        if isinstance(index, torch.Tensor) and index.dtype in (torch.int32, torch.int64):
+            ids, indices = find_distinct_ids(index.long().numpy(force=True))
+            if self.matrix.row_count is None or ((ids >= 0) & (ids <= self.matrix.row_count - 1)).all():
+                return self.attach_rows(ids, self.table.pull(ids))[torch.from_numpy(indices.reshape(index.shape))]
+        return super().__getitem__(index)
+
+    def enter_phase(self, phase: Phase) -> None:
+        self.matrix.enter_phase(phase)
+
+    def make_zero_gradient(self) -> GradientRows:
+        values = torch.empty(0, self.table.dim, dtype=self.dtype, device=self.device)
+        return GradientRows(NO_IDS, values, self.matrix.is_bounded)
+
+    def prepare_push(self, rows: GradientRows) -> tuple[Ids, torch.Tensor]:
+        if rows.ids is not None:
+            return rows.ids, rows.values
+        ids = rows.values.any(1).nonzero().flatten()
+        return ids, rows.values[ids]
+
+
+class _AttachRows(torch.autograd.Function):
+    @staticmethod
+    def forward(
+        context: Any, weight: TableWeight, ids: NDArray[np.int64], rows: Rows, padding_index: int | None
+    ) -> torch.Tensor:
+        context.lookup = (weight.matrix, ids, padding_index)
+        return torch.from_numpy(rows).to(weight.device, weight.dtype)
+
+    @staticmethod
+    @torch.autograd.function.once_differentiable
+    def backward(context: Any, values: torch.Tensor) -> tuple[ServerGradient, None, None, None]:
+        matrix, ids, padding_index = context.lookup
+        if padding_index is not None:
+            ids = np.delete(ids, padding_index)
+            values = torch.cat([values[:padding_index], values[padding_index + 1 :]])
+        return ServerGradient(GradientRows(ids, values.detach(), matrix.is_bounded), matrix.shape), None, None, None
+
+
+def _call_factory(operator: Operator, view: WeightView, *args: Any, **kwargs: Any) -> Any:
+    scalar = torch.empty((), dtype=view.dtype, device=view.device)
+    if operator.overloadpacket in _CONSTANT_FACTORIES and view.numel() > _MAX_ALLOCATED_CONSTANT_ELEMENT_COUNT:
+        # torch.optim.Adagrad allocates state for every parameter that it is given, and never uses this one's.
+        return operator(scalar, *args, **kwargs).expand(view.shape)
+    return operator(scalar.expand(view.shape), *args, **kwargs)
+
+
+def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    """Calls `operator` with ordinary tensors instead of the views, and writes back those that it modifies."""
+    views = [leaf for leaf in tree_leaves((args, kwargs)) if isinstance(leaf, WeightView)]
+    written_tensors = iterate_written_tensors(operator, args, kwargs)
+    written_matrices = {tensor.matrix for tensor in written_tensors if isinstance(tensor, WeightView)}
+    tensors_by_view_id = {}
+    with contextlib.ExitStack() as stack:
+        for matrix in dict.fromkeys(view.matrix for view in views):
+            matrix_views = [view for view in views if view.matrix is matrix]
+            ranges = [view._get_id_range() for view in matrix_views]
+            ids = range(min(ids.start for ids in ranges), max(ids.stop for ids in ranges))
+            if matrix in written_matrices:
+                rows = stack.enter_context(_edit_rows(matrix_views[0], ids))
+            else:
+                rows = _convert_rows(matrix.read_rows(ids), matrix_views[0])
+            for view in matrix_views:
+                offset = view.storage_offset() - ids.start * matrix.table.dim
+                tensors_by_view_id[id(view)] = rows.as_strided(view.shape, view.stride(), offset)
+        args, kwargs = tree_map_only(WeightView, lambda view: tensors_by_view_id[id(view)], (args, kwargs))
+        return operator(*args, **kwargs)
+
+
+@contextlib.contextmanager
+def _edit_rows(view: WeightView, ids: range) -> Iterator[torch.Tensor]:
+    # Under DistributedDataParallel every rank makes the same write, which must be applied once.
+    group = view.process_group if view.matrix.phase == Phase.TRAINING else None
+    if group is not None and group.rank() != 0:
+        yield _convert_rows(view.matrix.read_rows(ids), view)
+        distributed.barrier(group)
+    else:
+        with view.matrix.edit_rows(ids) as rows:
+            stored, converted = torch.from_numpy(rows), _convert_rows(rows, view)
+            yield converted
+            if converted.data_ptr() != stored.data_ptr():  # Elements that did not change keep their precision.
+                converted = converted.cpu()
+                stored.copy_(torch.where(converted == stored.to(converted.dtype), stored, converted.float()))
+            if group is not None:
+                distributed.barrier(group)  # The other ranks have finished their reads of the old values.
+    if group is not None:
+        distributed.barrier(group)
+
+
+def _convert_rows(rows: Rows, view: WeightView) -> torch.Tensor:
+    return torch.from_numpy(rows).to(view.device, view.dtype)

@@ -1,0 +1,165 @@
+"""Compares chainps.torch with torch.nn under DistributedDataParallel. Two processes run every test."""
+
+import copy
+import datetime
+import multiprocessing
+import os
+from concurrent.futures import ProcessPoolExecutor
+
+import pytest
+import torch
+from torch import distributed, nn
+from torch.nn.parallel import DistributedDataParallel
+from torch.testing import assert_close
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Dense, Embedding, Optimizer
+
+RANK_COUNT, ID_COUNT, DIM = 2, 16, 4
+ALL_IDS = torch.arange(ID_COUNT)
+
+
+def join_process_group(store_file, rank):
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    torch.set_num_threads(1)
+    distributed.init_process_group("gloo", f"file://{store_file}", datetime.timedelta(seconds=60), RANK_COUNT, rank)
+
+
+def run_rank(function, cluster_file, *arguments):
+    torch.manual_seed(0)
+    with chainps.connect(cluster_file) as client:
+        return function(client, distributed.get_rank(), *arguments)
+
+
+@pytest.fixture(scope="module")
+def run_ranks(cluster, tmp_path_factory):
+    store_file, context = tmp_path_factory.mktemp("ranks") / "store", multiprocessing.get_context("spawn")
+    executors = [ProcessPoolExecutor(1, context, join_process_group, (store_file, rank)) for rank in range(RANK_COUNT)]
+
+    def run_function(function, *arguments):
+        futures = [executor.submit(run_rank, function, cluster.cluster_file, *arguments) for executor in executors]
+        return [future.result() for future in futures]
+
+    yield run_function
+    for executor in executors:
+        executor.shutdown()
+
+
+class Model(nn.Module):
+    def __init__(self, items, rare_items, hidden, tower):
+        super().__init__()
+        self.items, self.rare_items, self.hidden, self.tower = items, rare_items, hidden, tower
+
+    def forward(self, ids, has_rare_items=True):
+        rows = self.items(ids) + (self.rare_items(ids) if has_rare_items else 0)
+        return {"scores": self.tower(self.hidden(rows))}
+
+
+def build_models(client, name, rule, hidden, tower):
+    local = Model(nn.Embedding(ID_COUNT, DIM), nn.Embedding(ID_COUNT, DIM), hidden, tower)
+    remote, options = copy.deepcopy(local), {"client": client, "optimizer": rule}
+    remote.items = Embedding.from_pretrained(remote.items.weight, False, name=name, **options)
+    remote.rare_items = Embedding.from_pretrained(remote.rare_items.weight, False, name=f"{name} rare", **options)
+    if list(hidden.parameters()):
+        remote.hidden = Dense(remote.hidden, name=name, **options)
+    return remote, local
+
+
+def train_step(model, wrapper, optimizers, scaler, ids, rank, step):
+    """Accumulates three batches. Only rank 1 uses `rare_items`, and its gradient of that table alone overflows once."""
+    model.zero_grad()
+    if (rank, step) == (1, 1):
+        scaler.scale(getattr(model, "module", model).rare_items(ids).sum() * 1e38).backward()
+    with wrapper.no_sync():
+        scaler.scale(model(ids[0], rank == 1)["scores"].square().mean()).backward()
+    for batch in ids[1:]:
+        scaler.scale(model(batch, rank == 1)["scores"].square().mean()).backward()
+    for optimizer in optimizers:
+        scaler.unscale_(optimizer)
+    squared_norm = sum(parameter.grad.pow(2).sum() for parameter in model.parameters())
+    norm = nn.utils.clip_grad_norm_(model.parameters(), 0.1)
+    for optimizer in optimizers:
+        scaler.step(optimizer)
+    scaler.update()
+    return scaler.get_scale(), torch.stack([norm, squared_norm]).nan_to_num(-1, -1)
+
+
+def compare_wrapped_models(client, rank, name, has_tower):
+    rule = chainps.Adagrad(0.1, initial_accumulator_value=0.01)
+    tower = nn.Linear(DIM, 1) if has_tower else nn.Identity()
+    results = []
+    for model in build_models(client, name, rule, nn.Linear(DIM, DIM), tower):
+        wrapper, scaler = DistributedDataParallel(model, find_unused_parameters=True), torch.amp.GradScaler("cpu")
+        optimizers = [torch.optim.Adagrad(model.parameters(), **vars(rule))]
+        optimizers += [Optimizer(wrapper)] if isinstance(model.items, Embedding) else []
+        torch.manual_seed(rank)
+        history = []
+        for step, ids in enumerate(torch.randint(ID_COUNT, (5, 3, 4))):
+            history.append(train_step(wrapper, wrapper, optimizers, scaler, ids, rank, step))
+            for parameter in model.parameters():
+                parameter.data.mul_(0.9)
+        results.append((history, model(ALL_IDS)))
+    assert_close(*results)
+    assert client.last_step == 5
+    return results[0][1]["scores"].tolist()
+
+
+@pytest.mark.parametrize("has_tower", [True, False])
+def test_wrapped_model_matches_torch(run_ranks, name, has_tower):
+    first_scores, second_scores = run_ranks(compare_wrapped_models, name, has_tower)
+    assert first_scores == second_scores
+
+
+def compare_wrapped_tower(client, rank, name):
+    remote, local = build_models(client, name, chainps.SGD(0.5), nn.Identity(), nn.Linear(DIM, 1))
+    remote.tower = DistributedDataParallel(remote.tower)
+    local = DistributedDataParallel(local, find_unused_parameters=True)
+    runs = [
+        (remote, remote.tower, [torch.optim.SGD(remote.parameters(), 0.5), Optimizer(remote)]),
+        (local, local, [torch.optim.SGD(local.parameters(), 0.5)]),
+    ]
+    runs = [(*run, torch.amp.GradScaler("cpu")) for run in runs]
+    # With disjoint ids, the norm of the concatenated pushes is that of their sum.
+    for step, ids in enumerate(torch.randint(ID_COUNT // RANK_COUNT, (5, 3, 4)) * RANK_COUNT + rank):
+        assert_close(*(train_step(*run, ids, rank, step) for run in runs))
+    distributed.barrier()
+    client.sync()
+    with torch.no_grad():
+        assert_close(remote(ALL_IDS), local(ALL_IDS))
+        return copy.deepcopy(remote.tower)(torch.eye(DIM)).tolist()
+
+
+def test_wrapped_tower_matches_torch_and_keeps_its_replicas_identical(run_ranks, name):
+    first_outputs, second_outputs = run_ranks(compare_wrapped_tower, name)
+    assert first_outputs == second_outputs
+
+
+def train_uneven_inputs(client, rank, name):
+    embedding = Embedding(None, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
+    tower, optimizer = DistributedDataParallel(nn.Linear(1, 1)), Optimizer(embedding)
+    nn.init.constant_(tower.module.weight, -RANK_COUNT)
+    with tower.join():
+        for _ in range(2 + 3 * rank):
+            optimizer.zero_grad()
+            tower(embedding([0])).sum().backward()
+            optimizer.step()
+    with pytest.raises(chainps.UnsupportedOperationError, match="wrap only the local layers"):
+        DistributedDataParallel(nn.Sequential(embedding, nn.Linear(1, 1))).join()
+    client.sync()
+    return embedding([0]).item()
+
+
+def test_wrapped_tower_joins_uneven_inputs(run_ranks, name):
+    assert run_ranks(train_uneven_inputs, name) == [7, 7]
+
+
+def initialize_differently(client, rank, name):
+    embedding = Embedding(ID_COUNT, DIM, client=client, name=name)
+    nn.init.constant_(embedding.weight, rank + 1)
+    return DistributedDataParallel(embedding)(ALL_IDS).unique().tolist()
+
+
+def test_wrapped_model_starts_from_the_values_of_rank_0(run_ranks, name):
+    assert run_ranks(initialize_differently, name) == [[1], [1]]

@@ -1,0 +1,153 @@
+"""Initial values are written once per cluster, and any module can open the resulting tables."""
+
+import copy
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+from torch import nn
+from torch.testing import assert_close
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Dense, Embedding, EmbeddingBag, Optimizer
+
+ALL_IDS = torch.arange(6)
+# The initializer of the tables that `from_pretrained` and `Dense` created in version 0.1.0.
+VERSION_0_1_INITIALIZER = chainps.Constant(float.fromhex("0x1.c4a1b6p-126"))
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+
+def build_model(client, name, initial_value, is_pretrained=False):
+    """Initializes in two writes, so that a worker could observe or repeat half of the initialization."""
+    options = {"client": client, "name": name, "optimizer": chainps.SGD(1)}
+    embedding = Embedding(6, 2, _weight=torch.ones(6, 2) if is_pretrained else None, **options)
+    model = nn.ModuleList([embedding, Dense(nn.Linear(1, 1, bias=False), **options)])
+    for parameter in model.parameters():
+        nn.init.constant_(parameter, initial_value / 2).data.mul_(2)
+    return model
+
+
+def read_values(model):
+    return torch.cat([model[0](ALL_IDS).flatten(), model[1](torch.ones(1))])
+
+
+def increment_values(model):
+    Optimizer(model).step(lambda: read_values(model).neg().sum().backward())
+
+
+@pytest.mark.parametrize("is_pretrained", [False, True])
+@pytest.mark.parametrize("bfloat16", [False, True])
+def test_restarted_worker_does_not_initialize_again(cluster, name, bfloat16, is_pretrained):
+    for step in range(3):
+        with cluster.connect(name, bfloat16=bfloat16) as client:
+            model = build_model(client, name, 10 + 20 * step, is_pretrained)
+            assert (client.last_step, read_values(model).unique().tolist()) == (step, [10 + step])
+            increment_values(model)
+
+
+def test_racing_initializations_lose_no_update(cluster, client, name):
+    def run_worker(index):
+        with cluster.connect() as worker_client:
+            increment_values(build_model(worker_client, name, 100 * (2 * index + 1)))
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(run_worker, range(8)))
+    assert (read_values(build_model(client, name, 0)) % 100).unique().tolist() == [8]
+
+
+def test_closing_the_client_publishes_initial_values(cluster, client, name):
+    with cluster.connect() as first_client:
+        build_model(first_client, name, 7)
+    dense = Dense(nn.Linear(1, 1, bias=False), client=client, name=name, create=False)
+    assert read_values([Embedding.from_table(client.get_table(name)), dense]).eq(7).all()
+
+
+def test_initialization_after_a_forward_pass_cannot_erase_training(client, name):
+    increment_values(build_model(client, name, 7))
+    model = build_model(client, name, 7)
+    read_values(model)
+    for parameter in model.parameters():
+        with pytest.raises(chainps.ConflictError, match="before the first forward pass"):
+            nn.init.zeros_(parameter)
+            read_values(model)
+    assert read_values(model).eq(8).all()
+
+
+def test_larger_pretrained_matrix_adds_rows(client, name):
+    Embedding.from_pretrained(torch.ones(3, 1), client=client, name=name)
+    embedding = Embedding.from_pretrained(torch.full((6, 1), 2, dtype=torch.bfloat16), client=client, name=name)
+    assert_close(embedding(ALL_IDS).flatten(), torch.tensor([1, 1, 1, 2, 2, 2], dtype=torch.bfloat16))
+
+
+def test_evaluator_opens_a_table_by_name(client, name):
+    weight = torch.randn(6, 2)
+    Embedding.from_pretrained(weight, padding_idx=0, client=client, name=name, optimizer=chainps.Adam(0.3))
+    assert_close(Embedding(6, 2, padding_idx=0, client=client, name=name)(ALL_IDS), weight)
+    assert_close(EmbeddingBag.from_table(client.get_table(name), mode="sum")(ALL_IDS[None])[0], weight.sum(0))
+    for options in ({"embedding_dim": 3}, {"optimizer": chainps.SGD()}, {"initializer": chainps.Constant(1)}):
+        with pytest.raises(chainps.ConflictError):
+            Embedding(6, **{"embedding_dim": 2} | options, client=client, name=name)
+
+
+def test_misspelt_name_creates_no_table(client, name):
+    with pytest.raises(chainps.NotFoundError, match=name):
+        Embedding(6, 2, client=client, name=name, create=False)
+    with pytest.raises(chainps.NotFoundError, match=name):
+        Dense(nn.Linear(1, 1), client=client, name=name, create=False)
+    assert not [table for table in client.list_tables() if table.name.startswith(name)]
+
+
+def test_tables_of_version_0_1_open_with_their_values(client, name):
+    rule = chainps.Adagrad(0.5)
+    client.create_table(name, 2, rule, VERSION_0_1_INITIALIZER).assign(ALL_IDS, torch.full((6, 2), 3))
+    client.create_tensor(f"{name}.weight", (1, 1), rule, VERSION_0_1_INITIALIZER).assign(None, [[3]])
+    options = {"client": client, "name": name, "optimizer": rule}
+    model = [Embedding.from_pretrained(torch.ones(6, 2), **options), Dense(nn.Linear(1, 1, bias=False), **options)]
+    for module in model:
+        nn.init.normal_(*module.parameters())
+    assert read_values(model).eq(3).all()
+
+
+def test_dense_trains_a_matrix_that_was_imported_as_a_sparse_table(client, name):
+    client.create_table(f"{name}.weight", 3, chainps.SGD(1)).assign([0, 1], torch.zeros(2, 3))
+    with pytest.raises(chainps.ConflictError, match=r"\(4, 3\).*\(2, 3\)"):
+        Dense(nn.Linear(3, 4, bias=False), client=client, name=name)
+    dense = Dense(nn.Linear(3, 2, bias=False), client=client, name=name)
+    Optimizer(dense).step(lambda: dense(torch.ones(3)).sum().backward())
+    assert dense(torch.ones(3)).tolist() == [-3, -3]
+
+
+def build_normalized_layers():
+    layers = nn.Sequential(nn.BatchNorm1d(2, momentum=None), nn.Linear(2, 1))
+    layers.register_buffer("mask", torch.tensor([0.1, -torch.inf], dtype=torch.float64))
+    layers.register_buffer("hash_seeds", torch.randint(-(2**62), 2**62, (3,)))
+    layers.register_buffer("flags", torch.rand(16) < 0.5)
+    return layers
+
+
+@pytest.mark.parametrize("create", [False, True])
+def test_dense_shares_its_buffers(cluster, client, name, create):
+    local, inputs = build_normalized_layers(), torch.randn(3, 8, 2) * 5 + 20
+    remote = Dense(copy.deepcopy(local), client=client, name=name)
+    with cluster.connect() as evaluator_client:
+        evaluator = Dense(build_normalized_layers(), client=evaluator_client, name=name, create=create).eval()
+        for model, optimizer in [(remote, Optimizer(remote)), (local, torch.optim.SGD(local.parameters(), 0.01))]:
+            for batch in inputs:
+                optimizer.zero_grad()
+                model(batch).square().mean().backward()
+                optimizer.step()
+        client.flush()
+        assert_close(evaluator(inputs[0]), local.eval()(inputs[0]))
+        assert_close(list(evaluator.buffers()), list(local.buffers()), atol=0, rtol=0)
+
+
+def test_write_invalidates_a_prefetch(client, name):
+    model = build_model(client, name, 7)
+    increment_values(model)
+    chainps.torch.prefetch({model[0]: ALL_IDS, model[1]: None})
+    for parameter in model.parameters():
+        nn.init.ones_(parameter)
+    assert read_values(model).eq(1).all()
