@@ -37,12 +37,12 @@ std::vector<Buffer> Admission::take_held_requests() {
 }
 
 void Admission::refuse_held_requests() {
-  for (const Buffer& request : take_held_requests()) server_.clients.refuse_request(request, {ReplyCode::kRetry});
+  for (const Buffer& request : take_held_requests()) replies_.refuse_request(request, {ReplyCode::kRetry});
 }
 
 void Admission::refuse_retained_entries() {
   for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index) {
-    server_.clients.refuse_request(log_.get_entry(index), {ReplyCode::kRetry});
+    replies_.refuse_request(log_.get_entry(index), {ReplyCode::kRetry});
   }
 }
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "chain/server_context.h"
+#include "chain/reply_path.h"
 
 namespace chainps {
 
@@ -11,8 +11,8 @@ namespace chainps {
 /// or by MemoryAdmission, so that applying an entry cannot.
 class Admission {
  public:
-  Admission(const ServerContext& server, const RangeLog& log)
-      : server_(server), log_(log), progress_time_(server.transport.get_time()) {}
+  Admission(const ServerContext& server, const RangeLog& log, const ReplyPath& replies)
+      : server_(server), log_(log), replies_(replies), progress_time_(server.transport.get_time()) {}
 
   /// Returns the refusal of `request`, or nullopt to admit it.
   [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request) const;
@@ -31,6 +31,7 @@ class Admission {
 
   const ServerContext& server_;
   const RangeLog& log_;
+  const ReplyPath& replies_;
   std::vector<Buffer> held_requests_;
   size_t held_bytes_ = 0;
   LogIndex progress_index_ = 0;

@@ -42,8 +42,14 @@ std::optional<ClientId> ClientRegistry::find_client(ConnectionId connection) con
 bool ClientRegistry::record_activity(ConnectionId connection) {
   const auto found = connections_.find(connection);
   if (found == connections_.end()) return false;
-  clients_.at(found->second).last_frame_time = transport_.get_time();
+  record_activity(found->second);
   return true;
+}
+
+void ClientRegistry::record_activity(ClientId client) {
+  if (const auto found = clients_.find(client); found != clients_.end()) {
+    found->second.last_frame_time = transport_.get_time();
+  }
 }
 
 bool ClientRegistry::is_active(ClientId client) const {
@@ -89,11 +95,11 @@ bool ClientRegistry::try_send_reply(const Buffer& reply) {
   return true;
 }
 
-void ClientRegistry::refuse_request(const Buffer& request, const Outcome& outcome) {
+Buffer ClientRegistry::build_refusal(const Buffer& request, const Outcome& outcome) {
   ++refusal_count_;
-  const Buffer reply = encode_reply(request, outcome);
+  Buffer reply = encode_reply(request, outcome);
   get_header<ReplyHeader>(reply).index = 0;
-  try_send_reply(reply);
+  return reply;
 }
 
 void ClientRegistry::close_connections() {

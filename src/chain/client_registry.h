@@ -28,6 +28,8 @@ class ClientRegistry {
   [[nodiscard]] std::optional<ClientId> find_client(ConnectionId connection) const;
   /// Notes that the connection's client is alive. Returns false if `connection` is not a client's.
   bool record_activity(ConnectionId connection);
+  /// The same for a client whose request has come through a gateway.
+  void record_activity(ClientId client);
   /// Whether `client` is connected and has sent a frame within kOwnerSilenceTimeout.
   [[nodiscard]] bool is_active(ClientId client) const;
   [[nodiscard]] bool is_connected(ClientId client) const { return clients_.contains(client); }
@@ -38,7 +40,11 @@ class ClientRegistry {
   /// Returns false if the reply's client is not connected. A client that does not read gets RETRY instead of rows,
   /// and finally loses its connection.
   bool try_send_reply(const Buffer& reply);
-  void refuse_request(const Buffer& request, const Outcome& outcome);
+  /// Counts a request that gets no log entry, and returns its reply.
+  Buffer build_refusal(const Buffer& request, const Outcome& outcome);
+  void refuse_request(const Buffer& request, const Outcome& outcome) {
+    try_send_reply(build_refusal(request, outcome));
+  }
   void close_connections();
 
   [[nodiscard]] ServedClientCounters get_counters() const { return {clients_.size(), reply_count_, refusal_count_}; }

@@ -7,25 +7,33 @@
 #include "wire/sections.h"
 
 namespace chainps {
+namespace {
+
+/// Returns null if this server is the last member in `direction`.
+std::shared_ptr<Link> acquire_neighbour_link(const ServerContext& server, const RangeConfig& config,
+                                             LinkDirection direction) {
+  const bool is_upstream = direction == LinkDirection::kUpstream;
+  if (server.id == (is_upstream ? config.members.front() : config.members.back())) return nullptr;
+  return server.acquire_link(config, std::ranges::find(config.members, server.id)[is_upstream ? -1 : 1], direction);
+}
+
+}  // namespace
 
 Member::Member(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog> log)
     : server_(server),
       messages_{config.id, config.epoch},
       map_version_(server.map.version),
       log_(std::move(log)),
-      admission_(server, *log_),
-      memory_admission_(server, config, *log_, [this](Buffer request) { merge_or_append_request(std::move(request)); }),
+      predecessor_(acquire_neighbour_link(server, config, LinkDirection::kUpstream)),
+      successor_(acquire_neighbour_link(server, config, LinkDirection::kDownstream)),
+      replies_(server, config, predecessor_.get(), successor_.get()),
+      admission_(server, *log_, replies_),
+      memory_admission_(server, config, *log_, replies_,
+                        [this](Buffer request) { merge_or_append_request(std::move(request)); }),
       acknowledge_timer_(server.transport, [this] { apply_and_acknowledge(); }),
       merger_(server.transport, server.limits.merge_delay, [this](Buffer entry) { append_request(std::move(entry)); }) {
   if (ReplicaStore* store = log_->get_store()) store->set_observer([this] { propagate_entries(); });
-  const auto position = std::ranges::find(config.members, server.id);
-  if (position != config.members.begin()) {
-    predecessor_ = server.acquire_link(config, position[-1], LinkDirection::kUpstream);
-  }
-  if (position + 1 != config.members.end()) {
-    successor_ = server.acquire_link(config, position[1], LinkDirection::kDownstream);
-    return;
-  }
+  if (!is_tail()) return;
   for (const ServerId joiner : config.joiners) streams_.emplace_back(server, config, *log_, joiner);
   finish_collection();
 }
@@ -37,7 +45,7 @@ ReplicaPhase Member::get_phase() const {
 
 void Member::handle_request(Buffer request) {
   if (const auto refusal = admission_.check_request(request)) {
-    server_.clients.refuse_request(request, *refusal);
+    replies_.refuse_request(request, *refusal);
   } else if (is_synced_) {
     memory_admission_.submit_request(std::move(request));
   } else {
@@ -61,6 +69,19 @@ void Member::relay_commit(const CommitNotice& notice) {
   if (predecessor_->get_queued_bytes() > server_.limits.client_queue_bytes) return;
   record_probe("relayed_commit");
   predecessor_->send_frame(encode_message(notice));
+}
+
+void Member::relay_request(Buffer request) {
+  if (is_head()) {
+    server_.clients.record_activity(get_header<RequestHeader>(request).client);
+    handle_request(std::move(request));
+  } else if (predecessor_->is_open() && predecessor_->get_queued_bytes() <= server_.limits.client_queue_bytes) {
+    record_probe("relayed_request");
+    predecessor_->send_frame(std::move(request));
+  } else {
+    record_probe("relay_refused");
+    replies_.refuse_request(request, {ReplyCode::kRetry});
+  }
 }
 
 void Member::handle_link_open(Link& link) {
@@ -95,12 +116,15 @@ void Member::handle_predecessor_frame(Buffer frame) {
   if (get_frame_type(frame) == FrameType::kRequest) {
     if (log_->try_append(std::move(frame))) propagate_entries();
   } else if (get_frame_type(frame) == FrameType::kSync) {
-    CHAINPS_CHECK(log_->get_last_index() == get_header<ChainHeader>(frame).index);
+    // The predecessor has collected this log and sent all that it lacks, so the two logs end at the same entry.
+    CHAINPS_CHECK(is_collected_ && log_->get_last_index() == get_header<ChainHeader>(frame).index);
     if (!is_synced_) finish_sync();
     send_acknowledgement();
   } else if (get_frame_type(frame) == FrameType::kDurable) {
     upstream_durable_index_ = get_header<ChainHeader>(frame).index;
     propagate_entries();
+  } else if (get_frame_type(frame) == FrameType::kRelayedReply) {
+    replies_.handle_relayed_reply(frame);
   }
 }
 
@@ -108,9 +132,14 @@ void Member::handle_successor_frame(Buffer frame) {
   const auto& header = get_header<ChainHeader>(frame);
   switch (get_frame_type(frame)) {
     case FrameType::kRequest:
-      if (log_->try_append(std::move(frame))) record_probe("entry_from_successor");
+      if (!get_header<RequestHeader>(frame).is_log_entry()) return relay_request(std::move(frame));
+      if (!log_->try_append(std::move(frame))) break;
+      record_probe("entry_from_successor");
+      // Entries flow only downstream after SYNC, so a successor can be ahead only with those of earlier epochs.
+      CHAINPS_CHECK(!is_synced_);
       break;
     case FrameType::kLogOffer:
+      // The offered entries precede this message, and no member applies an entry before all members hold it.
       CHAINPS_CHECK(header.index <= log_->get_last_index() && header.index >= log_->get_applied_index());
       memory_admission_.handle_report_message(frame);
       successor_index_ = header.index;
@@ -120,11 +149,13 @@ void Member::handle_successor_frame(Buffer frame) {
       break;
     case FrameType::kAcknowledge:
       memory_admission_.handle_report_message(frame);
-      acknowledged_index_ = std::min(header.index, log_->get_last_index());
+      // SYNC and every entry pass this member before the successor can acknowledge them.
+      CHAINPS_CHECK(is_synced_ && header.index <= log_->get_last_index());
+      acknowledged_index_ = header.index;
       acknowledge_timer_.fire_within(0s);
       break;
     case FrameType::kRelayedReply:
-      send_reply(get_chain_body(frame), true);
+      replies_.handle_relayed_reply(frame);
       break;
     default:
       break;
@@ -164,9 +195,11 @@ void Member::merge_or_append_request(Buffer request) {
 }
 
 void Member::append_request(Buffer request) {
+  // An index names one entry: only the head assigns indexes, and only once it holds the longest log of the chain.
+  CHAINPS_CHECK(is_head() && is_synced_);
   auto& header = get_header<RequestHeader>(request);
-  if (is_bug_seeded("head_acknowledges_duplicate") && header.sequence != 0 && header.flags == kReplyThroughHead) {
-    server_.clients.refuse_request(request, {ReplyCode::kOk});
+  if (is_bug_seeded("head_acknowledges_duplicate") && header.sequence != 0 && header.get_gateway()) {
+    replies_.refuse_request(request, {ReplyCode::kOk});
   }
   header.epoch = messages_.epoch;
   header.index = log_->get_last_index() + 1;
@@ -198,6 +231,8 @@ void Member::announce_durable_index() {
 }
 
 void Member::commit_entries() {
+  // An entry is applied only once every participant of the epoch holds it, which only a synced tail can know.
+  CHAINPS_CHECK(is_tail() && is_synced_);
   LogIndex index = get_durable_index();
   for (const CopyStream& stream : streams_) index = std::min(index, stream.get_echoed_index());
   if (index > log_->get_applied_index()) {
@@ -225,38 +260,37 @@ void Member::apply_entries(LogIndex index) {
       log_->get_state().tables.apply_fragment(entry);
     }
     if (is_bug_seeded("drop_reply") && request.operation == Operation::kPull && request.commit.sequence == 7) return;
-    if (!is_tail() && request.operation != Operation::kDigest) return;
-    if ((request.flags & kNoReply) != 0) return;
-    if (request.get_merged_count() > 0) {
-      for (const Buffer& fragment : list_merged_fragments(entry)) send_reply(encode_reply(fragment, outcome), false);
-      return;
+    if (is_responder(request)) {
+      answer_entry(entry, outcome);
+    } else if (is_tail()) {
+      acknowledge_timer_.fire_within(0s);  // The gateway's reply waits for it.
     }
-    const bool is_relayed = (request.flags & kReplyThroughHead) != 0;
-    const bool reads_rows = request.operation == Operation::kPull ||
-                            (request.operation == Operation::kStage && count_read_bytes(entry) > 0);
-    const bool is_refused = reads_rows && is_reply_path_congested(request.client, is_relayed);
-    send_reply(is_refused ? encode_reply(entry, {ReplyCode::kRetry})
-                          : log_->get_state().answer_entry(entry, outcome, server_.id),
-               is_relayed);
   });
 }
 
-bool Member::is_reply_path_congested(ClientId client, bool is_relayed) const {
-  if (!is_head() && (is_relayed || !server_.clients.is_connected(client))) {
-    return predecessor_->get_queued_bytes() > server_.limits.client_queue_bytes;
-  }
-  return server_.clients.is_congested(client);
+bool Member::is_responder(const RequestHeader& request) const {
+  if (request.operation == Operation::kDigest) return true;
+  const std::optional<GatewayAddress> gateway = request.get_gateway();
+  return gateway ? gateway->member_index == replies_.get_member_index() : is_tail();
 }
 
-void Member::send_reply(const Buffer& reply, bool is_relayed) {
-  const bool is_sent = (is_head() || !is_relayed) && server_.clients.try_send_reply(reply);
-  if (is_sent || is_head()) return;
-  // Small replies need no limit: acknowledgements queue behind them, so the head stops admitting requests.
-  const auto& header = get_header<ReplyHeader>(reply);
-  const bool is_refused = is_read_reply(reply) && is_reply_path_congested(header.client, true);
-  const Buffer frame = is_refused ? make_retry_reply(reply) : reply;
-  record_probe("relayed_reply");
-  predecessor_->send_frame(messages_.build_message(FrameType::kRelayedReply, 0, frame.get_bytes()));
+void Member::answer_entry(const Buffer& entry, const Outcome& outcome) {
+  const auto& request = get_header<RequestHeader>(entry);
+  // A reply reflects the state at its entry's index, so it does not depend on which member sends it.
+  CHAINPS_CHECK(request.index == log_->get_applied_index());
+  if ((request.flags & kNoReply) != 0) return;
+  if (request.get_gateway() && request.operation != Operation::kDigest) record_probe("relayed_reply");
+  if (request.get_merged_count() > 0) {
+    for (const Buffer& fragment : list_merged_fragments(entry)) {
+      replies_.send_reply(get_header<RequestHeader>(fragment), encode_reply(fragment, outcome));
+    }
+    return;
+  }
+  const bool reads_rows =
+      request.operation == Operation::kPull || (request.operation == Operation::kStage && count_read_bytes(entry) > 0);
+  const bool is_refused = reads_rows && replies_.is_congested(request);
+  replies_.send_reply(request, is_refused ? encode_reply(entry, {ReplyCode::kRetry})
+                                          : log_->get_state().answer_entry(entry, outcome, server_.id));
 }
 
 void Member::send_acknowledgement() {

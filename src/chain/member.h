@@ -34,6 +34,7 @@ class Member final : public Role {
 
   void handle_tick() override;
   void relay_commit(const CommitNotice& notice) override;
+  void relay_request(Buffer request) override;
   void handle_link_open(Link& link) override;
   void handle_link_close(Link& link) override;
   void handle_link_frame(Link& link, Buffer frame) override;
@@ -43,8 +44,6 @@ class Member final : public Role {
 
  private:
   [[nodiscard]] bool is_tail() const { return !successor_; }
-  /// Whether send_reply() would discard the rows of a reply, which then need not be read.
-  [[nodiscard]] bool is_reply_path_congested(ClientId client, bool is_relayed) const;
 
   void handle_predecessor_frame(Buffer frame);
   void handle_successor_frame(Buffer frame);
@@ -65,17 +64,20 @@ class Member final : public Role {
   /// Takes one step of applying what the successor has acknowledged, and acknowledges the applied index upstream.
   void apply_and_acknowledge();
   void apply_entries(LogIndex index);
-  void send_reply(const Buffer& reply, bool is_relayed);
+  /// Whether this member answers `request` when it applies it.
+  [[nodiscard]] bool is_responder(const RequestHeader& request) const;
+  void answer_entry(const Buffer& entry, const Outcome& outcome);
   void send_acknowledgement();
 
   const ServerContext& server_;
   ChainMessageBuilder messages_;
   MapVersion map_version_;  // Of the first map with this epoch that the thread adopted.
   std::unique_ptr<RangeLog> log_;
-  Admission admission_;
-  MemoryAdmission memory_admission_;
   std::shared_ptr<Link> predecessor_;
   std::shared_ptr<Link> successor_;
+  ReplyPath replies_;
+  Admission admission_;
+  MemoryAdmission memory_admission_;
   std::vector<CopyStream> streams_;
   Timer acknowledge_timer_;
   PushMerger merger_;

@@ -22,10 +22,11 @@ std::span<MemoryUsage> view_usage_report(const Buffer& message) {
 }  // namespace
 
 MemoryAdmission::MemoryAdmission(const ServerContext& server, const RangeConfig& config, const RangeLog& log,
-                                 RequestSink handle_admitted)
+                                 const ReplyPath& replies, RequestSink handle_admitted)
     : server_(server),
       messages_{config.id, config.epoch},
       log_(log),
+      replies_(replies),
       handle_admitted_(std::move(handle_admitted)),
       downstream_members_(std::ranges::find(config.members, server.id) + 1, config.members.end()),
       decision_timer_(server.transport, [this] { decide_deferred_fragments(); }) {
@@ -64,13 +65,13 @@ void MemoryAdmission::submit_fragment(Buffer fragment) {
   }
   // The growth depends on the tables' definitions, so the client must send those first.
   if (const Outcome outcome = state.tables.check_sections(fragment); outcome.code == ReplyCode::kUnknownTable) {
-    return server_.clients.refuse_request(fragment, outcome);
+    return replies_.refuse_request(fragment, outcome);
   }
   const size_t growth_bytes = state.reservations.compute_growth_bytes(fragment);
   if (can_admit(growth_bytes)) return admit_fragment(std::move(fragment), growth_bytes);
   record_probe("fragment_waits_for_memory");
   if (deferred_bytes_ > server_.limits.retained_bytes) {
-    return server_.clients.refuse_request(fragment, {ReplyCode::kRetry});
+    return replies_.refuse_request(fragment, {ReplyCode::kRetry});
   }
   deferred_bytes_ += fragment.size();
   deferred_fragments_.push_back({std::move(fragment), growth_bytes, server_.transport.get_time() + kMaxMemoryDeferral});
@@ -92,7 +93,7 @@ void MemoryAdmission::decide_deferred_fragments() {
     } else if (const MemberUsage fullest = find_fullest_member(); growth_bytes > fullest.usage.get_free_bytes()) {
       refuse_for_memory(fragment, fullest);
     } else {
-      server_.clients.refuse_request(fragment, {ReplyCode::kRetry});
+      replies_.refuse_request(fragment, {ReplyCode::kRetry});
     }
     deferred_fragments_.pop_front();
   }
@@ -102,7 +103,7 @@ void MemoryAdmission::decide_deferred_fragments() {
 void MemoryAdmission::refuse_deferred_requests() {
   deferred_bytes_ = 0;
   for (const DeferredFragment& deferred : std::exchange(deferred_fragments_, {})) {
-    server_.clients.refuse_request(deferred.fragment, {ReplyCode::kRetry});
+    replies_.refuse_request(deferred.fragment, {ReplyCode::kRetry});
   }
 }
 
@@ -115,7 +116,7 @@ void MemoryAdmission::admit_fragment(Buffer fragment, size_t growth_bytes) {
 }
 
 void MemoryAdmission::refuse_for_memory(const Buffer& request, const MemberUsage& member) const {
-  server_.clients.refuse_request(
+  replies_.refuse_request(
       request,
       {ReplyCode::kMemoryLimit,
        fmt::format("the new rows would exceed the memory limit of server '{}', whose rows and pending pushes "

@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "chain/server_context.h"
+#include "chain/reply_path.h"
 
 namespace chainps {
 
@@ -20,7 +20,7 @@ class MemoryAdmission {
  public:
   using RequestSink = std::function<void(Buffer)>;
 
-  MemoryAdmission(const ServerContext& server, const RangeConfig& config, const RangeLog& log,
+  MemoryAdmission(const ServerContext& server, const RangeConfig& config, const RangeLog& log, const ReplyPath& replies,
                   RequestSink handle_admitted);
   ~MemoryAdmission() { release_window(UINT64_MAX); }
   MemoryAdmission(const MemoryAdmission&) = delete;
@@ -69,6 +69,7 @@ class MemoryAdmission {
   const ServerContext& server_;
   ChainMessageBuilder messages_;
   const RangeLog& log_;
+  const ReplyPath& replies_;
   RequestSink handle_admitted_;
   std::vector<ServerId> downstream_members_;
   std::deque<AdmittedGrowth> unacknowledged_growth_;

@@ -5,6 +5,16 @@
 #include "base/test_hooks.h"
 
 namespace chainps {
+namespace {
+
+bool is_gateway_of(const RequestHeader& request, const RangeConfig& range, ServerId server) {
+  const std::optional<GatewayAddress> gateway = request.get_gateway();
+  // A request of a newer epoch could be relayed to a deposed head, and no further map would make its client resend it.
+  return gateway && request.arc == range.arc && request.epoch <= range.epoch &&
+         gateway->member_index < range.members.size() && range.members[gateway->member_index] == server;
+}
+
+}  // namespace
 
 Replica* ReplicaSet::find_replica(RangeId range) const {
   const auto found = replicas_.find(range);
@@ -49,9 +59,14 @@ void ReplicaSet::separate_rows() {
 }
 
 void ReplicaSet::route_request(Buffer request) {
-  const auto& header = get_header<RequestHeader>(request);
+  auto& header = get_header<RequestHeader>(request);
   const Replica* replica = find_replica(header.range);
-  if (replica != nullptr && replica->get_head() != nullptr && replica->get_config().arc == header.arc) {
+  if (replica != nullptr && is_gateway_of(header, replica->get_config(), server_.id)) {
+    header.epoch = replica->get_config().epoch;
+    header.index = 0;
+    replica->get_role()->relay_request(std::move(request));
+  } else if (replica != nullptr && replica->get_head() != nullptr && replica->get_config().arc == header.arc) {
+    header.set_gateway(std::nullopt);
     replica->get_head()->handle_request(std::move(request));
   } else if (is_bug_seeded("pull_straight_to_tail") && header.operation == Operation::kPull && replica != nullptr &&
              replica->get_config().has_member(server_.id)) {

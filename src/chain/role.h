@@ -16,6 +16,8 @@ class Role : public LinkObserver {
   virtual void handle_tick() {}
   /// Passes `notice` one step toward the head, or drops it.
   virtual void relay_commit(const CommitNotice& /*notice*/) {}
+  /// Members only. Passes a request that has a gateway one step toward the head, or refuses it.
+  virtual void relay_request(Buffer /*request*/) {}  // NOLINT(performance-unnecessary-value-param): Member keeps it.
 
   [[nodiscard]] virtual ReplicaPhase get_phase() const = 0;
   /// The replica that the role serves or builds, if it has one yet.

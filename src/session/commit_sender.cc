@@ -81,7 +81,7 @@ void CommitSender::send_notice(std::vector<uint32_t>& range_indexes) {
   RouteTable& routes = get_router().get_routes();
   CommitNotice notice{get_router().get_worker(), get_router().get_commit()};
   auto next = range_indexes.end() - 1;
-  const ConnectionId connection = routes.connect_route(routes.get_route(*next));
+  const ConnectionId connection = routes.select_entry_point(routes.get_route(*next)).connection;
   while (notice.ranges.size() < kMaxRangesPerNotice) {
     notice.ranges.push_back(routes.get_map().ranges[*next].id);
     RouteTable::Peer* const head = routes.get_route(*next).members.front();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "session/request_group.h"
+#include "session/route_table.h"
 
 namespace chainps {
 
@@ -16,15 +17,17 @@ struct PendingRequest {
   Arc arc;
   Operation operation{};
   bool was_sent = false;
+  bool has_probed = false;  // The members were probed since the last transmission.
   uint32_t range_index = 0;
   Epoch epoch = 0;
   uint32_t refusal_count = 0;  // Both counts restart with each epoch.
   uint32_t timeout_count = 0;
-  size_t value_bytes = 0;        // That the reply to a kPull must have.
-  LogIndex minimum_index = 0;    // The highest index seen from the range when the request was issued.
-  uint64_t commit_sequence = 0;  // Every transmission carried at least this commit.
-  TimePoint send_time;           // Of the transmission that awaits a reply; TimePoint::max() during a backoff.
-  TimePoint deadline;            // Of the next transmission.
+  size_t value_bytes = 0;              // That the reply to a kPull must have.
+  LogIndex minimum_index = 0;          // The highest index seen from the range when the request was issued.
+  uint64_t commit_sequence = 0;        // Every transmission carried at least this commit.
+  TimePoint send_time;                 // Of the transmission that awaits a reply; TimePoint::max() during a backoff.
+  RouteTable::EntryPoint entry_point;  // Of that transmission.
+  TimePoint deadline;                  // Of the next transmission.
 
   [[nodiscard]] bool is_in_flight() const { return send_time != TimePoint::max(); }
 };

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kFirstHandshakeTimeout = 500ms;
+constexpr Duration kProbeTimeout = 250ms;
 /// The connections that all clients need after a reconfiguration are opened over this time. A larger cluster has more
 /// clients, but a server accepts only about 2,000 TLS connections a second.
 constexpr Duration kMinConnectPeriod = 1500ms;
@@ -62,12 +63,39 @@ void RouteTable::adopt_map(const ClusterMap& map) {
   map_ = map;
 }
 
-ConnectionId RouteTable::connect_route(Route& route) {
+RouteTable::EntryPoint RouteTable::select_entry_point(Route& route, bool needs_gateway) {
+  connect_participants(route);
+  const auto make_gateway = [&](uint32_t member_index) {
+    return GatewayAddress{member_index, route.members[member_index]->endpoint.thread_index};
+  };
+  if (is_silent(*route.members.front())) {
+    for (uint32_t index = 1; index < route.members.size() && index <= GatewayAddress::kMaxMemberIndex; ++index) {
+      const Peer& member = *route.members[index];
+      if (!is_silent(member) && !member.connections.empty()) return {member.connections.front(), make_gateway(index)};
+    }
+  }
+  if (needs_gateway || is_silent(*route.members.back())) return {connect_head(route), make_gateway(0)};
+  return {connect_head(route)};
+}
+
+void RouteTable::probe_members(const Route& route) {
+  for (Peer* member : route.members) {
+    if (member->silence_deadline != TimePoint::max()) continue;
+    member->silence_deadline = transport_.get_time() + kProbeTimeout;
+    if (!member->connections.empty())
+      transport_.send_frame(member->connections.front(), encode_message(ClientHeartbeat{}));
+  }
+}
+
+void RouteTable::connect_participants(const Route& route) {
   const auto connect_peer = [this](Peer* peer) {
     if (peer->connections.empty() && peer->reconnect_time <= transport_.get_time()) open_connection(*peer);
   };
-  std::ranges::for_each(std::span(route.members).subspan(1), connect_peer);
+  std::ranges::for_each(route.members, connect_peer);
   std::ranges::for_each(route.joiners, connect_peer);
+}
+
+ConnectionId RouteTable::connect_head(Route& route) {
   if (route.sharing_end_time && *route.sharing_end_time <= transport_.get_time()) {
     route.sharing_end_time.reset();
     route.head_connection = {};
@@ -95,6 +123,11 @@ bool RouteTable::remove_connection(ConnectionId connection) {
   const auto [peer, start_time, was_open] = connections_.extract(connection).mapped();
   std::erase(peer->connections, connection);
   if (!was_open) peer->reconnect_time = transport_.get_time() + kReconnectDelay;
+  if (!peer->connections.empty()) {
+    peer->silence_deadline = TimePoint::max();  // A probe may have been lost with this connection.
+  } else if (!was_open) {
+    peer->silence_deadline = transport_.get_time();
+  }
   for (Route& route : routes_) {
     if (route.head_connection == connection) release_head_connection(route);
   }

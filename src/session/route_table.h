@@ -30,9 +30,9 @@ class RouteTable {
   struct Peer {
     Endpoint endpoint;
     std::vector<ConnectionId> connections;
-    TimePoint reconnect_time;            // Until then, only a request to this peer opens a connection.
-    TimePoint relay_end_time;            // Until then, this peer is asked to reply through the head.
-    bool has_aborted_handshake = false;  // Since a connection last opened.
+    TimePoint reconnect_time;                       // Until then, only a request to this peer opens a connection.
+    TimePoint silence_deadline = TimePoint::max();  // From then until its next frame, requests avoid this peer.
+    bool has_aborted_handshake = false;             // Since a connection last opened.
   };
 
   struct Route {
@@ -42,6 +42,12 @@ class RouteTable {
     /// Without coalescing, each range has its own connection. One that has lost it uses another range's until then.
     std::optional<TimePoint> sharing_end_time;
     RangeProgress progress;
+  };
+
+  /// Where a request enters its chain.
+  struct EntryPoint {
+    ConnectionId connection{};
+    std::optional<GatewayAddress> gateway;  // Without one, the head receives the request and the tail answers it.
   };
 
   /// `handler` receives the events of the connections, and must report each close to remove_connection().
@@ -65,9 +71,11 @@ class RouteTable {
 
   /// Closes the connections to peers that are no longer participants.
   void adopt_map(const ClusterMap& map);
-  /// Connects to every participant: the tail replies, and a new epoch should not wait for new connections.
-  /// Returns the connection to the head. `route` must have members.
-  ConnectionId connect_route(Route& route);
+  /// Prefers the head and the tail, unless `needs_gateway`. If either is silent, chooses another member as a gateway.
+  /// `route` must have members.
+  EntryPoint select_entry_point(Route& route, bool needs_gateway = false);
+  /// Asks each member for a frame, and treats it as silent unless one arrives soon.
+  void probe_members(const Route& route);
   void mark_open(ConnectionId connection);
   /// Closes `connection` if its handshake is overdue: a firewall that resets the peer's answer leaves this end waiting.
   /// The peer may only be busy, so the next connection gets the transport's whole timeout.
@@ -90,6 +98,10 @@ class RouteTable {
   };
 
   [[nodiscard]] bool is_open(ConnectionId connection) const { return connections_.at(connection).is_open; }
+  [[nodiscard]] bool is_silent(const Peer& peer) const { return peer.silence_deadline <= transport_.get_time(); }
+  /// Any member may have to reply, and a new epoch should not wait for new connections.
+  void connect_participants(const Route& route);
+  ConnectionId connect_head(Route& route);
   ConnectionId open_connection(Peer& peer);
   TimePoint draw_connect_time();
   void release_head_connection(Route& route);

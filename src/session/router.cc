@@ -13,11 +13,9 @@ constexpr Backoff kRefusalBackoff{2ms, 200ms};
 /// A silent server is usually evicted by then. An earlier duplicate would only add to the backlog of its failover.
 constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMaxTimeout = 5s;
-/// A timeout causes no duplicate while the connection to the head has more than this queued.
+/// A timeout causes no duplicate while its connection has more than this queued.
 constexpr size_t kMaxQueuedBytes = 256 * kKiB;
-/// After a timeout, replies return through the head for this long, or until the tail is heard.
-constexpr Duration kRelayDuration = 10s;
-/// A request that is unanswered for this long makes the client poll for a newer map.
+/// A request that is unanswered for this long makes the client poll for a newer map, and probe the members.
 constexpr Duration kStallThreshold = 100ms;
 /// One timer serves all requests. It scans them at least this often, and at most once per kMinScanInterval.
 constexpr Duration kMaxScanInterval = 50ms;
@@ -142,6 +140,7 @@ void Router::transmit_request(PendingRequest& request) {
   const bool is_retransmission = std::exchange(request.was_sent, true);
   if (is_retransmission) request.frame = Buffer::copy_from(request.frame.get_bytes());
   request.send_time = transport_.get_time();
+  request.has_probed = false;
   restart_timeout(request);
 
   auto& header = get_header<RequestHeader>(request.frame);
@@ -149,10 +148,11 @@ void Router::transmit_request(PendingRequest& request) {
   header.epoch = range.epoch;
   header.client = routes_.get_hello().client;
   header.request_id = request.id;
-  header.flags &= ~(kReplyThroughHead | kMergeable);
+  request.entry_point =
+      routes_.select_entry_point(route, request.timeout_count > 0 || request.operation == Operation::kDigest);
+  header.set_gateway(request.entry_point.gateway);
+  header.flags &= ~kMergeable;
   if (permits_merging_ && !is_retransmission && header.flags == kApplyOnArrival) header.flags |= kMergeable;
-  const bool is_tail_silent = request.timeout_count > 0 || route.members.back()->relay_end_time > request.send_time;
-  if (is_tail_silent || request.operation == Operation::kDigest) header.flags |= kReplyThroughHead;
   if (carries_commit(request.operation)) {
     header.worker = worker_;
     header.commit = commit_;
@@ -161,7 +161,7 @@ void Router::transmit_request(PendingRequest& request) {
     request.minimum_index = 0;
     return transport_.send_frame(route.members.back()->connections.front(), request.frame);
   }
-  transport_.send_frame(routes_.connect_route(route), request.frame);
+  transport_.send_frame(request.entry_point.connection, request.frame);
 }
 
 void Router::delay_request(PendingRequest& request, Duration delay) {
@@ -188,13 +188,11 @@ void Router::handle_deadline(PendingRequest& request) {
                                              to_underlying(range.id)));
   }
   if (request.is_in_flight()) {
-    const RouteTable::Route& route = routes_.get_route(request.range_index);
-    if (routes_.try_abort_handshake(route.head_connection))
-      return handle_close(route.head_connection, CloseReason::kBroken);
-    if (transport_.get_queued_bytes(route.head_connection) > kMaxQueuedBytes) return restart_timeout(request);
+    const ConnectionId connection = request.entry_point.connection;
+    if (routes_.try_abort_handshake(connection)) return handle_close(connection, CloseReason::kBroken);
+    if (transport_.get_queued_bytes(connection) > kMaxQueuedBytes) return restart_timeout(request);
     record_probe("request_timed_out");
     ++request.timeout_count;
-    route.members.back()->relay_end_time = transport_.get_time() + kRelayDuration;
   }
   transmit_request(request);
 }
@@ -202,7 +200,10 @@ void Router::handle_deadline(PendingRequest& request) {
 void Router::handle_timer() {
   const TimePoint now = transport_.get_time();
   requests_.for_each_request([&](PendingRequest& request) {
-    if (request.send_time <= now - kStallThreshold) map_fetcher_.schedule_poll();
+    if (request.send_time <= now - kStallThreshold) {
+      map_fetcher_.schedule_poll();
+      if (!std::exchange(request.has_probed, true)) routes_.probe_members(routes_.get_route(request.range_index));
+    }
     if (request.deadline <= now) return handle_deadline(request);
     timer_.fire_within(std::clamp(request.deadline - now, kMinScanInterval, kMaxScanInterval));
   });

@@ -38,7 +38,7 @@ bool dispatch_body(std::span<const std::byte> body, const Handler& handler) {
 }  // namespace
 
 void Router::handle_frame(ConnectionId connection, Buffer frame) {
-  routes_.get_peer(connection).relay_end_time = {};
+  routes_.get_peer(connection).silence_deadline = TimePoint::max();
   if (get_frame_type(frame) == FrameType::kReply) {
     if (handle_reply(connection, frame)) return;
   } else if (const auto notice = decode_message<MapNotice>(frame)) {
@@ -59,8 +59,10 @@ void Router::handle_close(ConnectionId connection, CloseReason /*reason*/) {
   requests_.for_each_request([&](PendingRequest& request) {
     if (!request.is_in_flight()) return;
     const RouteTable::Route& route = routes_.get_route(request.range_index);
-    const bool may_have_lost_frame = was_open && (route.members.front() == peer || route.members.back() == peer);
-    if (route.head_connection == ConnectionId{} || may_have_lost_frame) schedule_retry(request);
+    const auto& [entry_connection, gateway] = request.entry_point;
+    const bool may_answer = gateway ? route.members[gateway->member_index] == peer
+                                    : route.members.front() == peer || route.members.back() == peer;
+    if (entry_connection == connection || (was_open && may_answer)) schedule_retry(request);
   });
 }
 
@@ -103,8 +105,10 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
       return dispatch_body<MapVersion>(body, [&](MapVersion version) {
         map_fetcher_.handle_announcement(connection, version);
         // A server spreads its replies over all connections of a client.
-        const auto& members = routes_.get_route(request.range_index).members;
-        if (request.is_in_flight() && members.front() == &routes_.get_peer(connection)) schedule_retry(request);
+        if (request.is_in_flight() &&
+            &routes_.get_peer(request.entry_point.connection) == &routes_.get_peer(connection)) {
+          schedule_retry(request);
+        }
       });
     case ReplyCode::kStaleBallot:
       return dispatch_body<Ballot>(body, [&](const Ballot&) {

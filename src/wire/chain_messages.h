@@ -7,7 +7,8 @@
 #include "base/ids.h"
 #include "wire/frame.h"
 
-// Messages between servers. A chain link also carries MapUpdate, and log entries as kRequest frames.
+// Messages between servers. A chain link also carries MapUpdate, and kRequest frames: log entries, and the
+// requests that a gateway relays upstream.
 namespace chainps {
 
 /// The first frame on a link. The upstream server opens the connection.
@@ -31,7 +32,7 @@ struct LinkPing {
 ///     kSync              successor       last entry
 ///     kDurable           successor       last entry that the sender and all members before it have synced
 ///     kAcknowledge       predecessor     last applied entry     as in kLogOffer
-///     kRelayedReply      predecessor                            a kReply frame
+///     kRelayedReply      either side     GatewayAddress         a kReply frame
 ///     kStreamBegin       joiner          last applied entry     RangeSnapshot
 ///     kStreamFragment    joiner                                 a staged kRequest frame
 ///     kStreamChunk       joiner          chunk number           records of `table`

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <type_traits>
 #include <vector>
@@ -11,7 +12,8 @@
 #include "wire/frame.h"
 
 // Requests to a range, and their replies. Every request that the head admits becomes a log entry: the head fills in
-// `epoch` and `index`, the same bytes travel down the chain, and the tail replies when it applies them.
+// `epoch` and `index`, the same bytes travel down the chain, and the tail, or the request's gateway, replies when it
+// applies them.
 namespace chainps {
 
 /// A push may be staged only if its sequence is at most this far beyond the commit that the range knows.
@@ -43,8 +45,17 @@ enum class Operation : uint16_t {
   kListSessions = 12,  // No body. Reply: ListSessionsReply.
 };
 
-/// RequestHeader::flags: the client cannot hear the tail, so the reply returns along the chain.
-inline constexpr uint16_t kReplyThroughHead = 1;
+/// A member that receives a request from its client, relays it upstream to the head, and answers it in place of the
+/// tail. Every member applies an entry only after the tail has, and to the same state, so each has the same reply.
+struct GatewayAddress {
+  static constexpr uint32_t kMaxMemberIndex = 2;
+
+  uint32_t member_index = 0;  // 0 is the head.
+  uint32_t thread_index = 0;  // Has the client's connection.
+
+  bool operator==(const GatewayAddress&) const = default;
+};
+
 /// RequestHeader::flags, for atomicity = "range": the fragment is applied on arrival, and only its header is staged.
 inline constexpr uint16_t kApplyOnArrival = 2;
 /// RequestHeader::flags: the request comes from a CommitNotice, and nobody awaits it.
@@ -56,6 +67,9 @@ inline constexpr uint16_t kMergeable = 16;
 /// RequestHeader::flags: the sections are the sum of `fragment_index` fragments, whose headers precede them. The entry
 /// takes effect only if each of those is new and acceptable. Otherwise each is answered with kApplying.
 inline constexpr uint16_t kMergedPushes = 32;
+/// RequestHeader::flags: two bits hold the gateway's member_index plus 1, or 0 for none, and eight its thread_index.
+inline constexpr uint32_t kGatewayMemberShift = 6;
+inline constexpr uint32_t kGatewayThreadShift = 8;
 
 struct RequestHeader {
   static constexpr FrameType kType = FrameType::kRequest;
@@ -78,6 +92,18 @@ struct RequestHeader {
   uint32_t total_row_count = 0;  // Over all fragments of the push.
   uint32_t fragment_index = 0;   // Among the fragments that the push sends to this range.
 
+  /// False while the request is on its way to the head.
+  [[nodiscard]] bool is_log_entry() const { return index != 0; }
+  [[nodiscard]] std::optional<GatewayAddress> get_gateway() const {
+    const uint32_t member_number = uint32_t{flags} >> kGatewayMemberShift & 3U;
+    if (member_number == 0) return std::nullopt;
+    return GatewayAddress{member_number - 1, uint32_t{flags} >> kGatewayThreadShift};
+  }
+  void set_gateway(const std::optional<GatewayAddress>& gateway) {
+    flags &= (1U << kGatewayMemberShift) - 1;
+    if (!gateway) return;
+    flags |= (gateway->member_index + 1) << kGatewayMemberShift | gateway->thread_index << kGatewayThreadShift;
+  }
   [[nodiscard]] size_t get_merged_count() const { return (flags & kMergedPushes) != 0 ? fragment_index : 0; }
   [[nodiscard]] size_t get_sections_offset() const { return sizeof(RequestHeader) * (1 + get_merged_count()); }
 };
@@ -86,7 +112,7 @@ static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representat
 enum class ReplyCode : uint16_t {
   kOk = 0,
   kRetry = 1,           // Overload or reconfiguration. Send the same request again after a delay.
-  kWrongRoute = 2,      // This server is not the head of that arc. Body: its MapVersion.
+  kWrongRoute = 2,      // This server is not the head, or the gateway, of that arc. Body: its MapVersion.
   kStaleBallot = 3,     // The session is not open under `ballot`, or has a higher one. Body: the record's Ballot.
   kSuperseded = 4,      // kFence: the record has a higher owner.
   kNoSession = 5,       // There is no record and none may be created. An anonymous worker needs a new owner number.

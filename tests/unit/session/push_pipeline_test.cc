@@ -132,9 +132,14 @@ TEST_F(PushPipelineTest, StopsWhenSuperseded) {
 TEST_F(PushPipelineTest, SendsHeartbeatsOnlyWhileAPushIsStalled) {
   push_rows({lower_id_}, 1);
   const Request stage = take_request(kStage);
-  transport_.advance_time(kOwnerSilenceTimeout / 2);
+  transport_.advance_time(200ms);
+  EXPECT_EQ(transport_.take_frames(FrameType::kClientHeartbeat).size(), 3U) << "the router's probes";
+  transport_.advance_time(kOwnerSilenceTimeout / 2 - 200ms);
   EXPECT_EQ(transport_.take_frames(FrameType::kClientHeartbeat).size(), 3U);
+  transport_.take_frames(FrameType::kRequest);
   send_reply(stage);
+  pull_rows({lower_id_});
+  answer_requests(kPull, 1, 0.0F);
   transport_.advance_time(kOwnerSilenceTimeout);
   EXPECT_THAT(transport_.take_frames(FrameType::kClientHeartbeat), IsEmpty());
 }

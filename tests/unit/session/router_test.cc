@@ -64,11 +64,31 @@ TEST_F(RouterTest, BacksOffWhileARangeAnswersRetry) {
 TEST_F(RouterTest, RelaysRepliesThroughTheHeadUntilTheTailIsHeard) {
   pull_rows({lower_id_});
   EXPECT_EQ(take_request(kPull).header.flags, 0);
-  transport_.advance_time(800ms);
-  EXPECT_EQ(answer_requests(kPull, 1, 0.0F)[0].header.flags, kReplyThroughHead);
+  transport_.advance_time(200ms);
+  send_message("s0", MapNotice{map_.version});
+  transport_.advance_time(600ms);
+  EXPECT_EQ(answer_requests(kPull, 1, 0.0F)[0].header.get_gateway(), GatewayAddress{0});
   pull_rows({lower_id_});
-  EXPECT_EQ(answer_requests(kPull, 1, 0.0F)[0].header.flags, kReplyThroughHead);
+  EXPECT_EQ(answer_requests(kPull, 1, 0.0F)[0].header.get_gateway(), GatewayAddress{0});
   send_message("s2", MapNotice{map_.version});
+  pull_rows({lower_id_});
+  EXPECT_EQ(take_request(kPull).header.flags, 0);
+}
+
+TEST_F(RouterTest, UsesAnotherMemberAsAGatewayUntilTheHeadIsHeard) {
+  pull_rows({lower_id_});
+  take_request(kPull);
+  transport_.advance_time(200ms);
+  EXPECT_EQ(transport_.take_frames(FrameType::kClientHeartbeat).size(), 3U);
+  send_message("s2", MapNotice{map_.version});
+  transport_.advance_time(600ms);
+  const Request resent = answer_requests(kPull, 1, 0.0F)[0];
+  EXPECT_EQ(resent.address, "s2");
+  EXPECT_EQ(resent.header.get_gateway(), GatewayAddress{2});
+  transport_.advance_time(1min);
+  pull_rows({lower_id_});
+  EXPECT_EQ(answer_requests(kPull, 1, 0.0F)[0].address, "s2");
+  send_message("s0", MapNotice{map_.version});
   pull_rows({lower_id_});
   EXPECT_EQ(take_request(kPull).header.flags, 0);
 }

@@ -1,0 +1,61 @@
+#include "chain/reply_path.h"
+
+#include "base/test_hooks.h"
+
+namespace chainps {
+
+ReplyPath::ReplyPath(const ServerContext& server, const RangeConfig& config, Link* predecessor, Link* successor)
+    : server_(server),
+      messages_{config.id, config.epoch},
+      predecessor_(predecessor),
+      successor_(successor),
+      local_exit_{static_cast<uint32_t>(std::ranges::find(config.members, server.id) - config.members.begin()),
+                  server.thread_index},
+      head_exit_{0, config.get_thread_index(server.map.find_server(config.members.front())->info)} {}
+
+GatewayAddress ReplyPath::find_exit(const RequestHeader& request) const {
+  if (const auto gateway = request.get_gateway()) return *gateway;
+  return server_.clients.is_connected(request.client) ? local_exit_ : head_exit_;
+}
+
+Link* ReplyPath::find_link_toward(const GatewayAddress& exit) const {
+  if (exit.member_index == get_member_index()) return nullptr;
+  return exit.member_index < get_member_index() ? predecessor_ : successor_;
+}
+
+bool ReplyPath::is_congested(const Link& link) const {
+  return link.get_queued_bytes() > server_.limits.client_queue_bytes;
+}
+
+bool ReplyPath::is_congested(const RequestHeader& request) const {
+  const GatewayAddress exit = find_exit(request);
+  if (const Link* link = find_link_toward(exit)) return is_congested(*link);
+  return exit == local_exit_ && server_.clients.is_congested(request.client);
+}
+
+void ReplyPath::refuse_request(const Buffer& request, const Outcome& outcome) const {
+  send_reply(get_header<RequestHeader>(request), server_.clients.build_refusal(request, outcome));
+}
+
+void ReplyPath::handle_relayed_reply(const Buffer& message) const {
+  const Buffer reply = get_chain_body(message);
+  if (reply.size() < sizeof(ReplyHeader)) return;
+  route_reply(std::bit_cast<GatewayAddress>(get_header<ChainHeader>(message).index), reply);
+}
+
+void ReplyPath::route_reply(const GatewayAddress& exit, const Buffer& reply) const {
+  Link* link = find_link_toward(exit);
+  if (link == nullptr) {
+    server_.clients.try_send_reply(reply);
+    return;
+  }
+  record_probe("reply_sent_along_chain");
+  // Upstream, small replies need no limit: acknowledgements queue behind them, so the head stops admitting requests.
+  if (link == successor_ &&
+      link->get_queued_bytes() > server_.limits.retained_bytes + server_.limits.client_queue_bytes)
+    return;
+  const Buffer frame = is_read_reply(reply) && is_congested(*link) ? make_retry_reply(reply) : reply;
+  link->send_frame(messages_.build_message(FrameType::kRelayedReply, std::bit_cast<uint64_t>(exit), frame.get_bytes()));
+}
+
+}  // namespace chainps
