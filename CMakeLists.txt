@@ -41,10 +41,15 @@ chainps_add_module(manager chainps_membership chainps_checkpoint chainps_metrics
 chainps_add_module(launcher chainps_manager)
 chainps_add_module(bench chainps_launcher)
 
+set(version_source ${PROJECT_BINARY_DIR}/version.cc)
+add_custom_target(chainps_version BYPRODUCTS ${version_source} COMMENT "Reading the commit" VERBATIM
+  COMMAND ${CMAKE_COMMAND} -DVERSION=${PROJECT_VERSION} -DSOURCE_DIRECTORY=${PROJECT_SOURCE_DIR}
+          -DOUTPUT_FILE=${version_source} -P ${PROJECT_SOURCE_DIR}/cmake/write_version.cmake)
+set_source_files_properties(${version_source} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON SKIP_PRECOMPILE_HEADERS ON)
+
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
-add_executable(chainps ${cli_sources})
+add_executable(chainps ${cli_sources} ${version_source})
 target_link_libraries(chainps PRIVATE chainps_bench chainps_safetensors chainps_server chainps_cli11)
-target_compile_definitions(chainps PRIVATE CHAINPS_VERSION="${PROJECT_VERSION}")
 chainps_link_portably(chainps)
 chainps_use_precompiled_headers(chainps chainps_common_headers)
 

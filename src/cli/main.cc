@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/version.h"
 #include "os/resources.h"
 
 namespace chainps {
@@ -28,7 +29,7 @@ void reject_empty_values(CLI::App& command) {
 
 int run_command_line(int argc, char** argv) {
   CLI::App app("A sharded, chain-replicated parameter server.", "chainps");
-  app.set_version_flag("--version", "chainps " CHAINPS_VERSION);
+  app.set_version_flag("--version", get_version_text());
   app.require_subcommand(0, 1);
   add_up_commands(app);
   add_local_commands(app);
