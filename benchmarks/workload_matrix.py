@@ -11,7 +11,8 @@ import tempfile
 from pathlib import Path
 
 WORKLOAD_FILE = Path(__file__).parents[1] / "workloads" / "capacity.toml"
-# Each step is overdue, so the workers run in a closed loop, and a push's latency from its due time means nothing.
+CLUSTER_KEYS: dict[str, object] = {"servers": 4, "ranges": 4, "encryption": "remote"}
+# Each step is overdue, so the workers run in a closed loop, and a call's latency from its due time means nothing.
 CLOSED_LOOP_KEYS: dict[str, object] = {"workers": 256, "step_interval_ms": 1, "duration_s": 2, "server_threads": 1}
 OPEN_LOOP_KEYS: dict[str, object] = {"workers": 2000, "step_interval_ms": 200}
 MERGE_KEYS: dict[str, object] = {"atomicity": "range", "merge_pushes": True}
@@ -63,15 +64,16 @@ def run_variant(keys: dict[str, object]) -> str:
     with tempfile.TemporaryDirectory() as directory:
         report_file = Path(directory) / "report.json"
         command = ["chainps", "bench", str(WORKLOAD_FILE), "--report", str(report_file)]
-        for key, value in (CLOSED_LOOP_KEYS | make_tables() | keys).items():
+        for key, value in (CLUSTER_KEYS | CLOSED_LOOP_KEYS | make_tables() | keys).items():
             command += ["--set", f"{key}={json.dumps(value, separators=(',', '='))}"]
         process = subprocess.run(command, capture_output=True, text=True, check=False)
         if process.returncode != 0:
             return f"failed: {(process.stdout + process.stderr)[-200:]}"
         report = json.loads(report_file.read_text())
+    pull_ms = report["pull_call_ms"]
     return (
         f"{report['pairs_per_server_s']:7.0f} {report['server_cpu_us_per_pair']:7.1f} "
-        f"{report['worker_cpu_us_per_pair']:7.1f} {report['pull_ms']['p50']:6.2f} {report['pull_ms']['p99']:6.1f} "
+        f"{report['worker_cpu_us_per_pair']:7.1f} {pull_ms['p50']:6.2f} {pull_ms['p99']:6.1f} "
         f"{report['push_ms']['p99']:6.1f} {report['server_rss_bytes'] >> 20:5} {report['state_bytes'] >> 20:5}"
     )
 
