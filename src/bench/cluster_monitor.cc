@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
 #include "bench/waiting.h"
 #include "client/blocking_calls.h"
 #include "manager/status_summary.h"
@@ -14,15 +15,29 @@ constexpr Duration kTracePollInterval = 20ms;
 constexpr Duration kOtherShardPollInterval = 1s;
 constexpr Duration kFirstStatusTimeout = 10s;
 
+/// A range that cannot replace an evicted member still lists it.
+size_t count_available_members(const ClusterMap& map, const RangeConfig& range) {
+  return std::ranges::count_if(range.members, [&](ServerId member) { return map.is_available(member); });
+}
+
 bool has_all_members(const ClusterMap& map) {
-  return std::ranges::all_of(map.ranges,
-                             [&](const RangeConfig& range) { return range.members.size() >= map.replica_count; });
+  return std::ranges::all_of(
+      map.ranges, [&](const RangeConfig& range) { return count_available_members(map, range) >= map.replica_count; });
 }
 
 }  // namespace
 
 bool has_joiner(const ClusterMap& map) {
   return std::ranges::any_of(map.ranges, [](const RangeConfig& range) { return !range.joiners.empty(); });
+}
+
+size_t count_unhealthy_ranges(const StatusResponse& status, size_t min_server_count) {
+  const size_t reachable_count = std::ranges::count(status.servers, true, &ServerStatus::is_reachable);
+  const size_t member_count = std::min<size_t>(status.map.replica_count, std::max(reachable_count, min_server_count));
+  return std::ranges::count_if(status.map.ranges, [&](const RangeConfig& range) {
+    return count_available_members(status.map, range) < member_count ||
+           find_element(status.stalled_ranges, range.id, &StalledRange::range) != nullptr;
+  });
 }
 
 uint64_t count_state_bytes(const StatusResponse& status) {

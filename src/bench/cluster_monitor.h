@@ -12,6 +12,9 @@
 namespace chainps::bench {
 
 bool has_joiner(const ClusterMap& map);
+/// Counts the ranges that are stalled, or lack a member although enough servers are reachable or, by
+/// `min_server_count`, should be.
+size_t count_unhealthy_ranges(const StatusResponse& status, size_t min_server_count);
 /// Returns the values and optimizer state of all members and joiners.
 uint64_t count_state_bytes(const StatusResponse& status);
 /// Appends to `trace` what changed from `previous` to `current`.

@@ -13,18 +13,12 @@ Interval get_outage(const Fault& fault) {
   return {fault.at_s, fault.is_permanent() ? INFINITY : fault.at_s + 2 * fault.duration_s + kFailoverSeconds};
 }
 
-/// Calls `visit` with each call that overlaps `interval`, unless a fault of its own worker delayed it.
 template <class Visitor>
-void visit_live_calls(const History& history, Interval interval, const Visitor& visit) {
+void visit_overlapping_calls(const History& history, Interval interval, const Visitor& visit) {
   for (const WorkerHistory& worker : history.workers) {
-    std::vector<Interval> outages;
-    for (const FaultRecord& record : history.faults) {
-      if (contains_value(record.workers, worker.worker)) outages.push_back(get_outage(record.fault));
-    }
     for (const auto* calls : {&worker.pushes, &worker.pulls}) {
       for (const CallSample& call : *calls) {
-        const auto overlaps_call = [&](Interval other) { return other.overlaps(call); };
-        if (overlaps_call(interval) && std::ranges::none_of(outages, overlaps_call)) visit(call);
+        if (interval.overlaps(call)) visit(call);
       }
     }
   }
@@ -58,7 +52,7 @@ FaultImpact measure_fault_impact(const History& history, const FaultRecord& reco
   }
 
   impact.first_stall = {fault.at_s, eviction_s};
-  visit_live_calls(history, impact.first_stall, [&](const CallSample& call) {
+  visit_overlapping_calls(history, impact.first_stall, [&](const CallSample& call) {
     impact.first_stall.end_s = std::max(impact.first_stall.end_s, call.get_end_s());
   });
 
@@ -66,13 +60,25 @@ FaultImpact measure_fault_impact(const History& history, const FaultRecord& reco
   const auto next =
       std::ranges::find_if(history.faults, [&](const FaultRecord& other) { return other.fault.at_s > fault.at_s; });
   if (next != history.faults.end()) window.end_s = std::min(window.end_s, next->fault.at_s);
-  visit_live_calls(history, window, [&](const CallSample& call) {
+  visit_overlapping_calls(history, window, [&](const CallSample& call) {
     impact.stall_ms = std::max<double>(impact.stall_ms, call.latency_ms);
   });
   return impact;
 }
 
 }  // namespace
+
+void remove_self_delayed_calls(History& history) {
+  for (const FaultRecord& record : history.faults) {
+    const auto is_delayed = [outage = get_outage(record.fault)](const CallSample& call) {
+      return outage.overlaps(call);
+    };
+    for (WorkerHistory& worker : history.workers) {
+      if (!contains_value(record.workers, worker.worker)) continue;
+      for (auto* calls : {&worker.pushes, &worker.pulls}) std::erase_if(*calls, is_delayed);
+    }
+  }
+}
 
 std::vector<FaultImpact> measure_fault_impacts(const History& history) {
   std::vector<FaultImpact> impacts(history.faults.size());

@@ -10,6 +10,9 @@ namespace chainps::bench {
 /// The time after a fault in which calls may be delayed.
 inline constexpr double kFailoverSeconds = 2;
 
+/// Whether `call` took longer than a reconfiguration may delay it.
+inline bool is_late(const CallSample& call) { return call.duration_ms > 1000 * kFailoverSeconds; }
+
 struct FaultImpact {
   size_t eviction_count = 0;
   double stall_ms = 0;                 // The longest call of a live worker around the fault.
@@ -18,7 +21,10 @@ struct FaultImpact {
   uint64_t copied_bytes = 0;
 };
 
-/// Returns the impact of each of `history.faults`.
+/// Removes the calls that a fault of their own worker delayed, which say nothing about the cluster.
+void remove_self_delayed_calls(History& history);
+
+/// Returns the impact of each of `history.faults` on the calls of `history`.
 std::vector<FaultImpact> measure_fault_impacts(const History& history);
 
 }  // namespace chainps::bench

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <set>
 
 #include "bench/bench_table.h"
 #include "bench/cluster_monitor.h"
@@ -90,6 +91,16 @@ void check_table(const std::filesystem::path& cluster_file, const BenchTable& ta
   result.row_count += row_count;
 }
 
+/// Counts the servers of the bench's own cluster that no fault has taken out for good.
+size_t count_surviving_servers(const Workload& workload, const History& history) {
+  std::set<std::string> failed_names;
+  for (const auto& [fault, victim_names, workers] : history.faults) {
+    if (fault.is_permanent() && fault.target <= FaultTarget::kCopySource)
+      failed_names.insert(victim_names.begin(), victim_names.end());
+  }
+  return workload.server_count + workload.spare_count - failed_names.size();
+}
+
 }  // namespace
 
 CheckResult check_cluster(const std::filesystem::path& cluster_file, const History& history,
@@ -114,6 +125,8 @@ CheckResult check_cluster(const std::filesystem::path& cluster_file, const Histo
   const StatusResponse status = fetch_status(cluster, kManagerTimeout);
   result.state_bytes = count_state_bytes(status);
   result.is_healthy = status.is_healthy;
+  result.unhealthy_range_count =
+      count_unhealthy_ranges(status, options.is_own_cluster ? count_surviving_servers(workload, history) : 0);
 
   const bool is_correct =
       result.lost_count + result.duplicated_count + result.partial_count + result.diverged_range_count == 0;

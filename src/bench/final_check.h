@@ -10,7 +10,8 @@ struct CheckOptions {
   Shard shard;  // The share of the rows to check. Only shard 0 compares the replicas.
   /// The cluster was restored from a checkpoint of the run: it must hold exactly the steps that its sessions report.
   bool is_restored = false;
-  bool keeps_tables = false;  // Otherwise a check of all rows that finds no violation drops the run's tables.
+  bool is_own_cluster = false;  // The bench has started it, so only its faults may cost it servers.
+  bool keeps_tables = false;    // Otherwise a check of all rows that finds no violation drops the run's tables.
 };
 
 struct CheckResult {
@@ -20,6 +21,7 @@ struct CheckResult {
   uint64_t diverged_range_count = 0;
   uint64_t push_count = 0;  // The pushes and the rows that the check covered.
   uint64_t row_count = 0;
+  uint64_t unhealthy_range_count = 0;
   uint64_t state_bytes = 0;
   bool is_healthy = false;
 };

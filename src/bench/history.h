@@ -31,7 +31,8 @@ struct RunSpec {
 
 struct CallSample {
   uint32_t due_ms = 0;
-  float latency_ms = 0;
+  float latency_ms = 0;   // From the due time, so it includes the wait behind the worker's earlier calls.
+  float duration_ms = 0;  // From the submission. 0 for a call that was not submitted by itself.
 
   [[nodiscard]] double get_due_s() const { return due_ms / 1000.0; }
   [[nodiscard]] double get_end_s() const { return get_due_s() + latency_ms / 1000.0; }
@@ -77,7 +78,7 @@ struct Interval {
 struct Eviction {
   std::string server_name;
   double time_s = 0;
-  std::optional<double> repaired_s;  // When every range next had all its members.
+  std::optional<double> repaired_s;  // When every range next had all its members, and all were available.
 };
 
 struct ByteSample {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
+#include "base/containers.h"
 #include "bench/fault_impact.h"
 #include "bench/percentile.h"
 
@@ -26,6 +28,15 @@ uint64_t sum_counter(const History& history, uint64_t Counters::* counter) {
   return total;
 }
 
+Report summarize_milliseconds(std::vector<float> times_ms) {
+  const auto get_percentile = [&](double percent) { return round_figure(select_percentile(times_ms, percent)); };
+  return {{"p50", get_percentile(50)},
+          {"p99", get_percentile(99)},
+          {"p999", get_percentile(99.9)},
+          {"max", get_percentile(100)},
+          {"count", times_ms.size()}};
+}
+
 /// Summarizes the calls whose due time satisfies `is_selected`.
 template <class Predicate>
 Report summarize_latencies(const History& history, CallList calls, const Predicate& is_selected) {
@@ -35,12 +46,17 @@ Report summarize_latencies(const History& history, CallList calls, const Predica
       if (is_selected(call.get_due_s())) latencies.push_back(call.latency_ms);
     }
   }
-  const auto get_percentile = [&](double percent) { return round_figure(select_percentile(latencies, percent)); };
-  return {{"p50", get_percentile(50)},
-          {"p99", get_percentile(99)},
-          {"p999", get_percentile(99.9)},
-          {"max", get_percentile(100)},
-          {"count", latencies.size()}};
+  return summarize_milliseconds(std::move(latencies));
+}
+
+Report summarize_durations(const History& history, CallList calls) {
+  std::vector<float> durations;
+  for (const WorkerHistory& worker : history.workers) {
+    for (const CallSample& call : worker.*calls) {
+      if (call.duration_ms > 0) durations.push_back(call.duration_ms);
+    }
+  }
+  return summarize_milliseconds(std::move(durations));
 }
 
 Report make_timeline(const History& history, CallList calls, double duration_s) {
@@ -59,19 +75,37 @@ Report make_timeline(const History& history, CallList calls, double duration_s) 
   return timeline;
 }
 
-/// No step is due while its worker is dead.
-uint64_t count_due_steps(const Workload& workload, const History& history) {
+struct StepCounts {
+  uint64_t due_count = 0;
+  uint64_t completed_count = 0;
+};
+
+/// Leaves out the steps that were due while a fault had their own worker dead, paused or isolated.
+StepCounts count_steps(const Workload& workload, const History& history) {
+  StepCounts counts{.completed_count = sum_counter(history, &Counters::completed_step_count)};
+  for (const WorkerHistory& worker : history.workers) {
+    const auto count_due_steps = [&](double time_s) { return workload.count_due_steps(worker.worker, time_s); };
+    const auto completed_pushes =
+        std::span(worker.pushes).first(std::min<size_t>(worker.counters.completed_step_count, worker.pushes.size()));
+    counts.due_count += count_due_steps(workload.duration_s);
+    for (const auto& [fault, victim_names, workers] : history.faults) {
+      if (!contains_value(workers, worker.worker)) continue;
+      const Interval absence{fault.at_s, fault.is_permanent() ? workload.duration_s : fault.at_s + fault.duration_s};
+      counts.due_count -= count_due_steps(absence.end_s) - count_due_steps(absence.begin_s);
+      counts.completed_count -= std::ranges::count_if(completed_pushes, [&](const CallSample& push) {
+        return absence.begin_s <= push.get_due_s() && push.get_due_s() < absence.end_s;
+      });
+    }
+  }
+  counts.completed_count = std::min(counts.completed_count, counts.due_count);  // A sample's due time is rounded.
+  return counts;
+}
+
+uint64_t count_late_calls(const History& history) {
   uint64_t count = 0;
   for (const WorkerHistory& worker : history.workers)
-    count += workload.count_due_steps(worker.worker, workload.duration_s);
-  for (const auto& [fault, victim_names, workers] : history.faults) {
-    if (!fault.is_permanent() && fault.action != FaultAction::kRestart) continue;
-    const double end_s = fault.is_permanent() ? workload.duration_s : fault.at_s + fault.duration_s;
-    for (const uint32_t worker : workers)
-      count -= workload.count_due_steps(worker, end_s) - workload.count_due_steps(worker, fault.at_s);
-  }
-  // A victim may complete another step while its fault waits for a push.
-  return std::max(count, sum_counter(history, &Counters::completed_step_count));
+    count += std::ranges::count_if(worker.pushes, is_late) + std::ranges::count_if(worker.pulls, is_late);
+  return count;
 }
 
 Report count_violations(const History& history, const CheckResult& check) {
@@ -81,13 +115,15 @@ Report count_violations(const History& history, const CheckResult& check) {
           {"stale_reads", sum_counter(history, &Counters::stale_read_count)},
           {"backward_reads", sum_counter(history, &Counters::backward_read_count)},
           {"diverged_replicas", check.diverged_range_count},
-          {"unanswered", sum_counter(history, &Counters::unanswered_count)}};
+          {"unanswered", sum_counter(history, &Counters::unanswered_count)},
+          {"late_calls", count_late_calls(history)},
+          {"unhealthy_ranges", check.unhealthy_range_count}};
 }
 
-void add_throughput(const Workload& workload, const History& history, Report& report) {
+void add_throughput(const Workload& workload, const History& history, StepCounts steps, Report& report) {
   const uint64_t pair_count = sum_counter(history, &Counters::update_message_count);
-  report["steps_due"] = count_due_steps(workload, history);
-  report["steps_completed"] = sum_counter(history, &Counters::completed_step_count);
+  report["steps_due"] = steps.due_count;
+  report["steps_completed"] = steps.completed_count;
   report["update_messages_per_worker_s"] = divide_figure(pair_count, workload.duration_s * history.workers.size());
   report["pairs_per_server_s"] = divide_figure(pair_count, workload.duration_s * history.server_count);
   report["retries"] = sum_counter(history, &Counters::retry_count);
@@ -107,6 +143,8 @@ void add_latencies(const History& history, const std::vector<FaultImpact>& impac
   };
   report["push_ms"] = summarize_latencies(history, &WorkerHistory::pushes, is_any_time);
   report["pull_ms"] = summarize_latencies(history, &WorkerHistory::pulls, is_any_time);
+  report["push_call_ms"] = summarize_durations(history, &WorkerHistory::pushes);
+  report["pull_call_ms"] = summarize_durations(history, &WorkerHistory::pulls);
   report["quiet_push_ms"] = summarize_latencies(history, &WorkerHistory::pushes, is_quiet);
   report["quiet_pull_ms"] = summarize_latencies(history, &WorkerHistory::pulls, is_quiet);
   report["copy_push_ms"] = summarize_latencies(history, &WorkerHistory::pushes, is_copying);
@@ -157,14 +195,16 @@ void add_timeline(const Workload& workload, const History& history, Report& repo
 
 }  // namespace
 
-Report make_report(const History& history, const std::optional<CheckResult>& check) {
+Report make_report(History history, const std::optional<CheckResult>& check) {
   const Workload workload = parse_workload(history.spec.workload_text, "workload");
+  const StepCounts steps = count_steps(workload, history);
+  remove_self_delayed_calls(history);
   const std::vector<FaultImpact> impacts = measure_fault_impacts(history);
   Report report{{"name", workload.name},
                 {"step_interval_ms", workload.step_interval_ms},
                 {"violations", count_violations(history, check.value_or(CheckResult()))},
                 {"errors", history.errors}};
-  add_throughput(workload, history, report);
+  add_throughput(workload, history, steps, report);
   add_latencies(history, impacts, report);
   add_usage(history.usage, report);
   if (check) {

@@ -14,7 +14,7 @@ namespace chainps::bench {
 using Report = nlohmann::ordered_json;
 
 /// Without `check`, the report has only the violations that workers can detect.
-Report make_report(const History& history, const std::optional<CheckResult>& check);
+Report make_report(History history, const std::optional<CheckResult>& check);
 /// True if the report has no violation and no error.
 bool is_successful(const Report& report);
 std::string format_summary(const Report& report);

@@ -35,7 +35,7 @@ std::string format_result(const Report& report) {
   if (!counts.empty()) return fmt::format("FAILED: {}", fmt::join(counts, ", "));
   if (!is_successful(report)) return "FAILED: see the errors above";
   if (!report.contains("checked_rows"))
-    return "no stale, backward or unanswered call; chainps bench-check checks the rows";
+    return "no stale, backward, late or unanswered call; chainps bench-check checks the rows";
   return fmt::format("no violation: {} pushes applied exactly once to {} rows", report["checked_pushes"].dump(),
                      report["checked_rows"].dump());
 }

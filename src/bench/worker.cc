@@ -56,10 +56,13 @@ void Worker::stop() {
   if (is_stopped()) return;
   if (is_call_pending_) {
     ++state_.counters.unanswered_count;
-    if (call_kind_ == CallKind::kPull) record_sample(CallKind::kPull, call_due_time_);
+    record_sample(call_kind_, call_due_time_, get_current_time() - call_start_time_);
+    if (call_kind_ == CallKind::kPush) ++slot_;
   }
   const uint64_t due_count = workload_.count_due_steps(index_, get_elapsed_s(start_time_));
-  for (; slot_ < due_count; ++slot_) record_sample(CallKind::kPush, get_due_time(slot_));
+  for (; slot_ < due_count; ++slot_) {
+    for (const CallKind kind : {CallKind::kPush, CallKind::kPull}) record_sample(kind, get_due_time(slot_));
+  }
   timer_.reset();
   state_.phase = WorkerPhase::kStopped;
 }
@@ -88,24 +91,33 @@ TimePoint Worker::get_due_time(uint64_t slot) const {
 
 void Worker::schedule_push() {
   if (slot_ < slot_count_ && get_elapsed_s(start_time_) < workload_.duration_s + kLateStartSeconds) {
-    schedule_call(CallKind::kPush, get_due_time(slot_));
+    schedule_call(CallKind::kPush, get_due_time(slot_), get_due_time(slot_));
   } else {
     stop();
   }
 }
 
-void Worker::schedule_call(CallKind kind, TimePoint due_time) {
+// The pull of a step that began late is late by as much. Otherwise a stall would show only in the pushes.
+void Worker::schedule_pull() {
+  const TimePoint start_time = get_current_time() + to_duration(workload_.pull_delay_ms / 1000);
+  const Duration step_lateness = call_start_time_ - call_due_time_;
+  generate_rows(step_);
+  schedule_call(CallKind::kPull, start_time - step_lateness, start_time);
+}
+
+void Worker::schedule_call(CallKind kind, TimePoint due_time, TimePoint start_time) {
   call_kind_ = kind;
   call_due_time_ = due_time;
-  if (due_time <= get_current_time()) {
+  if (start_time <= get_current_time()) {
     start_call();
   } else {
-    timer_->set_deadline(due_time);
+    timer_->set_deadline(start_time);
   }
 }
 
 void Worker::start_call() {
   is_call_pending_ = true;
+  call_start_time_ = get_current_time();
   const std::span pushed_rows = std::span(rows_).first(call_kind_ == CallKind::kPush ? rows_.size() : 0);
   for (TableRows& rows : pushed_rows) {
     std::ranges::copy(rows.ids, rows.pushed_ids.begin());
@@ -143,13 +155,11 @@ void Worker::finish_call(const Status& status) {
     stop();
     return;
   }
-  record_sample(call_kind_, call_due_time_);
+  record_sample(call_kind_, call_due_time_, get_current_time() - call_start_time_);
   if (workload_.push_pull) record_sample(CallKind::kPull, call_due_time_);
   if (call_kind_ == CallKind::kPush) count_push();
   if (call_kind_ == CallKind::kPush && !workload_.push_pull) {
-    const TimePoint pull_due_time = get_current_time() + to_duration(workload_.pull_delay_ms / 1000);
-    generate_rows(step_);
-    schedule_call(CallKind::kPull, pull_due_time);
+    schedule_pull();
   } else {
     check_rows();
     schedule_push();
@@ -167,10 +177,11 @@ void Worker::count_push() {
   ++slot_;
 }
 
-void Worker::record_sample(CallKind kind, TimePoint due_time) {
+void Worker::record_sample(CallKind kind, TimePoint due_time, Duration duration) {
   run_.append_sample(index_, kind,
                      {.due_ms = static_cast<uint32_t>((due_time - start_time_) / 1ms),
-                      .latency_ms = static_cast<float>(1000 * get_elapsed_s(due_time))});
+                      .latency_ms = static_cast<float>(1000 * get_elapsed_s(due_time)),
+                      .duration_ms = static_cast<float>(1000 * to_seconds(duration))});
 }
 
 }  // namespace chainps::bench

@@ -47,12 +47,13 @@ class Worker {
   void generate_rows(uint64_t step);
   void check_rows();
   void schedule_push();
-  void schedule_call(CallKind kind, TimePoint due_time);
+  void schedule_call(CallKind kind, TimePoint due_time, TimePoint start_time);
   void start_call();
   Status submit_call();
   void finish_call(const Status& status);
   void count_push();
-  void record_sample(CallKind kind, TimePoint due_time);
+  void schedule_pull();
+  void record_sample(CallKind kind, TimePoint due_time, Duration duration = {});
   [[nodiscard]] TimePoint get_due_time(uint64_t slot) const;
 
   uint32_t index_;
@@ -70,6 +71,7 @@ class Worker {
   uint64_t slot_count_;
   CallKind call_kind_ = CallKind::kPush;  // Of the scheduled or pending call.
   TimePoint call_due_time_;
+  TimePoint call_start_time_;
   bool is_call_pending_ = false;
   ClientCounters recorded_totals_;
 

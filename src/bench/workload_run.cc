@@ -17,6 +17,14 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kRepairTimeout = 5min;
 /// A cluster that is not healthy, and has had no joiner for this long, lacks the servers to repair itself.
 constexpr Duration kIdleRepairTimeout = 3s;
+/// Applies instead while a reachable server waits to be readmitted.
+constexpr Duration kReadmissionTimeout = 40s;
+
+bool awaits_readmission(const StatusResponse& status) {
+  return std::ranges::any_of(status.servers, [&](const ServerStatus& server) {
+    return server.is_reachable && !status.map.is_available(server.info.id);
+  });
+}
 
 }  // namespace
 
@@ -102,7 +110,8 @@ void WorkloadRun::wait_for_repair() const {
   const auto has_settled = [&] {
     const auto status = monitor_.get_status();
     if (has_joiner(status->map)) active_time = get_current_time();
-    return status->is_healthy || get_current_time() > active_time + kIdleRepairTimeout;
+    const Duration timeout = awaits_readmission(*status) ? kReadmissionTimeout : kIdleRepairTimeout;
+    return status->is_healthy || get_current_time() > active_time + timeout;
   };
   wait_until(has_settled, kRepairTimeout);
 }

@@ -6,6 +6,7 @@
 
 #include "bench/capacity_search.h"
 #include "bench/demo_workload.h"
+#include "bench/fault_impact.h"
 #include "bench/progress.h"
 #include "bench/report.h"
 #include "bench/waiting.h"
@@ -83,7 +84,7 @@ bench::Report check_history(const std::filesystem::path& cluster_file, bench::Hi
   } catch (const Error& error) {
     bench::check_interrupt();
     history.errors.push_back(fmt::format("cannot check the rows: {}", error.what()));
-    return bench::make_report(history, std::nullopt);
+    return bench::make_report(std::move(history), std::nullopt);
   }
 }
 
@@ -93,7 +94,10 @@ void discard_outage_errors(bench::History& history) {
     bench::print_progress("Ignoring {} errors of the run; the first: {}", history.errors.size(), history.errors[0]);
   }
   history.errors.clear();
-  for (bench::WorkerHistory& worker : history.workers) worker.counters.unanswered_count = 0;
+  for (bench::WorkerHistory& worker : history.workers) {
+    worker.counters.unanswered_count = 0;
+    for (auto* calls : {&worker.pushes, &worker.pulls}) std::erase_if(*calls, bench::is_late);
+  }
 }
 
 bench::Report run_workload(bench::Workload workload, BenchArguments arguments) {
@@ -104,8 +108,9 @@ bench::Report run_workload(bench::Workload workload, BenchArguments arguments) {
   bench::install_interrupt_handler();
   arguments.testbed.pins_servers = arguments.finds_capacity;
   if (arguments.finds_capacity) arguments.run.extra_step_count = bench::bound_capacity_step_count(workload);
+  arguments.check.is_own_cluster = arguments.testbed.cluster_file.empty();
   // The bench's own cluster is discarded whole, and a history is for a later check.
-  if (arguments.testbed.cluster_file.empty() || !arguments.history_file.empty()) arguments.check.keeps_tables = true;
+  if (arguments.check.is_own_cluster || !arguments.history_file.empty()) arguments.check.keeps_tables = true;
 
   bench::Testbed testbed(workload, arguments.testbed);
   bench::WorkloadRun run(testbed, workload, arguments.run);
@@ -114,7 +119,7 @@ bench::Report run_workload(bench::Workload workload, BenchArguments arguments) {
     bench::write_history(arguments.history_file, history);
     bench::print_progress("Wrote {}", arguments.history_file.string());
   }
-  if (arguments.run.shard.count > 1) return bench::make_report(history, std::nullopt);
+  if (arguments.run.shard.count > 1) return bench::make_report(std::move(history), std::nullopt);
   return check_history(testbed.get_cluster_file(), std::move(history), arguments.check);
 }
 

@@ -55,6 +55,13 @@ def test_fault_without_a_target_fails_the_run(tmp_path):
     assert "target = joiner" in error
 
 
+def test_outage_of_over_two_seconds_fails_the_run_and_shows_in_the_pulls(tmp_path):
+    fault = {"at_s": 0.2, "action": "pause", "target": "head", "count": 3, "duration_s": 2.3}
+    report = run_bench(tmp_path, expect_success=False, duration_s=3, faults=[fault])
+    assert {name: count for name, count in report["violations"].items() if count} == {"late_calls": 4}
+    assert report["push_ms"]["p99"] > 2000 and report["pull_ms"]["p99"] > 2000
+
+
 def test_check_of_a_restored_cluster_ignores_the_errors_of_the_run(cluster, tmp_path):
     cluster.start()
     history, checkpoint = tmp_path / "history", tmp_path / "checkpoint"

@@ -38,7 +38,7 @@ def list_tripped_counters(directory, bug, expect_success, **overrides):
         ("double_adagrad_update", {"duplicated"}),
         ("stale_pull", {"stale_reads"}),
         ("diverge_replica", {"diverged_replicas"}),
-        ("drop_reply", {"unanswered"}),
+        ("drop_reply", {"unanswered", "late_calls"}),
     ],
 )
 def test_bug_trips_its_counter(tmp_path, bug, expected_counters):

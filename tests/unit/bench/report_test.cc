@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "bench/capacity_search.h"
+#include "bench/cluster_monitor.h"
+#include "ring/placement.h"
 
 namespace chainps::bench {
 namespace {
@@ -45,20 +47,67 @@ TEST(Report, SeparatesTheStallTheCopyAndTheQuietTime) {
   EXPECT_EQ(report["unexplained_evictions"], 1);
 }
 
-TEST(Report, APausedWorkerIsNoStallAndADeadOneHasNoDueSteps) {
+TEST(Report, LeavesOutTheStepsOfAPausedOrDeadWorker) {
   History history = make_history();
   history.faults = {{.fault = {.at_s = 1, .action = FaultAction::kPause, .duration_s = 3}, .workers = {0}},
                     {.fault = {.at_s = 8, .action = FaultAction::kKill}, .workers = {1}}};
-  history.workers[0].pushes[10].latency_ms = 3000;
+  history.workers[0].pushes[10] = {.due_ms = 1000, .latency_ms = 3000, .duration_ms = 3000};
+  history.workers[0].counters.completed_step_count = 95;
+  history.workers[1].counters.completed_step_count = 80;
   const Report report = make_report(history, CheckResult());
   EXPECT_EQ(report["faults"][0]["stall_ms"], 1);
-  EXPECT_EQ(report["steps_due"], 180);
+  EXPECT_EQ(report["push_ms"]["max"], 1);
+  EXPECT_EQ(report["steps_due"], 70 + 80);
+  EXPECT_EQ(report["steps_completed"], 65 + 80);
+  EXPECT_TRUE(is_successful(report));
+}
+
+TEST(Report, ACallOfOverTwoSecondsIsAViolationButTheBacklogBehindItIsNot) {
+  History history = make_history();
+  history.workers[0].pulls[10] = {.due_ms = 1000, .latency_ms = 2500, .duration_ms = 2500};
+  history.workers[0].pushes[11] = {.due_ms = 1100, .latency_ms = 2401, .duration_ms = 1};
+  history.workers[1].pushes[10] = {.due_ms = 1000, .latency_ms = 2001, .duration_ms = 2001};
+  history.workers[1].pushes[50] = {.due_ms = 5000, .latency_ms = 2000, .duration_ms = 2000};
+  const Report report = make_report(history, CheckResult());
+  EXPECT_EQ(report["violations"]["late_calls"], 2);
+  EXPECT_FALSE(is_successful(report));
+}
+
+/// Three reachable servers that are the members of two ranges.
+StatusResponse make_healthy_status() {
+  const std::vector<ServerInfo> servers = {{ServerId{1}, "a"}, {ServerId{2}, "b"}, {ServerId{3}, "c"}};
+  StatusResponse status{.map = create_initial_map(servers, 2, 3)};
+  for (const ServerInfo& server : servers) status.servers.push_back({.info = server, .is_reachable = true});
+  return status;
+}
+
+TEST(ClusterMonitor, ARangeThatListsAnEvictedMemberIsNotRepaired) {
+  const StatusResponse healthy = make_healthy_status();
+  StatusResponse degraded = healthy;
+  degraded.map.servers[0].state = ServerState::kEvicted;
+  ClusterTrace trace;
+  record_changes(healthy, degraded, 1, trace);
+  record_changes(degraded, healthy, 7, trace);
+  EXPECT_EQ(trace.evictions.at(0).repaired_s, 7);
+}
+
+TEST(ClusterMonitor, ARangeIsUnhealthyIfItIsStalledOrCouldHaveMoreMembers) {
+  StatusResponse status = make_healthy_status();
+  EXPECT_EQ(count_unhealthy_ranges(status, 5), 0);
+  status.map.servers[0].state = ServerState::kEvicted;
+  EXPECT_EQ(count_unhealthy_ranges(status, 0), 2);
+  status.servers[0].is_reachable = false;
+  EXPECT_EQ(count_unhealthy_ranges(status, 3), 2);
+  EXPECT_EQ(count_unhealthy_ranges(status, 2), 0);
+  status.stalled_ranges = {{RangeId{1}}};
+  EXPECT_EQ(count_unhealthy_ranges(status, 2), 1);
 }
 
 TEST(Report, FailsOnAViolationOrAnError) {
   History history = make_history();
   EXPECT_TRUE(is_successful(make_report(history, CheckResult())));
   EXPECT_FALSE(is_successful(make_report(history, CheckResult{.partial_count = 1})));
+  EXPECT_FALSE(is_successful(make_report(history, CheckResult{.unhealthy_range_count = 1})));
   history.errors = {"no target"};
   EXPECT_FALSE(is_successful(make_report(history, CheckResult())));
 }
