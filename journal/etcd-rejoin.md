@@ -25,23 +25,40 @@ etcd's `--strict-reconfig-check` is off, because it refuses an addition until al
 
 ## Result
 
-On three separate machines under load, etcd was available 4.2 s after the managers restarted from a simultaneous power
-loss. A manager restarted with an empty directory voted after 0.4 s. Each was measured once.
+On three separate machines under load, a manager restarted with an empty directory voted after 0.4 s (measured once).
 
 After 7,200 writes, when the learner needs a snapshot, it still voted after 0.2 s, but served its own clients only after
 5.9 s (four restarts). That matches the timeout with which etcd repeats a new member's announcement. Managers use the
 other members meanwhile.
 
-## An isolated start
+## Without a quorum
 
-At first, 3 s without an answer counted as "no quorum". A machine that was restored from an image, and whose network came up
-late, then resumed its old directory beside two healthy members. A member now first waits until another member's machine
-accepts or refuses a TCP connection. That costs no availability, since a quorum needs such a machine. Requiring an answer
-from etcd itself would deadlock after a power loss, when all three wait. A firewall that refuses connections, or two paused
-members, still look like a lost quorum.
+At first, a member that saw no quorum for 3 s resumed from its data, provided that another member's machine was reachable.
+That forked a cluster: member 1 returned with an old directory beside member 2, which a partition had left behind. The two
+elected a leader, whose managers rebuilt a range from a stale replica, and a worker read step 10 after step 20.
 
-## What remains
+A committed write may be on only two disks. If one of them is old, only hearing all three finds it. Options:
 
-A directory that is rolled back while no quorum exists is trusted after 3 s, since no member can tell. etcd may then
-forget its latest records, which the managers restore from the servers' memory or disks (configuration-store.md). Two empty
-members wait for the operator.
+- **Start all three once each has answered.** Not enough: the old and the lagging member can still elect each other.
+- **`--force-new-cluster` on the most advanced.** It needs every other member stopped, also one that has run throughout.
+  It also discards the entries after the stored commit index, which its database may have applied, so later members would
+  diverge.
+- **Start a bare majority that includes the most advanced waiting member** (chosen). A leader then needs both votes, so
+  Raft itself picks the most advanced log. The position of a running member, which etcd does not report, is not needed.
+  The third member rejoins as usual.
+
+etcd serves no client before it has a quorum, so a waiting member reads its position from the write-ahead log, and a
+running one is recognized by `/members` on its peer port. No timeout decides anything now.
+
+The price: with one machine gone for good, a restart of another ends the quorum until an operator runs `recover-etcd`.
+That case cannot be told from the fork above. The command copies the keys into a new etcd cluster, whose new id makes the
+managers confirm the map with the servers (configuration-store.md). If all members answer but most directories are empty
+or copies, waiting can find nothing more, and the most advanced member does the same by itself. A copy is recognized by the
+inode number and creation time of its log directory.
+
+## With a quorum, but not every link
+
+A member that restarted while it reached only one peer removed itself, deleted its data, and then waited for the other
+peer forever. When that peer failed, no quorum was left. A write that the others commit without the member covers all that
+it may have forgotten, so it now keeps its data and id after such a write. If the data is old after all, etcd exits on the
+leader's first heartbeat, and the next start replaces the member.

@@ -146,12 +146,31 @@ void add_etcd_command(CLI::App& app) {
   });
 }
 
+void add_recover_etcd_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ControlNodeArguments>();
+  CLI::App& command = *app.add_subcommand("recover-etcd", "Let etcd continue without members that are gone for good");
+  command.footer(
+      "Restart the other remaining managers, stop the one on this machine, run this command, and start it again.\n"
+      "It creates a new etcd cluster from this member's data, which the other members then join.");
+  add_control_node_options(command, *arguments);
+  command.add_flag("--accept-data-loss")
+      ->description("Give up the records that only the unreachable members hold")
+      ->required();
+  command.callback([arguments] {
+    const ClusterFile cluster = ClusterFile::read(arguments->cluster_file);
+    const uint32_t index = choose_manager_index(*arguments, cluster);
+    recover_etcd_member(cluster, index, choose_etcd_directory(*arguments, index));
+    fmt::print("Created a new etcd cluster from the data of member {0}. Start manager {0}.\n", index);
+  });
+}
+
 }  // namespace
 
 void add_node_commands(CLI::App& app) {
   add_server_command(app);
   add_manager_command(app);
   add_etcd_command(app);
+  add_recover_etcd_command(app);
 }
 
 }  // namespace chainps

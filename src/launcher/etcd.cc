@@ -2,7 +2,11 @@
 
 #include <unistd.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include <cstdlib>
+#include <cstring>
+#include <optional>
 #include <random>
 #include <sstream>
 
@@ -17,13 +21,15 @@ namespace {
 
 constexpr std::string_view kEtcdScheme = "https://";
 
-std::string make_etcd_url(const std::string& address) { return std::string(kEtcdScheme) + address; }
-
-std::string choose_listen_url(std::string_view url) {
-  return make_etcd_url(choose_listen_address(url.substr(kEtcdScheme.size())).to_string());
+std::string choose_listen_url(std::string_view url, std::optional<uint16_t> port) {
+  HostPort address = choose_listen_address(url.substr(kEtcdScheme.size()));
+  address.port = port.value_or(address.port);
+  return make_etcd_url(address.to_string());
 }
 
 }  // namespace
+
+std::string make_etcd_url(const std::string& address) { return std::string(kEtcdScheme) + address; }
 
 std::filesystem::path find_etcd_executable() {
   const char* search_path = std::getenv("PATH");
@@ -61,9 +67,11 @@ std::string get_etcd_peer_url(const ClusterFile& cluster, size_t member_index) {
   return make_etcd_url(cluster.etcd_peers.at(member_index));
 }
 
-std::vector<std::string> make_etcd_command(const ClusterFile& cluster, size_t member_index,
-                                           const std::filesystem::path& data_directory,
-                                           const std::vector<size_t>& other_indexes) {
+std::vector<std::string> make_etcd_command(const ClusterFile& cluster, const EtcdCommandOptions& options) {
+  const auto& [member_index, data_directory, other_indexes, private_client_port, forces_new_cluster] = options;
+  const auto if_private = [&](uint16_t port) {
+    return options.private_client_port != 0 ? std::optional(port) : std::nullopt;
+  };
   const auto format_member = [&](size_t index) {
     return get_etcd_member_name(index) + "=" + get_etcd_peer_url(cluster, index);
   };
@@ -72,10 +80,12 @@ std::vector<std::string> make_etcd_command(const ClusterFile& cluster, size_t me
   const std::string& client_url = cluster.etcd_endpoints.at(member_index);
   const std::string peer_url = get_etcd_peer_url(cluster, member_index);
   return {find_etcd_executable(), "--name=" + get_etcd_member_name(member_index),
-          "--data-dir=" + data_directory.string(), "--listen-client-urls=" + choose_listen_url(client_url),
-          "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + choose_listen_url(peer_url),
+          "--data-dir=" + data_directory.string(),
+          "--listen-client-urls=" + choose_listen_url(client_url, if_private(private_client_port)),
+          "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + choose_listen_url(peer_url, if_private(0)),
           "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=" + members,
           fmt::format("--initial-cluster-state={}", other_indexes.empty() ? "new" : "existing"),
+          fmt::format("--force-new-cluster={}", forces_new_cluster),
           // Gives a new etcd cluster its own id, so that it rejects the data directories of an earlier one.
           fmt::format("--initial-cluster-token={}", std::random_device()()),
           // The check delays each addition by 5 s, and protects nothing here: a learner does not count for the quorum.
@@ -89,6 +99,16 @@ std::vector<std::string> make_etcd_command(const ClusterFile& cluster, size_t me
           "--peer-client-cert-auth", "--peer-trusted-ca-file=" + cluster.etcd_ca_file.string(),
           "--peer-cert-file=" + cluster.etcd_certificate_file.string(),
           "--peer-key-file=" + cluster.etcd_key_file.string()};
+}
+
+void clear_etcd_environment() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry) names.emplace_back(*entry, std::strcspn(*entry, "="));
+  for (const std::string& name : names) {
+    // That variable is no option, and etcd 3.4 needs it on any CPU but x86-64 and POWER.
+    const bool is_option = name.starts_with("ETCD_") && name != "ETCD_UNSUPPORTED_ARCH";
+    if (is_option || boost::iends_with(name, "_proxy")) unsetenv(name.c_str());
+  }
 }
 
 bool is_etcd_leader(const ClusterFile& cluster, const std::string& client_address) {

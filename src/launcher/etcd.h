@@ -26,14 +26,25 @@ struct EtcdAddresses {
 void configure_etcd(const std::vector<EtcdAddresses>& members, const std::filesystem::path& directory,
                     ClusterFile& cluster);
 
+[[nodiscard]] std::string make_etcd_url(const std::string& address);
 [[nodiscard]] std::string get_etcd_member_name(size_t member_index);
 [[nodiscard]] std::string get_etcd_peer_url(const ClusterFile& cluster, size_t member_index);
 
-/// Returns the command that runs a member with mutual TLS on both of its ports. With an empty `data_directory`, it
-/// joins the members `other_indexes`, or creates a new etcd cluster if there are none.
-[[nodiscard]] std::vector<std::string> make_etcd_command(const ClusterFile& cluster, size_t member_index,
-                                                         const std::filesystem::path& data_directory,
-                                                         const std::vector<size_t>& other_indexes);
+struct EtcdCommandOptions {
+  size_t member_index = 0;
+  std::filesystem::path data_directory;
+  /// With an empty `data_directory`, the member joins these, or creates a new etcd cluster if there are none.
+  std::vector<size_t> other_indexes;
+  uint16_t private_client_port = 0;  // If not 0, the member listens on none of the cluster file's ports.
+  bool forces_new_cluster = false;   // Removes all other members from the configuration in `data_directory`.
+};
+
+/// Returns the command that runs a member with mutual TLS on both of its ports.
+[[nodiscard]] std::vector<std::string> make_etcd_command(const ClusterFile& cluster, const EtcdCommandOptions& options);
+
+/// Removes the variables from this process's environment that etcd would take as options or as proxies for its peers.
+/// The caller must have no other thread.
+void clear_etcd_environment();
 
 /// False also if the member does not answer promptly.
 [[nodiscard]] bool is_etcd_leader(const ClusterFile& cluster, const std::string& client_address);

@@ -1,166 +1,158 @@
 #include "launcher/etcd_member.h"
 
-#include <poll.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <optional>
 #include <thread>
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "launcher/etcd.h"
 #include "launcher/etcd_membership.h"
+#include "launcher/etcd_recreation.h"
+#include "launcher/etcd_survey.h"
 #include "launcher/process.h"
-#include "net/listener.h"
 
 namespace chainps {
 namespace {
 
 constexpr Duration kJoinRetryInterval = 50ms;
-/// Several election timeouts, because the member that restarts may have been the leader.
-constexpr Duration kQuorumTimeout = 3s;
-constexpr Duration kProbeTimeout = 1s;
+/// An etcd that has run for this long has opened its data.
+constexpr Duration kSuccessfulStartDuration = 2s;
 
-/// A member without data listens on its peer address in etcd's stead. An authenticated connection to that address
-/// therefore proves that the member has no data.
-struct EmptyMemberCounter final : ConnectionHandler {
-  void handle_open(ConnectionId /*connection*/) override { ++count; }
-  void handle_frame(ConnectionId /*connection*/, Buffer /*frame*/) override {}
-  void handle_close(ConnectionId /*connection*/, CloseReason /*reason*/) override { has_failed = true; }
+class MemberStarter {
+ public:
+  MemberStarter(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory)
+      : cluster_(cluster), member_index_(member_index), directory_(data_directory) {}
 
-  size_t count = 0;
-  bool has_failed = false;
-};
-
-struct EmptyMemberListener {
-  EmptyMemberListener(const std::string& peer_address, const Credentials& credentials)
-      : loop(credentials), listener(peer_address, credentials) {
-    listener.start({{&loop, &handler}});
+  /// Returns the members to join as a learner, or none to start from the directory as it is.
+  std::vector<size_t> wait_for_admission() {
+    for (;; std::this_thread::sleep_for(kJoinRetryInterval)) {
+      if (!state_server_) state_server_.emplace(cluster_, member_index_, directory_);
+      if (directory_.remove_new_cluster_mark()) return {};
+      const EtcdDirectoryState state = state_server_->get_state();
+      const EtcdMemberReports reports = survey_etcd_members(cluster_, member_index_, state);
+      const EtcdStartDecision decision = decide_etcd_start(reports, member_index_);
+      if (decision.action == EtcdStartAction::kWait) {
+        if (const auto other_indexes = try_join_quorum(reports)) return *other_indexes;
+      }
+      log_change(decision.description);
+      switch (decision.action) {
+        case EtcdStartAction::kWait:
+          break;
+        case EtcdStartAction::kRecreate:
+          recreate_etcd_cluster(cluster_, member_index_, directory_);
+          break;
+        case EtcdStartAction::kResume:
+          directory_.set_failed_start_count(state.failed_start_count + 1);
+          return {};
+        case EtcdStartAction::kCreate:
+          return {};
+      }
+    }
   }
 
-  EmptyMemberCounter handler;
-  EventLoop loop;
-  Listener listener;
-  LoopThread thread{loop};
+ private:
+  void log_change(const std::string& description) {
+    if (std::exchange(logged_description_, description) == description) return;
+    write_log("etcd member {} {}", member_index_, description);
+  }
+
+  std::optional<std::vector<size_t>> try_join_quorum(const EtcdMemberReports& reports) {
+    for (size_t index = 0; index < reports.size(); ++index) {
+      if (reports[index].phase != EtcdMemberPhase::kVoter) continue;
+      try {
+        EtcdMembership membership(cluster_, index);
+        return join_quorum(reports, membership);
+      } catch (const Error& error) {
+        if (error.get_status().code != StatusCode::kUnavailable) throw;
+        if (std::exchange(logged_errors_[index], error.what()) != error.what()) {
+          write_log("etcd member {} cannot join yet: {}", member_index_, error.what());
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::vector<size_t> join_quorum(const EtcdMemberReports& reports, EtcdMembership& membership) {
+    // Invariant: the data is neither used nor deleted before this. Afterwards, a quorum without this member holds every
+    // write that it has acknowledged and every term in which it has voted, so it may forget both.
+    membership.commit_empty_write();
+    const std::vector<EtcdMembership::Member> members = membership.list_members();
+    const auto* member = find_element(members, member_index_, &EtcdMembership::Member::index);
+
+    // A learner that cannot reach the leader never votes, so the next failure would end the quorum. etcd exits if the
+    // leader remembers more of its log than it has, and the next start then replaces the member.
+    const EtcdDirectoryState& state = reports[member_index_].directory;
+    if (member != nullptr && member->id == std::to_string(state.log.member_id) && !state.is_copy &&
+        state.failed_start_count == 0 &&
+        find_element(reports, EtcdMemberPhase::kUnreachable, &EtcdMemberReport::phase) != nullptr) {
+      log_change("rejoins with its data, because it reaches a quorum but not every member");
+      directory_.set_failed_start_count(1);
+      return {};
+    }
+
+    if (member != nullptr) membership.remove_member(*member);
+    state_server_.reset();
+    directory_.remove_data();
+    membership.add_learner(member_index_);
+    std::vector<size_t> other_indexes;
+    for (const EtcdMembership::Member& other : membership.list_members()) {
+      if (other.index == member_index_) continue;
+      // Waits until that member has applied the addition. A joining etcd exits if it asks one that has not.
+      if (reports[other.index].is_running()) EtcdMembership(cluster_, other.index).list_members();
+      other_indexes.push_back(other.index);
+    }
+    log_change("joins as a learner");
+    return other_indexes;
+  }
+
+  const ClusterFile& cluster_;
+  size_t member_index_;
+  EtcdDirectory directory_;
+  std::optional<EtcdStateServer> state_server_;
+  std::string logged_description_;
+  std::map<size_t, std::string> logged_errors_;  // By member index.
 };
 
-bool are_all_members_empty(const ClusterFile& cluster) {
-  EmptyMemberCounter counter;
-  EventLoop loop(cluster.read_credentials());
-  for (const std::string& address : cluster.etcd_peers) loop.open_connection({address}, counter);
-  const TimePoint deadline = TimePoint::clock::now() + kProbeTimeout;
-  while (counter.count < cluster.etcd_peers.size()) {
-    if (counter.has_failed || TimePoint::clock::now() >= deadline) return false;
-    loop.run_iteration(kJoinRetryInterval);
+/// Promotes the member if it is a learner. Returns true once it votes.
+bool try_promote_member(const ClusterFile& cluster, size_t member_index) {
+  for (size_t index = 0; index < cluster.etcd_peers.size(); ++index) {
+    if (index == member_index && cluster.etcd_peers.size() > 1) continue;
+    try {
+      EtcdMembership membership(cluster, index);
+      for (const EtcdMembership::Member& member : membership.list_members()) {
+        if (member.index == member_index && member.is_learner) membership.promote_learner(member);
+      }
+      return true;
+    } catch (const Error&) {
+      continue;
+    }
   }
-  return true;
+  return false;
 }
 
-/// Whether the machine at `address` accepts or refuses a TCP connection.
-bool is_reachable(const SocketAddress& address) try {
-  const Socket socket = Socket::connect_to(address);
-  pollfd event{.fd = socket.get_descriptor(), .events = POLLOUT};
-  if (poll(&event, 1, kProbeTimeout / 1ms) != 1) return false;
-  std::byte byte{};
-  std::ignore = socket.receive_bytes({{&byte, 1}});  // Throws the error of the connection attempt.
+bool has_caught_up(const ClusterFile& cluster, size_t member_index) try {
+  EtcdMembership(cluster, member_index).list_members();
   return true;
-} catch (const ConnectionFailure& failure) {
-  return failure.get_reason() != CloseReason::kBroken;
-}
-
-bool is_peer_reachable(const std::string& peer_address) try {
-  return std::ranges::any_of(resolve_address(HostPort::parse(peer_address)), is_reachable);
 } catch (const Error&) {
   return false;
 }
 
-/// An isolated member cannot tell whether the others have a quorum, and could not form one itself.
-void wait_for_reachable_peer(const ClusterFile& cluster, size_t member_index) {
-  std::vector<std::string> peers = cluster.etcd_peers;
-  std::erase(peers, cluster.etcd_peers[member_index]);
-  if (peers.empty() || std::ranges::any_of(peers, is_peer_reachable)) return;
-  write_log("etcd member {} waits until the machine of another member is reachable", member_index);
-  while (std::ranges::none_of(peers, is_peer_reachable)) std::this_thread::sleep_for(kJoinRetryInterval);
-}
-
-/// Calls `action` with each other member's view of the membership, until a call does not throw kUnavailable.
-Status call_other_member(const ClusterFile& cluster, size_t member_index,
-                         const std::function<void(EtcdMembership&)>& action) {
-  Status failure{StatusCode::kUnavailable, "there is no other member"};
-  for (size_t index = 0; index < cluster.etcd_peers.size(); ++index) {
-    if (index == member_index) continue;
-    EtcdMembership membership(cluster, index);
-    try {
-      action(membership);
-      return {};
-    } catch (const Error& error) {
-      failure = error.get_status();
-    }
-  }
-  return failure;
-}
-
-/// Returns the indexes of the other members.
-std::vector<size_t> replace_with_learner(const ClusterFile& cluster, size_t member_index,
-                                         const std::filesystem::path& data_directory, EtcdMembership& membership) {
-  for (const EtcdMembership::Member& member : membership.list_members()) {
-    if (member.index == member_index) membership.remove_member(member);
-  }
-  remove_all(data_directory / "member");
-  membership.add_learner(member_index);
-  std::vector<size_t> other_indexes;
-  for (const EtcdMembership::Member& member : membership.list_members()) {
-    if (member.index == member_index) continue;
-    // Waits until that member has applied the addition. A joining etcd exits if it asks one that has not.
-    EtcdMembership(cluster, member.index).list_members();
-    other_indexes.push_back(member.index);
-  }
-  return other_indexes;
-}
-
-/// Returns the members to join as a learner, or none to start from `data_directory` as it is.
-std::vector<size_t> wait_for_admission(const ClusterFile& cluster, size_t member_index,
-                                       const std::filesystem::path& data_directory) {
-  std::optional<EmptyMemberListener> listener;
-  TimePoint deadline = TimePoint::clock::now() + kQuorumTimeout;
-  for (;; std::this_thread::sleep_for(kJoinRetryInterval)) {
-    std::vector<size_t> other_indexes;
-    const Status status = call_other_member(cluster, member_index, [&](EtcdMembership& membership) {
-      membership.list_members();  // Throws unless the others have a quorum.
-      deadline = TimePoint::clock::now() + kQuorumTimeout;
-      listener.reset();
-      other_indexes = replace_with_learner(cluster, member_index, data_directory, membership);
-    });
-    if (status.is_ok()) {
-      write_log("etcd member {} joins as a learner", member_index);
-      return other_indexes;
-    }
-    const bool has_data = exists(data_directory / "member" / "wal");
-    if (!has_data && !listener) listener.emplace(cluster.etcd_peers[member_index], cluster.read_credentials());
-    if (!has_data && member_index == 0 && are_all_members_empty(cluster)) {
-      write_log("etcd member 0 creates a new etcd cluster, because no member has data");
-      return {};
-    }
-    if (TimePoint::clock::now() < deadline) continue;
-    write_log("etcd member {} {}, because the others have no quorum: {}", member_index,
-              has_data ? "resumes from its data" : "has no data and waits", status.message);
-    if (has_data) return {};
-    deadline = TimePoint::clock::now() + 10 * kQuorumTimeout;
-  }
-}
-
-void promote_when_caught_up(const ClusterFile& cluster, size_t member_index, ProcessId etcd_process) {
-  const auto promote = [&](EtcdMembership& membership) {
-    for (const EtcdMembership::Member& member : membership.list_members()) {
-      if (member.index != member_index || !member.is_learner) continue;
-      membership.promote_learner(member);
-      write_log("etcd member {} has caught up and votes", member_index);
-    }
-  };
-  while (is_running(etcd_process) && !call_other_member(cluster, member_index, promote).is_ok()) {
+/// Runs beside etcd until the member votes and has caught up, or exits.
+void complete_start(const ClusterFile& cluster, size_t member_index, const EtcdDirectory& directory,
+                    ProcessId etcd_process) {
+  const TimePoint start_time = TimePoint::clock::now();
+  while (!try_promote_member(cluster, member_index) || !has_caught_up(cluster, member_index)) {
+    if (!is_running(etcd_process)) return;
+    if (TimePoint::clock::now() - start_time >= kSuccessfulStartDuration) directory.set_failed_start_count(0);
     std::this_thread::sleep_for(kJoinRetryInterval);
   }
+  directory.set_failed_start_count(0);
+  directory.mark_as_original();
+  write_log("etcd member {} has caught up and votes", member_index);
 }
 
 /// etcd would not reap a child. The grandchild stays in its process group. The caller must have no other thread.
@@ -174,27 +166,52 @@ void run_in_grandchild(const std::function<void()>& task) {
   waitpid(child, nullptr, 0);
 }
 
-/// Throws unless the member's port is free, which keeps a second start from removing a running member.
-void check_stopped(const ClusterFile& cluster, size_t member_index) {
-  Socket::listen_on(choose_listen_address(cluster.etcd_peers[member_index]));
+/// Fails, if it must, before any data or the membership changes.
+void prepare_etcd_process(const ClusterFile& cluster, size_t member_index) {
+  if (member_index >= cluster.etcd_peers.size()) {
+    throw_error(StatusCode::kInvalidArgument, "etcd member index is {}, but the cluster file lists {} etcd_peers",
+                member_index, cluster.etcd_peers.size());
+  }
+  std::ignore = find_etcd_executable();
+  clear_etcd_environment();
 }
 
 }  // namespace
 
 void run_etcd_member(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory) {
-  if (member_index >= cluster.etcd_peers.size()) {
-    throw_error(StatusCode::kInvalidArgument, "etcd member index is {}, but the cluster file lists {} etcd_peers",
-                member_index, cluster.etcd_peers.size());
+  prepare_etcd_process(cluster, member_index);
+  const std::vector<size_t> other_indexes = MemberStarter(cluster, member_index, data_directory).wait_for_admission();
+  run_in_grandchild([&, process = get_current_process()] {
+    complete_start(cluster, member_index, EtcdDirectory(data_directory), process);
+  });
+  replace_current_process(make_etcd_command(cluster, {member_index, data_directory, other_indexes}));
+}
+
+void recover_etcd_member(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory) {
+  prepare_etcd_process(cluster, member_index);
+  const EtcdDirectory directory(data_directory);
+  Socket peer_socket;  // While it is open, this member cannot start, and the others find it unreachable and wait.
+  try {
+    peer_socket = Socket::listen_on(choose_listen_address(cluster.etcd_peers[member_index]));
+  } catch (const Error& error) {
+    throw_error(StatusCode::kConflict, "stop manager {} first: {}", member_index, error.get_status().message);
   }
-  std::ignore = find_etcd_executable();  // Fails before the membership changes.
-  check_stopped(cluster, member_index);
-  wait_for_reachable_peer(cluster, member_index);
-  const std::vector<size_t> other_indexes = wait_for_admission(cluster, member_index, data_directory);
-  // A member that resumes from its data may still be a learner too.
-  if (cluster.etcd_peers.size() > 1) {
-    run_in_grandchild([&, process = get_current_process()] { promote_when_caught_up(cluster, member_index, process); });
+  const EtcdMemberReports reports = survey_etcd_members(cluster, member_index, directory.read_state());
+  if (const auto report = std::ranges::find_if(reports, &EtcdMemberReport::is_running); report != reports.end()) {
+    throw_error(StatusCode::kConflict,
+                "etcd member {} is running; if it has no quorum, restart its manager, so that its data can be compared",
+                report - reports.begin());
   }
-  replace_current_process(make_etcd_command(cluster, member_index, data_directory, other_indexes));
+  const std::vector<size_t> ranking = rank_waiting_members(reports);
+  if (ranking.empty()) throw_error(StatusCode::kNotFound, "'{}' holds no etcd data", data_directory.string());
+  const auto get_progress = [&](size_t index) {
+    return std::pair(reports[index].directory.log.cluster_id, reports[index].directory.log.last_position);
+  };
+  if (get_progress(member_index) != get_progress(ranking.front())) {
+    throw_error(StatusCode::kConflict, "etcd member {} has more advanced data than member {}; recover that one instead",
+                ranking.front(), member_index);
+  }
+  recreate_etcd_cluster(cluster, member_index, directory);
 }
 
 }  // namespace chainps

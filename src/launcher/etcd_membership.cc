@@ -1,24 +1,48 @@
 #include "launcher/etcd_membership.h"
 
+#include "base/error.h"
 #include "launcher/etcd.h"
 
 namespace chainps {
+namespace {
 
 constexpr Duration kMembershipTimeout = 1s;
 
-std::vector<EtcdMembership::Member> EtcdMembership::list_members() {
-  // etcd 3.4 answers from the local state, which any linearizable read brings up to date.
-  connection_.post_request("/v3/kv/range", {{"key", "AA=="}}, kMembershipTimeout);
-  const auto response =
-      connection_.post_request("/v3/cluster/member/list", nlohmann::json::object(), kMembershipTimeout);
-  std::vector<Member> members;
-  for (size_t index = 0; index < cluster_.etcd_peers.size(); ++index) {
-    for (const nlohmann::json& member : response.at("members")) {
-      if (member.at("peerURLs").at(0) != get_etcd_peer_url(cluster_, index)) continue;
-      members.push_back({index, member.at("ID"), member.value("isLearner", false)});
+std::vector<EtcdMembership::Member> parse_members(const ClusterFile& cluster, const nlohmann::json& entries) {
+  std::vector<EtcdMembership::Member> members;
+  for (size_t index = 0; index < cluster.etcd_peers.size(); ++index) {
+    for (const nlohmann::json& entry : entries) {
+      if (entry.at("peerURLs").at(0) != get_etcd_peer_url(cluster, index)) continue;
+      members.push_back({index, entry.value("ID", ""), entry.value("isLearner", false)});
     }
   }
   return members;
+}
+
+}  // namespace
+
+std::optional<EtcdMembership::LocalView> EtcdMembership::fetch_local_view(const ClusterFile& cluster,
+                                                                          size_t member_index) {
+  EtcdConnection connection(cluster, get_etcd_peer_url(cluster, member_index));
+  try {
+    const auto [cluster_id, entries] = connection.get_peer_resource("/members", kMembershipTimeout);
+    return LocalView{cluster_id, parse_members(cluster, entries)};
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+std::vector<EtcdMembership::Member> EtcdMembership::list_members() {
+  // etcd 3.4 answers from the local state, which any linearizable read brings up to date.
+  connection_.post_request("/v3/kv/range", {{"key", kLowestEtcdKey}}, kMembershipTimeout);
+  const auto response =
+      connection_.post_request("/v3/cluster/member/list", nlohmann::json::object(), kMembershipTimeout);
+  return parse_members(cluster_, response.at("members"));
+}
+
+void EtcdMembership::commit_empty_write() {
+  // No such key exists. Unlike a put, a deletion also succeeds while etcd's database is full.
+  connection_.post_request("/v3/kv/deleterange", {{"key", kLowestEtcdKey}}, kMembershipTimeout);
 }
 
 void EtcdMembership::add_learner(size_t member_index) {

@@ -1,16 +1,15 @@
 #include "manager/etcd_client.h"
 
-#include <boost/beast/core/detail/base64.hpp>
-
 #include <algorithm>
 #include <thread>
 
 #include "base/error.h"
+#include "manager/etcd_identity.h"
+#include "membership/map_record.h"
 
 namespace chainps {
 namespace {
 
-namespace base64 = boost::beast::detail::base64;
 using nlohmann::json;
 
 /// A request that a follower forwarded to a dead leader is never answered, so the first timeout is short. It grows
@@ -20,23 +19,6 @@ constexpr Duration kMaxTimeout = 3s;
 constexpr uint32_t kTimeoutRoundsPerElection = 2;
 constexpr Duration kEtcdRetryInterval = 20ms;
 constexpr uint32_t kSwapsPerCompaction = 32;
-
-std::string encode_base64(const std::string& bytes) {
-  std::string text(base64::encoded_size(bytes.size()), '\0');
-  base64::encode(text.data(), bytes.data(), bytes.size());
-  return text;
-}
-
-std::string decode_base64(const std::string& text) {
-  std::string bytes(text.size(), '\0');
-  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
-  return bytes;
-}
-
-// The gateway omits the fields that have their default values.
-std::string parse_range_response(const json& response) {
-  return decode_base64(response.value("/kvs/0/value"_json_pointer, ""));
-}
 
 }  // namespace
 
@@ -49,7 +31,7 @@ EtcdClient::EtcdClient(const ClusterFile& cluster, Duration retry_duration)
 
 StoreResult EtcdClient::read_record(const std::string& key) {
   return call_with_retries("/v3/kv/range", {{"key", encode_base64(key_prefix_ + key)}},
-                           [](const json& response) { return StoreResult{.value = parse_range_response(response)}; });
+                           [](const json& response) { return StoreResult{.value = get_range_value(response)}; });
 }
 
 StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::string& expected_value,
@@ -65,7 +47,7 @@ StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::stri
   return call_with_retries("/v3/kv/txn", request, [&](const json& response) -> StoreResult {
     if (!response.value("succeeded", false)) {
       return {make_status(StatusCode::kConflict, "etcd record '{}' has changed", key),
-              parse_range_response(response.at("responses").at(0).at("response_range"))};
+              get_range_value(response.at("responses").at(0).at("response_range"))};
     }
     ++swap_count_;
     latest_revision_ = response.at("header").at("revision");
@@ -80,6 +62,16 @@ void EtcdClient::compact_history() {
   if (revision.empty()) return;
   // This fails if another manager has compacted further, which is as good.
   call_any_member("/v3/kv/compaction", {{"revision", revision}}, [](const json&) { return StoreResult{}; });
+}
+
+void EtcdClient::open_connection(EtcdConnection& connection) {
+  // Invariant: nobody reads or replaces the map in a restored etcd before it has been marked as possibly old.
+  try {
+    check_etcd_identity(connection, key_prefix_, kMapKey, mark_map_record_as_restored, timeout_);
+  } catch (const std::exception&) {
+    connection.close();
+    throw;
+  }
 }
 
 StoreResult EtcdClient::call_with_retries(const std::string& path, const json& request, const ResponseParser& parse) {
@@ -98,6 +90,7 @@ StoreResult EtcdClient::call_any_member(const std::string& path, const json& req
     const TimePoint start_time = std::chrono::steady_clock::now();
     const auto get_elapsed = [&] { return Duration(std::chrono::steady_clock::now() - start_time); };
     try {
+      if (!members_[member_index_].is_open()) open_connection(members_[member_index_]);
       StoreResult result = parse(members_[member_index_].post_request(path, request, timeout_));
       timeout_ = std::clamp(std::max(2 * get_elapsed(), timeout_ * 7 / 8), kMinTimeout, kMaxTimeout);
       timeout_round_count_ = 0;

@@ -28,6 +28,7 @@ class EtcdClient {
  private:
   using ResponseParser = std::function<StoreResult(const nlohmann::json&)>;
 
+  void open_connection(EtcdConnection& connection);
   StoreResult call_with_retries(const std::string& path, const nlohmann::json& request, const ResponseParser& parse);
   /// Tries each member once, starting with the one that answered last.
   StoreResult call_any_member(const std::string& path, const nlohmann::json& request, const ResponseParser& parse);

@@ -4,6 +4,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/use_future.hpp>
 #include <boost/beast/core.hpp>
+#include <boost/beast/core/detail/base64.hpp>
 #include <boost/beast/http.hpp>
 
 #include "base/error.h"
@@ -14,6 +15,7 @@ namespace {
 
 namespace asio = boost::asio;
 namespace beast = boost::beast;
+namespace base64 = beast::detail::base64;
 namespace http = beast::http;
 
 HostPort parse_endpoint(std::string_view endpoint) {
@@ -45,18 +47,52 @@ asio::ssl::context create_tls_context(const ClusterFile& cluster) {
 
 }  // namespace
 
+std::string encode_base64(std::string_view bytes) {
+  std::string text(base64::encoded_size(bytes.size()), '\0');
+  base64::encode(text.data(), bytes.data(), bytes.size());
+  return text;
+}
+
+std::string get_range_value(const nlohmann::json& response) {
+  // The gateway omits the fields that have their default values.
+  const std::string text = response.value("/kvs/0/value"_json_pointer, "");
+  std::string bytes(text.size(), '\0');
+  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
+  return bytes;
+}
+
 class EtcdConnection::HttpClient {
  public:
   using Response = http::response<http::string_body>;
 
-  HttpClient(const ClusterFile& cluster, const std::string& endpoint) : address_(parse_endpoint(endpoint)) {
+  HttpClient(const ClusterFile& cluster, const std::string& endpoint)
+      : endpoint_(endpoint), address_(parse_endpoint(endpoint)) {
     if (endpoint.starts_with("https")) tls_context_ = create_tls_context(cluster);
   }
 
-  /// Throws boost::system::system_error, after which the caller must close the connection.
-  Response post_request(const std::string& path, std::string body, Duration timeout) {
+  /// Returns the response and its parsed body. Throws kUnavailable unless the request succeeds.
+  std::pair<Response, nlohmann::json> call(http::verb method, const std::string& path, std::string body,
+                                           Duration timeout) {
+    try {
+      Response response = send_request(method, path, std::move(body), timeout);
+      auto content = nlohmann::json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
+      if (response.result() == http::status::ok && content.is_structured())
+        return {std::move(response), std::move(content)};
+      throw_error(StatusCode::kUnavailable, "etcd at {} answered with HTTP status {}: {:.200}", endpoint_,
+                  response.result_int(), content.is_object() ? content.value("message", "") : response.body());
+    } catch (const boost::system::system_error& error) {
+      close_connection();
+      throw_error(StatusCode::kUnavailable, "etcd at {}: {}", endpoint_, error.code().message());
+    }
+  }
+
+  [[nodiscard]] bool is_open() const { return tcp_.socket().is_open(); }
+  void close_connection() { tcp_.close(); }
+
+ private:
+  Response send_request(http::verb method, const std::string& path, std::string body, Duration timeout) {
     constexpr int kHttpVersion = 11;
-    http::request<http::string_body> request(http::verb::post, path, kHttpVersion, std::move(body));
+    http::request<http::string_body> request(method, path, kHttpVersion, std::move(body));
     request.set(http::field::host, address_.to_string());
     request.set(http::field::content_type, "application/json");
     // A member without a leader then fails the request instead of holding it.
@@ -64,7 +100,7 @@ class EtcdConnection::HttpClient {
     request.prepare_payload();
 
     tcp_.expires_after(timeout);
-    if (!tcp_.socket().is_open()) open_connection();
+    if (!is_open()) open_connection();
     beast::flat_buffer buffer;
     Response response;
     const auto exchange_messages = [&](auto& stream) {
@@ -76,9 +112,6 @@ class EtcdConnection::HttpClient {
     return response;
   }
 
-  void close_connection() { tcp_.close(); }
-
- private:
   /// Beast applies timeouts only to asynchronous operations.
   template <class Result>
   void wait_for(std::future<Result> operation) {
@@ -98,6 +131,7 @@ class EtcdConnection::HttpClient {
     wait_for(tls_->async_handshake(asio::ssl::stream_base::client, asio::use_future));
   }
 
+  std::string endpoint_;
   HostPort address_;
   asio::io_context io_context_;
   beast::tcp_stream tcp_{io_context_};
@@ -106,21 +140,21 @@ class EtcdConnection::HttpClient {
 };
 
 EtcdConnection::EtcdConnection(const ClusterFile& cluster, const std::string& endpoint)
-    : endpoint_(endpoint), client_(std::make_unique<HttpClient>(cluster, endpoint)) {}
+    : client_(std::make_unique<HttpClient>(cluster, endpoint)) {}
 
 EtcdConnection::~EtcdConnection() = default;
 
 nlohmann::json EtcdConnection::post_request(const std::string& path, const nlohmann::json& request, Duration timeout) {
-  try {
-    const HttpClient::Response response = client_->post_request(path, request.dump(), timeout);
-    auto body = nlohmann::json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
-    if (response.result() == http::status::ok && body.is_object()) return body;
-    throw_error(StatusCode::kUnavailable, "etcd at {} answered with HTTP status {}: {:.200}", endpoint_,
-                response.result_int(), response.body());
-  } catch (const boost::system::system_error& error) {
-    client_->close_connection();
-    throw_error(StatusCode::kUnavailable, "etcd at {}: {}", endpoint_, error.code().message());
-  }
+  return client_->call(http::verb::post, path, request.dump(), timeout).second;
 }
+
+std::pair<uint64_t, nlohmann::json> EtcdConnection::get_peer_resource(const std::string& path, Duration timeout) {
+  const auto [response, content] = client_->call(http::verb::get, path, "", timeout);
+  return {std::strtoull(std::string(response["X-Etcd-Cluster-ID"]).c_str(), nullptr, 16), content};
+}
+
+bool EtcdConnection::is_open() const { return client_->is_open(); }
+
+void EtcdConnection::close() { client_->close_connection(); }
 
 }  // namespace chainps

@@ -10,6 +10,14 @@
 
 namespace chainps {
 
+/// A zero byte in base64. As the end of a range, it means all keys.
+inline constexpr const char* kLowestEtcdKey = "AA==";
+
+// The gateway's encoding of keys and values.
+[[nodiscard]] std::string encode_base64(std::string_view bytes);
+/// Returns the decoded value in the response to a range request for one key, or an empty string if the key is absent.
+[[nodiscard]] std::string get_range_value(const nlohmann::json& response);
+
 /// A blocking, persistent HTTP or HTTPS connection to the JSON gateway of one etcd member. Not thread-safe.
 class EtcdConnection {
  public:
@@ -21,11 +29,15 @@ class EtcdConnection {
 
   /// Posts `request` to a path such as /v3/kv/range, connecting first if necessary. Throws kUnavailable.
   nlohmann::json post_request(const std::string& path, const nlohmann::json& request, Duration timeout);
+  /// For a connection to a peer address. Returns the member's etcd cluster id and the resource. Throws kUnavailable.
+  std::pair<uint64_t, nlohmann::json> get_peer_resource(const std::string& path, Duration timeout);
+
+  [[nodiscard]] bool is_open() const;
+  void close();
 
  private:
   class HttpClient;
 
-  std::string endpoint_;
   std::unique_ptr<HttpClient> client_;
 };
 

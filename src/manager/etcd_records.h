@@ -33,7 +33,12 @@ T update_record(EtcdClient& etcd, const std::string& key, const Edit& edit) {
 
 template <class T>
 void write_record(EtcdClient& etcd, const std::string& key, const T& new_value) {
-  update_record<T>(etcd, key, [&](T& value) { value = new_value; });
+  StoreResult result = etcd.read_record(key);
+  throw_if_error(result.status);
+  do {
+    result = etcd.compare_and_swap(key, result.value, encode_record(new_value));
+  } while (result.status.code == StatusCode::kConflict);
+  throw_if_error(result.status);
 }
 
 }  // namespace chainps

@@ -5,6 +5,7 @@
 #include "client/blocking_calls.h"
 #include "manager/checkpoint_records.h"
 #include "manager/etcd_records.h"
+#include "membership/map_record.h"
 #include "os/polling.h"
 #include "wire/admin_messages.h"
 
@@ -71,7 +72,10 @@ void check_new_cluster(const RestoreRecord& record, const StatusResponse& status
 void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
   const Manifest& manifest = checkpoint.get_manifest();
   EtcdClient etcd(cluster, timeout);
-  const auto map = read_record<ClusterMap>(etcd, kMapKey);
+  const StoreResult stored_map = etcd.read_record(kMapKey);
+  MapRecord map_record;
+  throw_if_error(decode_map_record(stored_map.status, stored_map.value, map_record));
+  const ClusterMap& map = map_record.map;
   std::vector<std::string> addresses;
   addresses.reserve(map.servers.size());
   for (const ServerRecord& server : map.servers) addresses.push_back(server.info.address);

@@ -30,6 +30,7 @@ enum class FrameType : uint32_t {
   kServerHeartbeat = 22,
   kPrefaultHint = 23,
   kCommitNotice = 24,
+  kMapFenceRequest = 40,
 
   // wire/chain_messages.h
   kLinkHello = 48,
@@ -79,6 +80,9 @@ enum class FrameType : uint32_t {
   // Only in the files of a checkpoint.
   kCheckpointStop = 156,
   kCheckpointManifest = 157,
+
+  // launcher/etcd_survey.cc
+  kEtcdMemberState = 192,
 };
 
 /// Starts every frame.

@@ -172,7 +172,7 @@ def test_isolated_member_does_not_resume_from_its_data(deployment):
             sockets.enter_context(wait_until(lambda address=address: try_listen(address)))
             sockets.enter_context(socket.create_connection(address))
         deployment.start_manager(0)
-        wait_until(lambda: "waits until the machine" in deployment.managers[0].log_file.read_text())
+        wait_until(lambda: "0 waits for a quorum of the others" in deployment.managers[0].log_file.read_text())
     for index in (1, 2):
         deployment.start_manager(index)
     deployment.wait_for_voters()

@@ -21,7 +21,7 @@ using testing::ThrowsMessage;
 struct EtcdClientTest : testing::Test {
   void SetUp() override {
     configure_etcd({{ports[0].get_address(), ports[1].get_address()}}, directory, cluster);
-    process = spawn_process({make_etcd_command(cluster, 0, directory / "data", {}), directory / "etcd.log"},
+    process = spawn_process({make_etcd_command(cluster, {0, directory / "data"}), directory / "etcd.log"},
                             ProcessLifetime::kEndsWithCaller);
     EtcdClient client(cluster);
     const auto is_serving = [&] { return client.read_record("key").status.is_ok(); };

@@ -1,0 +1,72 @@
+#include "launcher/etcd_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "os/file.h"
+
+namespace chainps {
+namespace {
+
+constexpr const char* kWalDirectoryName = "wal";
+constexpr const char* kInodeFileName = "chainps-inode";
+constexpr const char* kFailedStartsFileName = "chainps-failed-starts";
+constexpr const char* kNewClusterFileName = "chainps-new-cluster";
+
+/// No tool that copies files can preserve both the inode's number and its creation time.
+std::string describe_inode(const std::filesystem::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw_errno("cannot read the inode of '{}'", path.string());
+  }
+  return fmt::format("{} {}.{:09}\n", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+}  // namespace
+
+EtcdDirectoryState EtcdDirectory::read_state() const {
+  const std::filesystem::path wal_directory = member_path_ / kWalDirectoryName;
+  EtcdDirectoryState state{read_etcd_log(wal_directory)};
+  if (!state.has_data()) return state;
+  const std::filesystem::path inode_file = member_path_ / kInodeFileName;
+  state.is_copy = exists(inode_file) && read_file(inode_file) != describe_inode(wal_directory);
+  std::ifstream(member_path_ / kFailedStartsFileName) >> state.failed_start_count;
+  return state;
+}
+
+void EtcdDirectory::set_failed_start_count(uint32_t count) const {
+  if (count == 0) {
+    remove(member_path_ / kFailedStartsFileName);
+  } else {
+    write_file_atomically(member_path_ / kFailedStartsFileName, std::to_string(count));
+  }
+}
+
+void EtcdDirectory::mark_as_original() const {
+  write_file_atomically(member_path_ / kInodeFileName, describe_inode(member_path_ / kWalDirectoryName));
+}
+
+void EtcdDirectory::mark_as_new_cluster() const { write_file_atomically(member_path_ / kNewClusterFileName, ""); }
+
+bool EtcdDirectory::remove_new_cluster_mark() const { return remove(member_path_ / kNewClusterFileName); }
+
+void EtcdDirectory::remove_data() const {
+  remove_all(member_path_ / kWalDirectoryName);  // First, so that an interrupted removal leaves no log to resume from.
+  remove_all(member_path_);
+}
+
+void EtcdDirectory::copy_data_from(const EtcdDirectory& source) const {
+  create_directories(path_);
+  copy(source.member_path_, member_path_, std::filesystem::copy_options::recursive);
+}
+
+void EtcdDirectory::replace_data(const EtcdDirectory& source, const EtcdDirectory& backup) const {
+  backup.remove_data();
+  create_directories(backup.path_);
+  rename(member_path_, backup.member_path_);
+  rename(source.member_path_, member_path_);
+}
+
+}  // namespace chainps

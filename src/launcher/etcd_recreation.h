@@ -1,0 +1,13 @@
+#pragma once
+
+#include "launcher/etcd_directory.h"
+#include "net/cluster_file.h"
+
+namespace chainps {
+
+/// Replaces the data of the stopped member `member_index` by that of a new etcd cluster, which has the same keys and no
+/// other member. The previous data moves to the subdirectory "replaced". From the new cluster id, the managers learn
+/// that writes may have been lost, and the other members that their logs no longer apply.
+void recreate_etcd_cluster(const ClusterFile& cluster, size_t member_index, const EtcdDirectory& directory);
+
+}  // namespace chainps
