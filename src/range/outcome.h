@@ -11,8 +11,8 @@ namespace chainps {
 /// The result of a log entry, or the head's refusal of a request. Only the replica that replies encodes it.
 struct Outcome {
   ReplyCode code = ReplyCode::kOk;
-  std::variant<std::monostate, Ballot, TableId, MapVersion, std::string, FenceReply, BarrierReply, DigestReply,
-               ListRowsReply, ListSessionsReply>
+  std::variant<std::monostate, Ballot, TableId, std::vector<TableId>, MapVersion, std::string, FenceReply, BarrierReply,
+               DigestReply, ListRowsReply, ListSessionsReply>
       body;
 
   [[nodiscard]] bool is_ok() const { return code == ReplyCode::kOk; }

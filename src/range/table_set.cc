@@ -103,9 +103,8 @@ void TableSet::import_records(TableId table, std::span<const std::byte> records)
 Outcome TableSet::import_rows(const Buffer& request) {
   const auto [header, records] = view_imported_rows(request);
   const RowTable* table = find_table(header.table);
-  if (table == nullptr) {
-    return {dropped_tables_.contains(header.table) ? ReplyCode::kDroppedTable : ReplyCode::kUnknownTable, header.table};
-  }
+  if (dropped_tables_.contains(header.table)) return {ReplyCode::kDroppedTable, header.table};
+  if (table == nullptr) return {ReplyCode::kUnknownTable, std::vector{header.table}};
   if (header.record_bytes != table->get_record_bytes()) {
     return {ReplyCode::kInvalidRequest,
             fmt::format("record_bytes is {}, but table '{}' expects {}", header.record_bytes, table->get_spec().name,
@@ -120,13 +119,14 @@ Outcome TableSet::import_rows(const Buffer& request) {
 
 Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
   Outcome outcome;
+  std::vector<TableId> unknown_tables;
   for_each_section(request, is_read, [&](const Section& section) {
     const SectionHeader& header = section.header;
     if (!outcome.is_ok() || (header.table == kPlaceholderTable && !header.is_read())) return;
     const RowTable* table = find_table(header.table);
     if (table == nullptr) {
-      const bool is_dropped = dropped_tables_.contains(header.table);
-      outcome = {is_dropped ? ReplyCode::kDroppedTable : ReplyCode::kUnknownTable, header.table};
+      if (dropped_tables_.contains(header.table)) outcome = {ReplyCode::kDroppedTable, header.table};
+      unknown_tables.push_back(header.table);
       return;
     }
     const TableSpec& spec = table->get_spec();
@@ -139,6 +139,7 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
       if (!status.is_ok()) outcome = {ReplyCode::kInvalidRequest, std::move(status.message)};
     }
   });
+  if (outcome.is_ok() && !unknown_tables.empty()) outcome = {ReplyCode::kUnknownTable, std::move(unknown_tables)};
   return outcome;
 }
 

@@ -79,7 +79,8 @@ class Router final : private ConnectionHandler {
   bool handle_refusal(ConnectionId connection, PendingRequest& request, const Buffer& frame);
   void complete_request(PendingRequest& request, LogIndex index, std::span<const std::byte> body);
   void fail_request(PendingRequest& request, Status status, std::span<const std::byte> body = {});
-  void handle_missing_table(PendingRequest& request, TableId table, bool is_dropped);
+  [[nodiscard]] Status describe_missing_table(TableId table) const;
+  void create_missing_tables(PendingRequest& request, const std::vector<TableId>& tables);
 
   Transport& transport_;
   std::function<void(const Status&)> handle_failure_;

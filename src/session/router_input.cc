@@ -123,9 +123,10 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
                              "a range has no record of the session"});
       return true;
     case ReplyCode::kUnknownTable:
+      return dispatch_body<std::vector<TableId>>(
+          body, [&](const std::vector<TableId>& tables) { create_missing_tables(request, tables); });
     case ReplyCode::kDroppedTable:
-      return dispatch_body<TableId>(
-          body, [&](TableId table) { handle_missing_table(request, table, code == ReplyCode::kDroppedTable); });
+      return dispatch_body<TableId>(body, [&](TableId table) { fail_request(request, describe_missing_table(table)); });
     case ReplyCode::kInvalidRequest:
     case ReplyCode::kMemoryLimit:
       return dispatch_body<std::string>(body, [&](const std::string& cause) {
@@ -157,16 +158,22 @@ void Router::fail_request(PendingRequest& request, Status status, std::span<cons
   group.handle_reply(reply);
 }
 
-void Router::handle_missing_table(PendingRequest& request, TableId table, bool is_dropped) {
+Status Router::describe_missing_table(TableId table) const {
   const auto position = tables_.find(table);
-  if (position == tables_.end()) {
-    fail_request(request, make_status(StatusCode::kNotFound, "table id {} is unknown", to_underlying(table)));
-  } else if (is_dropped) {
-    fail_request(request, make_status(StatusCode::kNotFound, "table {:?} was dropped", position->second.spec.name));
-  } else {
-    request.send_time = request.deadline = TimePoint::max();
-    const RequestHeader header{.operation = Operation::kCreateTable, .arc = request.arc};
-    table_creator_.send_request(encode_frame(header, position->second), request.id);
+  return position == tables_.end()
+             ? make_status(StatusCode::kNotFound, "table id {} is unknown", to_underlying(table))
+             : make_status(StatusCode::kNotFound, "table {:?} was dropped", position->second.spec.name);
+}
+
+void Router::create_missing_tables(PendingRequest& request, const std::vector<TableId>& tables) {
+  const RequestHeader header{.operation = Operation::kCreateTable, .arc = request.arc};
+  for (const TableId& table : tables) {
+    const auto position = tables_.find(table);
+    if (position == tables_.end()) return fail_request(request, describe_missing_table(table));
+    // The request is resent once, after the last creation. If that overtakes another, the range names the table again.
+    const bool is_last = &table == &tables.back();
+    if (is_last) request.send_time = request.deadline = TimePoint::max();
+    table_creator_.send_request(encode_frame(header, position->second), is_last ? request.id : 0);
   }
 }
 

@@ -131,7 +131,7 @@ TEST_F(RouterTest, CommitsOnTheHalfOfASplitThatThePendingPullMisses) {
 
 TEST_F(RouterTest, CreatesAnUnknownTableAndRepeatsTheRequest) {
   pull_rows({lower_id_});
-  send_reply(take_request(kPull), ReplyCode::kUnknownTable, table_.id);
+  send_reply(take_request(kPull), ReplyCode::kUnknownTable, std::vector{table_.id});
   const Request creation = answer_requests(kCreateTable, 1)[0];
   EXPECT_EQ(decode_value<TableRecord>(get_body<RequestHeader>(creation.frame)), table_);
   answer_requests(kPull, 1, 3.0F);
