@@ -38,6 +38,10 @@ void ReplicaSet::adopt_map() {
 }
 
 std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const RangeConfig& config) const {
+  if (const auto found = previous.find(config.id);
+      found != previous.end() && found->second && found->second->get_config().arc == config.arc) {
+    return std::move(found->second);
+  }
   for (auto& [id, replica] : previous) {
     if (!replica || !replica->get_config().arc.contains(config.arc)) continue;
     return replica->get_config().arc == config.arc ? std::move(replica) : replica->split_off(config);
@@ -128,12 +132,15 @@ std::vector<WorkerId> ReplicaSet::sweep_fragments() {
 
 std::vector<WorkerId> ReplicaSet::sweep_sessions() {
   const SessionTable* largest = nullptr;
+  Arc arc;
   for (const auto& [id, replica] : replicas_) {
     if (replica->get_head() == nullptr) continue;
     const SessionTable& sessions = replica->get_head()->get_log()->get_state().sessions;
-    if (largest == nullptr || sessions.get_record_count() > largest->get_record_count()) largest = &sessions;
+    if (largest != nullptr && sessions.get_record_count() <= largest->get_record_count()) continue;
+    largest = &sessions;
+    arc = replica->get_config().arc;
   }
-  return largest != nullptr ? session_expiry_.sweep_sessions(*largest) : std::vector<WorkerId>{};
+  return largest != nullptr ? session_expiry_.sweep_sessions(*largest, arc) : std::vector<WorkerId>{};
 }
 
 std::vector<ReplicaReport> ReplicaSet::build_reports() const {

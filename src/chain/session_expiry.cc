@@ -4,13 +4,13 @@
 
 namespace chainps {
 
-std::vector<WorkerId> SessionExpiry::sweep_sessions(const SessionTable& sessions) {
+std::vector<WorkerId> SessionExpiry::sweep_sessions(const SessionTable& sessions, const Arc& arc) {
   constexpr size_t kMaxReportedCount = 1024;
   const TimePoint now = server_.transport.get_time();
   std::vector<std::pair<WorkerId, TimePoint>> disconnected;
-  for (const WorkerId worker : sessions.list_anonymous_workers()) {
-    if (server_.clients.is_connected(ClientId{get_anonymous_owner(worker)})) continue;
-    disconnected.emplace_back(*disconnection_times_.try_emplace(worker, now).first);
+  for (const SessionRecord& record : sessions.list_deletable_records(arc)) {
+    if (server_.clients.is_connected(ClientId{record.owner})) continue;
+    disconnected.emplace_back(*disconnection_times_.try_emplace(record.worker, now).first);
   }
   disconnection_times_ = {disconnected.begin(), disconnected.end()};
   if (disconnected.size() <= server_.limits.disconnected_session_count) return {};

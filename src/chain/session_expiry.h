@@ -9,14 +9,15 @@
 
 namespace chainps {
 
-/// Bounds the records that killed anonymous workers leave. A disconnected worker may be alive, and fails if its record
-/// is deleted, so only those beyond ServerLimits::disconnected_session_count expire, the longest disconnected first.
+/// Bounds the records that killed workers leave. An expired anonymous worker loses all its records, and fails if it is
+/// alive. A named one keeps that of its home range, from which it recovers the others. Only the workers beyond
+/// ServerLimits::disconnected_session_count expire, the longest disconnected first.
 class SessionExpiry {
  public:
   explicit SessionExpiry(const ServerContext& server) : server_(server) {}
 
   /// Call it periodically. Returns workers whose records a manager should delete.
-  std::vector<WorkerId> sweep_sessions(const SessionTable& sessions);
+  std::vector<WorkerId> sweep_sessions(const SessionTable& sessions, const Arc& arc);
 
  private:
   const ServerContext& server_;

@@ -6,6 +6,7 @@ std::vector<Buffer> build_snapshot_messages(const ChainMessageBuilder& messages,
   const RangeSnapshot snapshot = log.get_state().take_snapshot();
   std::vector frames{
       messages.allocate_message(FrameType::kStreamBegin, log.get_applied_index(), get_encoded_size(snapshot))};
+  get_header<ChainHeader>(frames.front()).format_version = kStoredFormatVersion;
   encode_value(snapshot, get_chain_body(frames.front()).data());
   for (const Buffer& fragment : log.get_state().sessions.list_fragments()) {
     frames.push_back(messages.build_message(FrameType::kStreamFragment, 0, fragment.get_bytes()));
@@ -24,7 +25,7 @@ bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_
   static_assert(offsetof(RequestHeader, index) == offsetof(ChainHeader, index));
   const auto& header = get_header<ChainHeader>(frame);
   if (header.frame.type == FrameType::kStreamBegin) {
-    const auto snapshot = decode_value<RangeSnapshot>(get_chain_body(frame).get_bytes());
+    const auto snapshot = decode_snapshot_message(frame);
     if (!snapshot) return false;
     log = std::make_unique<RangeLog>(memory, header.index, *snapshot);
     log->get_state().tables.set_missing_rows(MissingRows::kSkip);

@@ -1,6 +1,7 @@
 #include "checkpoint/load.h"
 
 #include "client/blocking_calls.h"
+#include "session/session_compaction.h"
 #include "wire/row_records.h"
 
 namespace chainps {
@@ -18,18 +19,22 @@ class Loader {
                 {.managers = &managers_, .handle_failure = [this](const Status& status) { window_.status = status; }}),
         batches_(map.ranges.size()) {}
 
-  /// Runs a recovery whose outcome is known for each named worker.
+  /// Runs a recovery whose outcome is known for each named worker, on its home range only.
   void load_sessions(std::vector<WorkerCommit> sessions) {
     std::erase_if(sessions, [](const WorkerCommit& session) { return is_anonymous(session.worker); });
     const Ballot ballot{.round = 1};
     for (const auto& [worker, commit] : sessions) {
-      const RequestHeader header{.operation = Operation::kFence, .worker = worker, .ballot = ballot};
+      const RequestHeader header{
+          .operation = Operation::kFence, .arc = get_home_arc(worker), .worker = worker, .ballot = ballot};
       send_request(encode_frame(header, FenceRequest{kRestoreOwner}), kSessionWindowCount);
     }
     flush_requests();
     for (const auto& [worker, commit] : sessions) {
-      const RequestHeader header{
-          .operation = Operation::kResolve, .worker = worker, .ballot = ballot, .commit = commit};
+      const RequestHeader header{.operation = Operation::kResolve,
+                                 .arc = get_home_arc(worker),
+                                 .worker = worker,
+                                 .ballot = ballot,
+                                 .commit = commit};
       send_request(make_request(header), kSessionWindowCount);
     }
     flush_requests();

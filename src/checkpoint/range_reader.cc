@@ -74,7 +74,7 @@ class RangeReplay {
 
  private:
   void load_snapshot(const Buffer& frame) {
-    std::optional<RangeSnapshot> snapshot = decode_value<RangeSnapshot>(get_chain_body(frame).get_bytes());
+    std::optional<RangeSnapshot> snapshot = decode_snapshot_message(frame);
     const auto is_valid = [](const TableRecord& table) {
       return table.id != kPlaceholderTable && validate_table_spec(table.spec).is_ok();
     };

@@ -17,9 +17,9 @@ void RangeWriter::handle_applied_entry(const Buffer& entry) {
   if (header.operation == Operation::kImportRows) return;  // A delayed repeat, since the restore has finished.
   // The cut cannot divide a sum, so the attempt fails. That is rare, because a barrier suspends merging.
   if (is_stopped_ && header.get_merged_count() > 0) return detach_log();
-  if (is_anonymous(header.worker) && !is_stopped_) {
+  const bool is_closing = header.operation == Operation::kCloseSession;
+  if ((is_closing || is_anonymous(header.worker)) && !is_stopped_) {
     // The record may be deleted before the stop mark, while a range that stopped earlier reports an older commit.
-    const bool is_closing = header.operation == Operation::kCloseSession;
     cut_.add_commits(
         {{header.worker, is_closing ? header.commit : log_->get_state().sessions.get_commit(header.worker)}});
   }

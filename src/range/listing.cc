@@ -23,7 +23,7 @@ Outcome list_rows(const TableSet& tables, const Arc& arc, const ListRowsRequest&
 Outcome list_sessions(const SessionTable& sessions) {
   ListSessionsReply reply;
   for (const SessionRecord& record : sessions.list_records()) {
-    if (record.commit.sequence > 0) reply.last_steps.push_back({record.worker, record.commit.step});
+    reply.last_steps.push_back({record.worker, record.commit.step});
   }
   return {ReplyCode::kOk, std::move(reply)};
 }

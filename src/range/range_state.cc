@@ -6,6 +6,7 @@
 #include "range/fused_read.h"
 #include "range/listing.h"
 #include "wire/bfloat16_frames.h"
+#include "wire/chain_messages.h"
 
 namespace chainps {
 namespace {
@@ -26,10 +27,15 @@ Buffer convert_rows(const Buffer& entry, Buffer reply) {
 
 }  // namespace
 
+std::optional<RangeSnapshot> decode_snapshot_message(const Buffer& message) {
+  const uint32_t format_version = std::max(get_header<ChainHeader>(message).format_version, 1U);
+  return decode_value<RangeSnapshot>(get_chain_body(message).get_bytes(), format_version);
+}
+
 RangeState::RangeState(MemorySource& memory, const RangeSnapshot& snapshot) : tables(memory) {
   for (const TableRecord& record : snapshot.tables) tables.create_table(record);
   for (const TableId table : snapshot.dropped_tables) tables.drop_table(table);
-  sessions.restore_records(snapshot.sessions, snapshot.owner_floor);
+  sessions.restore_records(snapshot.sessions, snapshot.owner_floor, snapshot.deleted_session_bounds);
 }
 
 Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation) {
@@ -49,8 +55,7 @@ Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation)
     case Operation::kImportRows:
       return tables.import_rows(entry);
     case Operation::kCloseSession:
-      sessions.close_session(request);
-      break;
+      return sessions.close_session(request);
     case Operation::kCreateTable:
       tables.create_table(decode_body<TableRecord>(entry));
       break;
@@ -91,7 +96,9 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
 }
 
 RangeSnapshot RangeState::take_snapshot() const {
-  RangeSnapshot snapshot{.sessions = sessions.list_records(), .owner_floor = sessions.get_owner_floor()};
+  RangeSnapshot snapshot{.sessions = sessions.list_records(),
+                         .owner_floor = sessions.get_owner_floor(),
+                         .deleted_session_bounds = sessions.get_deleted_bounds()};
   for (const auto& [id, table] : tables.get_tables()) snapshot.tables.push_back({id, table->get_spec()});
   snapshot.dropped_tables.assign(tables.get_dropped_tables().begin(), tables.get_dropped_tables().end());
   return snapshot;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <optional>
 #include <vector>
 
 #include "range/session_table.h"
@@ -9,11 +11,16 @@ namespace chainps {
 
 /// A range's state, apart from its rows and staged fragments.
 struct RangeSnapshot {
+  static constexpr std::array kEarlierFieldCounts = {4};
   std::vector<TableRecord> tables;
   std::vector<TableId> dropped_tables;
   std::vector<SessionRecord> sessions;
   OwnerNumber owner_floor = 0;
+  DeletedSessionBounds deleted_session_bounds;
 };
+
+/// Decodes a kStreamBegin message of any format version. Returns nullopt if it is malformed.
+std::optional<RangeSnapshot> decode_snapshot_message(const Buffer& message);
 
 /// The deterministic state machine of one range. Replicas that apply the same entries are bit-identical.
 class RangeState {

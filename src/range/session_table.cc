@@ -26,7 +26,7 @@ bool needs_staging(const Buffer& fragment) {
 SessionTable::SessionTable(TableSet& tables, RowReservations& reservations, const SessionTable& whole, RangeId range,
                            const Arc& arc)
     : SessionTable(tables, reservations) {
-  restore_records(whole.list_records(), whole.owner_floor_);
+  restore_records(whole.list_records(), whole.owner_floor_, whole.deleted_bounds_);
   for (const Buffer& fragment : whole.list_fragments()) {
     Buffer part = restrict_request(fragment, range, arc);
     if (needs_staging(part) || is_applied_on_arrival(part)) restore_fragment(std::move(part));
@@ -119,14 +119,21 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment, RowReservation rese
   return {};
 }
 
+std::optional<Outcome> SessionTable::check_new_session(const RequestHeader& request, OwnerNumber owner) {
+  if (is_anonymous(request.worker)) {
+    // The manager deletes the worker's other records, so the worker must not finish opening its session.
+    if (owner == 0) owner_floor_ = std::max(owner_floor_, get_anonymous_owner(request.worker));
+    if (owner <= owner_floor_) return Outcome{ReplyCode::kNoSession};
+  } else if (request.ballot.round <= deleted_bounds_.highest_round) {
+    return Outcome{ReplyCode::kStaleBallot, Ballot{deleted_bounds_.highest_round}};
+  }
+  return std::nullopt;
+}
+
 Outcome SessionTable::fence_session(const RequestHeader& request, OwnerNumber owner) {
   Session* session = find_session(request.worker);
   if (session == nullptr) {
-    if (owner == 0 && is_anonymous(request.worker)) {
-      // The manager deletes the worker's other records, so the worker must not finish opening its session.
-      owner_floor_ = std::max(owner_floor_, get_anonymous_owner(request.worker));
-    }
-    if (owner <= (is_anonymous(request.worker) ? owner_floor_ : 0)) return {ReplyCode::kNoSession};
+    if (std::optional<Outcome> refusal = check_new_session(request, owner)) return *std::move(refusal);
     session = &sessions_[request.worker];
     session->record.worker = request.worker;
   }
@@ -139,6 +146,7 @@ Outcome SessionTable::fence_session(const RequestHeader& request, OwnerNumber ow
     record.is_open = false;
   }
   FenceReply reply{record.commit};
+  if (!is_anonymous(request.worker)) reply.initial_sequence = deleted_bounds_.initial_sequence;
   for (const StagedFragment& fragment : session->staged) {
     const auto& header = get_header<RequestHeader>(fragment.frame);
     // A push that any range applied on arrival counts as complete: repeating it would apply that part twice.
@@ -164,13 +172,21 @@ Outcome SessionTable::resolve_session(const RequestHeader& request) {
   return {};
 }
 
-void SessionTable::close_session(const RequestHeader& request) {
-  const WorkerId worker = request.worker;
-  const Session* session = find_session(worker);
-  if (session == nullptr || !is_anonymous(worker) || !session->staged.empty()) return;
-  if (request.ballot != Ballot{} && request.ballot != session->record.ballot) return;
-  owner_floor_ = std::max(owner_floor_, session->record.owner);
-  sessions_.erase(worker);
+Outcome SessionTable::close_session(const RequestHeader& request) {
+  const Session* session = find_session(request.worker);
+  if (session == nullptr) return {};
+  const SessionRecord& record = session->record;
+  if (is_anonymous(request.worker)) {
+    if (!session->staged.empty() || (request.ballot != Ballot{} && request.ballot != record.ballot)) return {};
+    owner_floor_ = std::max(owner_floor_, record.owner);
+  } else {
+    if (!session->staged.empty() || request.ballot != record.ballot) return {ReplyCode::kStaleBallot, record.ballot};
+    record_probe("named_record_deleted");
+    deleted_bounds_ = {std::max(deleted_bounds_.highest_round, record.ballot.round),
+                       std::max(deleted_bounds_.initial_sequence, record.commit.sequence + kMaxPendingPushes + 1)};
+  }
+  sessions_.erase(request.worker);
+  return {};
 }
 
 LogIndex SessionTable::find_oldest_staged_index() const {
@@ -210,12 +226,12 @@ std::vector<SessionRecord> SessionTable::list_records() const {
   return records;
 }
 
-std::vector<WorkerId> SessionTable::list_anonymous_workers() const {
-  std::vector<WorkerId> workers;
+std::vector<SessionRecord> SessionTable::list_deletable_records(const Arc& arc) const {
+  std::vector<SessionRecord> records;
   for (const auto& [worker, session] : sessions_) {
-    if (is_anonymous(worker)) workers.push_back(worker);
+    if (is_anonymous(worker) || !arc.contains(get_home_position(worker))) records.push_back(session.record);
   }
-  return workers;
+  return records;
 }
 
 std::vector<Buffer> SessionTable::list_fragments() const {
@@ -227,10 +243,13 @@ std::vector<Buffer> SessionTable::list_fragments() const {
   return fragments;
 }
 
-void SessionTable::restore_records(const std::vector<SessionRecord>& records, OwnerNumber owner_floor) {
+void SessionTable::restore_records(const std::vector<SessionRecord>& records, OwnerNumber owner_floor,
+                                   const DeletedSessionBounds& deleted_bounds) {
   if (is_bug_seeded("copy_without_sessions")) return;
+  sessions_.reserve(records.size());
   for (const SessionRecord& record : records) sessions_[record.worker].record = record;
   owner_floor_ = owner_floor;
+  deleted_bounds_ = deleted_bounds;
 }
 
 void SessionTable::restore_fragment(Buffer fragment) {

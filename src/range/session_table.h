@@ -23,6 +23,16 @@ struct SessionRecord {
   bool is_open = false;  // False between FENCE and RESOLVE.
 };
 
+/// What remains of the deleted records of named workers, so that their late messages change nothing.
+struct DeletedSessionBounds {
+  /// Only a higher ballot round creates a record. A repeated FENCE, RESOLVE and STAGE would otherwise apply a push
+  /// twice.
+  uint64_t highest_round = 0;
+  /// Exceeds every sequence that a deleted session can have sent. A session with the same worker id starts here, so no
+  /// late commit covers its pushes, and a process of the deleted session can tell that this is another.
+  uint64_t initial_sequence = 1;
+};
+
 /// The session records and staged fragments of one range: the part of its state that makes pushes exactly-once.
 class SessionTable {
  public:
@@ -38,7 +48,7 @@ class SessionTable {
   Outcome stage_fragment(const Buffer& fragment, RowReservation reservation);
   Outcome fence_session(const RequestHeader& request, OwnerNumber owner);
   Outcome resolve_session(const RequestHeader& request);
-  void close_session(const RequestHeader& request);
+  Outcome close_session(const RequestHeader& request);
 
   /// Returns UINT64_MAX if no fragment awaits its commit.
   [[nodiscard]] LogIndex find_oldest_staged_index() const;
@@ -52,14 +62,16 @@ class SessionTable {
   [[nodiscard]] std::vector<SessionRecord> list_records() const;
   /// In worker and sequence order.
   [[nodiscard]] std::vector<Buffer> list_fragments() const;
-  /// In no particular order.
-  [[nodiscard]] std::vector<WorkerId> list_anonymous_workers() const;
+  /// All but the records of named workers whose home position is in `arc`, in no particular order.
+  [[nodiscard]] std::vector<SessionRecord> list_deletable_records(const Arc& arc) const;
   [[nodiscard]] size_t get_record_count() const { return sessions_.size(); }
   /// No record is created for an anonymous worker whose owner number is at most this.
   [[nodiscard]] OwnerNumber get_owner_floor() const { return owner_floor_; }
+  [[nodiscard]] const DeletedSessionBounds& get_deleted_bounds() const { return deleted_bounds_; }
   [[nodiscard]] size_t get_staged_bytes() const { return staged_bytes_; }
 
-  void restore_records(const std::vector<SessionRecord>& records, OwnerNumber owner_floor);
+  void restore_records(const std::vector<SessionRecord>& records, OwnerNumber owner_floor,
+                       const DeletedSessionBounds& deleted_bounds);
   void restore_fragment(Buffer fragment);
 
  private:
@@ -81,6 +93,8 @@ class SessionTable {
   Session* find_session(WorkerId worker);
   /// Returns the outcome of a fragment that is refused or is a duplicate, and nullopt for one that may be staged.
   static std::optional<Outcome> check_fragment(const Session* session, const RequestHeader& request);
+  /// Returns the refusal of a FENCE for a worker without a record, or nullopt if it may create one.
+  std::optional<Outcome> check_new_session(const RequestHeader& request, OwnerNumber owner);
   Outcome apply_merged_fragments(const Buffer& entry);
   void insert_fragment(Session& session, Buffer fragment, RowReservation reservation = {});
 
@@ -88,6 +102,7 @@ class SessionTable {
   RowReservations& reservations_;
   boost::unordered_flat_map<WorkerId, Session> sessions_;
   OwnerNumber owner_floor_ = 0;
+  DeletedSessionBounds deleted_bounds_;
   size_t staged_bytes_ = 0;
 };
 

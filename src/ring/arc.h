@@ -13,6 +13,9 @@ constexpr RingPosition get_ring_position(TableId table, uint64_t id) {
   return mix_bits(id + mix_bits(uint64_t{to_underlying(table)} + 1));
 }
 
+/// The range that contains this position, the worker's home range, keeps its record while it is inactive.
+constexpr RingPosition get_home_position(WorkerId worker) { return mix_bits(to_underlying(worker)); }
+
 /// The ring positions from `first` to `last`, inclusive. One token is always at the maximum, so no arc wraps.
 struct Arc {
   RingPosition first = 0;

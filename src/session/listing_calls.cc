@@ -29,7 +29,9 @@ void ListSessionsCall::send_requests() { send_request(make_request({.operation =
 
 void ListSessionsCall::handle_success(const Reply& reply) {
   const ListSessionsReply sessions = *decode_value<ListSessionsReply>(reply.body);
-  for (const auto& [worker, step] : sessions.last_steps) last_steps_[worker] = std::max(last_steps_[worker], step);
+  for (const auto& [worker, step] : sessions.last_steps) {
+    if (step > 0) last_steps_[worker] = std::max(last_steps_[worker], step);
+  }
 }
 
 }  // namespace chainps

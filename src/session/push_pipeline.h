@@ -22,6 +22,7 @@ class PushPipeline {
   /// Calls `completion` once every push submitted so far has completed.
   void await_pushes(Completion completion);
   [[nodiscard]] std::vector<Buffer> build_flush_requests() const { return commit_sender_.build_flush_requests(); }
+  [[nodiscard]] const Ballot& get_ballot() const { return recovery_.get_ballot(); }
   /// Completes all current and future pushes with `reason`, whatever their outcome.
   void stop(const Status& reason);
 

@@ -3,12 +3,19 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "session/router.h"
+#include "session/session_compaction.h"
 
 namespace chainps {
+namespace {
+constexpr uint64_t kMaxRoundIncrement = 1 << 16;
+}
 
 void Recovery::start_attempt(Duration delay) {
   ++attempt_count_;
-  ballot_ = {++highest_round_, get_router().get_routes().get_hello().client};
+  highest_round_ += round_increment_;
+  // Other workers' deletions keep raising the round that a new record needs, so repeated attempts must outpace them.
+  round_increment_ = phase_ == Phase::kPreempted ? std::min(16 * round_increment_, kMaxRoundIncrement) : 1;
+  ballot_ = {highest_round_, get_router().get_routes().get_hello().client};
   phase_ = Phase::kFencing;
   commit_ = {};
   staged_.clear();
@@ -17,9 +24,29 @@ void Recovery::start_attempt(Duration delay) {
 }
 
 void Recovery::delete_records(const Ballot& ballot, Completion handler) {
+  start_deletion({make_request({.operation = Operation::kCloseSession, .worker = worker_, .ballot = ballot})},
+                 std::move(handler));
+}
+
+void Recovery::compact_records(Completion handler) {
+  start_deletion(build_compaction_requests(get_router().get_routes().get_map(), worker_, ballot_, commit_),
+                 std::move(handler));
+}
+
+void Recovery::delete_home_record(Completion handler) {
+  const RequestHeader header{.operation = Operation::kCloseSession,
+                             .arc = get_home_arc(worker_),
+                             .worker = worker_,
+                             .ballot = ballot_,
+                             .commit = commit_};
+  start_deletion({make_request(header)}, std::move(handler));
+}
+
+void Recovery::start_deletion(std::vector<Buffer> requests, Completion handler) {
   handler_ = std::move(handler);
   phase_ = Phase::kDeleting;
-  send_request(make_request({.operation = Operation::kCloseSession, .worker = worker_, .ballot = ballot}));
+  for (Buffer& request : requests) send_request(std::move(request));
+  if (requests.empty()) finish_attempt({});
 }
 
 void Recovery::handle_reply(const Reply& reply) {
@@ -49,6 +76,7 @@ void Recovery::handle_reply(const Reply& reply) {
 // The router delivers replies whose arcs cover the ring exactly once, so no row is counted twice.
 void Recovery::add_fence_reply(const FenceReply& reply) {
   if (reply.commit.sequence >= commit_.sequence) commit_ = reply.commit;
+  initial_sequence_ = std::max(initial_sequence_, reply.initial_sequence);
   for (StagedSummary fragment : reply.staged) {
     StagedSummary& push = staged_[fragment.sequence];
     fragment.row_count += push.row_count;
@@ -69,6 +97,7 @@ void Recovery::resolve_pushes() {
       record_probe("recovery_dropped_push");
     }
   }
+  if (commit_.sequence == 0 && staged_.empty()) commit_.sequence = initial_sequence_;
   phase_ = Phase::kResolving;
   send_request(
       make_request({.operation = Operation::kResolve, .worker = worker_, .ballot = ballot_, .commit = commit_}));

@@ -1,8 +1,13 @@
 #include "session/session.h"
 
 #include "base/test_hooks.h"
+#include "session/session_compaction.h"
 
 namespace chainps {
+namespace {
+/// Compaction only saves space, and a manager can do it later, so it neither fails nor long delays close().
+constexpr Duration kCompactionTimeout = 1s;
+}  // namespace
 
 Session::Session(Transport& transport, SessionOptions options, Completion open_completion)
     : transport_(transport),
@@ -73,10 +78,10 @@ CallId Session::close(Completion completion) {
   const Status closed{StatusCode::kClosed, "the client is closed"};
   const auto stop_session = [this, closed, completion = std::move(completion)](const Status& status) {
     stop(closed);
-    completion(status);
+    completion(compaction_timer_ ? Status{} : status);
   };
   const auto end_session = [this](CallId call) {
-    if (!is_anonymous(worker_)) return finish_call(call, {});
+    if (!is_anonymous(worker_)) return compact_records(call);
     delete_records(call, {});
   };
   return start_call(stop_session, [&](CallId call) {
@@ -158,6 +163,22 @@ void Session::delete_records(CallId call, const Continuation& next) {
   const Buffer request =
       make_request({.operation = Operation::kCloseSession, .worker = worker_, .commit = get_commit()});
   call_ranges<BatchCall>(call, next, std::vector{request});
+}
+
+void Session::compact_records(CallId call) {
+  compaction_timer_.emplace(transport_, [this, call] { finish_call(call, {}); }).fire_within(kCompactionTimeout);
+  const Ballot ballot = pipeline_->get_ballot();
+  const auto delete_other_records = [this, ballot](CallId call) {
+    call_ranges<BatchCall>(call, {},
+                           build_compaction_requests(router_->get_routes().get_map(), worker_, ballot, get_commit()));
+  };
+  // A repeated FENCE delivers its commit, and succeeds only if the ballot is still current.
+  const RequestHeader confirmation{.operation = Operation::kFence,
+                                   .arc = get_home_arc(worker_),
+                                   .worker = worker_,
+                                   .ballot = ballot,
+                                   .commit = get_commit()};
+  call_ranges<BatchCall>(call, delete_other_records, std::vector{encode_frame(confirmation, FenceRequest{})});
 }
 
 // The name is released last, so that an interrupted drop can be repeated and leaks no rows.

@@ -69,7 +69,7 @@ class Session {
     return start_call(std::move(completion),
                       [&](CallId call) { call_ranges<CallType>(call, {}, std::forward<Arguments>(arguments)...); });
   }
-  /// Flushes, deletes an anonymous worker's records, then stops.
+  /// Flushes, deletes an anonymous worker's records or compacts those of a named one, then stops.
   CallId close(Completion completion);
 
   /// Completes `call` with `status`, unless it has completed.
@@ -90,6 +90,7 @@ class Session {
   void handle_pipeline_state(CallId open_call, const Status& status);
   void flush_pushes(CallId call, const Continuation& next);
   void delete_records(CallId call, const Continuation& next);
+  void compact_records(CallId call);
   void drop_table(CallId call, const TableRecord& table);
 
   CallId start_call(Completion completion, const Continuation& first_step);
@@ -114,6 +115,7 @@ class Session {
   std::unique_ptr<PushPipeline> pipeline_;
   std::map<CallId, Call> calls_;
   uint64_t last_call_id_ = 0;
+  std::optional<Timer> compaction_timer_;  // Set once close() has flushed.
 };
 
 }  // namespace chainps

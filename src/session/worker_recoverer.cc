@@ -17,11 +17,24 @@ void WorkerRecoverer::recover_worker(WorkerId worker, RecoveryGoal goal) {
 void WorkerRecoverer::handle_outcome(WorkerId worker, RecoveryGoal goal, const Status& status) {
   Recovery& recovery = recoveries_.at(worker);
   // The first attempt does not know the session's ballot, so its failure is no sign of a competing recovery.
-  if (status.code == StatusCode::kConflict && recovery.get_attempt_count() == 1) return recovery.start_attempt();
-  if (goal == RecoveryGoal::kDeleteRecords && (status.is_ok() || status.code == StatusCode::kNotFound)) {
-    return recovery.delete_records(status.is_ok() ? recovery.get_ballot() : Ballot{},
-                                   [this, worker](const Status&) { recoveries_.erase(worker); });
+  // Nobody reports a worker that is to be forgotten again, and concurrent deletions can make further ballots stale.
+  const uint64_t max_attempt_count = goal == RecoveryGoal::kForgetWorker ? 64 : 2;
+  if (status.code == StatusCode::kConflict && recovery.get_attempt_count() < max_attempt_count)
+    return recovery.start_attempt();
+  const Completion finish = std::bind_front(&WorkerRecoverer::finish_recovery, this, worker);
+  if (goal == RecoveryGoal::kResolvePushes) return finish(status);
+  if (is_anonymous(worker) && (status.is_ok() || status.code == StatusCode::kNotFound)) {
+    return recovery.delete_records(status.is_ok() ? recovery.get_ballot() : Ballot{}, finish);
   }
+  if (!status.is_ok()) return finish(status);
+  recovery.compact_records([&recovery, goal, finish](const Status& outcome) {
+    if (outcome.is_ok() && goal == RecoveryGoal::kForgetWorker) return recovery.delete_home_record(finish);
+    finish(outcome);
+  });
+}
+
+void WorkerRecoverer::finish_recovery(WorkerId worker, const Status& status) {
+  if (!status.is_ok()) handle_failure_(status);
   recoveries_.erase(worker);
 }
 

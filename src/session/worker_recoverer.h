@@ -8,13 +8,19 @@
 
 namespace chainps {
 
-enum class RecoveryGoal : uint8_t { kResolvePushes, kDeleteRecords };
+enum class RecoveryGoal : uint8_t {
+  kResolvePushes,
+  kDeleteRecords,  // A named worker keeps the record of its home range, and with it its last step.
+  kForgetWorker,   // Deletes that record too.
+};
 
 /// Completes or discards, on behalf of a manager, the pushes that dead workers left staged. It may be destroyed at any
 /// time, which closes its connections.
 class WorkerRecoverer {
  public:
-  explicit WorkerRecoverer(Transport& transport) : transport_(transport) {}
+  explicit WorkerRecoverer(
+      Transport& transport, Completion handle_failure = [](const Status&) {})
+      : transport_(transport), handle_failure_(std::move(handle_failure)) {}
 
   /// `map` must have ranges.
   void update_map(const ClusterMap& map);
@@ -27,8 +33,10 @@ class WorkerRecoverer {
 
  private:
   void handle_outcome(WorkerId worker, RecoveryGoal goal, const Status& status);
+  void finish_recovery(WorkerId worker, const Status& status);
 
   Transport& transport_;
+  Completion handle_failure_;
   std::optional<Router> router_;
   std::map<WorkerId, Recovery> recoveries_;
 };

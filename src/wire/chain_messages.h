@@ -48,7 +48,7 @@ struct ChainHeader {
   Epoch epoch = 0;
   uint64_t index = 0;
   TableId table{};
-  uint32_t reserved = 0;
+  uint32_t format_version = 0;  // Of the body of kStreamBegin, which files hold too. Version 1 wrote 0.
 };
 
 inline bool is_valid_chain_message(const Buffer& frame) {

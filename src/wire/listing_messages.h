@@ -31,7 +31,7 @@ struct WorkerStep {
   uint64_t step = 0;
 };
 
-/// The sessions of which the range knows a committed push.
+/// The sessions of which the range has a record. The step is 0 unless it knows a committed push.
 struct ListSessionsReply {
   std::vector<WorkerStep> last_steps;
 };

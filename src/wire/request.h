@@ -35,7 +35,7 @@ enum class Operation : uint16_t {
   kCommit = 2,         // No body.
   kFence = 3,          // Body: FenceRequest. Reply: FenceReply.
   kResolve = 4,        // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
-  kCloseSession = 5,   // No body. Deletes an anonymous worker's record: after a flush, or the recovery of `ballot`.
+  kCloseSession = 5,   // No body. Deletes the worker's record: after a flush, or the recovery of `ballot`.
   kBarrier = 6,        // No body. Reply: BarrierReply.
   kCreateTable = 7,    // Body: TableRecord.
   kDropTable = 8,      // Body: TableId.
@@ -116,7 +116,7 @@ enum class ReplyCode : uint16_t {
   kStaleBallot = 3,     // The session is not open under `ballot`, or has a higher one. Body: the record's Ballot.
   kSuperseded = 4,      // kFence: the record has a higher owner.
   kNoSession = 5,       // There is no record and none may be created. An anonymous worker needs a new owner number.
-  kUnknownTable = 6,    // Send kCreateTable to this range, then the request again. Body: TableId.
+  kUnknownTable = 6,    // Send kCreateTable to this range, then the request again. Body: all the missing TableIds.
   kDroppedTable = 7,    // Body: TableId.
   kInvalidRequest = 8,  // Body: a std::string that names the cause.
   kMemoryLimit = 9,     // The fragment would create rows on a full server. Body: a std::string that names the cause.
@@ -157,7 +157,7 @@ inline Buffer make_retry_reply(const Buffer& reply) {
 }
 
 struct FenceRequest {
-  OwnerNumber owner = 0;  // 0, from a manager, leaves the owner unchanged and creates no record.
+  OwnerNumber owner = 0;  // 0, from a manager, leaves the owner unchanged and creates no anonymous record.
 };
 
 struct StagedSummary {
@@ -170,6 +170,7 @@ struct StagedSummary {
 struct FenceReply {
   Commit commit;
   std::vector<StagedSummary> staged;
+  uint64_t initial_sequence = 0;  // A session of which no range knows a push starts at the highest of these.
 };
 
 /// sync() is complete on a range once `oldest_staged_index` exceeds the index of its first barrier there.

@@ -16,7 +16,8 @@ void expect_anonymous_record_count(Scenario& scenario, size_t expected_count) {
   for (const RangeConfig& range : scenario.cluster.get_map().ranges) {
     for (const ServerId member : range.members) {
       const RangeLog* log = scenario.cluster.get_server(member).find_role(range)->get_log();
-      EXPECT_EQ(log->get_state().sessions.list_anonymous_workers().size(), expected_count);
+      EXPECT_EQ(std::ranges::count_if(log->get_state().sessions.list_records(), is_anonymous, &SessionRecord::worker),
+                expected_count);
     }
   }
 }

@@ -75,6 +75,7 @@ struct History {
   std::deque<TrackedRow> rows;
   EventNumber last_event = 0;
   uint64_t initial_step = 0;  // The last step of a worker name that has never pushed.
+  bool had_forgotten_worker = false;
   bool had_expired_session = false;
   bool had_full_server = false;
   bool has_lost_range = false;

@@ -49,11 +49,11 @@ TEST(StoredLayout, FramesOfRangeFilesAreTheSameInAllVersions) {
   expect_layout_in_all_versions<ChainHeader>("{{44}448844}");
   expect_layout_in_all_versions<FenceRequest>("{8}");
   expect_layout_in_all_versions<TableRecord>("{4{[1]4{444488444}{4448}[8]}}");
-  expect_layout_in_all_versions<RangeSnapshot, TableRecord>("{[*][4][{88{88}{88}1}]8}");
   expect_layout_in_all_versions<SyncMarker>("{88}");
 }
 
 TEST(StoredLayout, Version1) {
+  EXPECT_EQ((describe_layout<RangeSnapshot, TableRecord>(1)), "{[*][4][{88{88}{88}1}]8}");
   EXPECT_EQ(describe_layout<ServerRecord>(1), "{{8[1][1][1][1]4418}41}");
   EXPECT_EQ(describe_layout<RangeConfig>(1), "{4{88}8841[8][8][{88}][{8[8]}]({8[8]8})14[{8(8)}]}");
   EXPECT_EQ((describe_layout<ClusterMap, ServerRecord, RangeConfig>(1)), "{88[8]4[*][*][8]111}");

@@ -119,6 +119,18 @@ TEST_F(RangeStateTest, APreemptedRecovererDoesNotDeleteTheSession) {
   EXPECT_EQ(stage_push(1, kSecondBallot), ReplyCode::kOk);
 }
 
+TEST_F(RangeStateTest, LateMessagesOfACompactedSessionApplyNoPushTwice) {
+  worker_ = hash_worker_name("trainer");
+  for (int transmission = 0; transmission < 2; ++transmission) {
+    fence_session(kFirstBallot, 6);
+    resolve_session(kFirstBallot, 1);
+    stage_push(2);
+    state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 2), 0));
+    EXPECT_EQ(pull_row(2), 1);
+  }
+  EXPECT_GT(std::get<FenceReply>(fence_session(kSecondBallot, 6).body).initial_sequence, 2 + kMaxPendingPushes);
+}
+
 TEST_F(RangeStateTest, ALateFenceDoesNotRecreateAClosedSession) {
   state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 0), 0));
   EXPECT_EQ(fence_session(kFirstBallot, 5).code, ReplyCode::kNoSession);
