@@ -36,7 +36,7 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
       echo_timer_.fire_within(0s);
       break;
     case FrameType::kStreamEnd:
-      if (get_phase() != ReplicaPhase::kSourceCrashed) finish_copy();
+      finish_copy();
       break;
     default:
       break;

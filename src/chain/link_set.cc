@@ -54,6 +54,7 @@ void LinkSet::disconnect_link(Link& link) {
 void LinkSet::handle_open(ConnectionId connection) {
   Link& link = *connections_.at(connection);
   link.is_open_ = true;
+  link.is_closed_ = false;
   transport_.set_send_mode(connection, SendMode::kChainLink);
   observer_.handle_link_open(link);
 }
@@ -76,6 +77,7 @@ void LinkSet::handle_close(ConnectionId connection, CloseReason /*reason*/) {
   Link& link = *connections_.at(connection);
   connections_.erase(connection);
   link.connection_ = {};
+  link.is_closed_ = true;
   link.unanswered_ping_time_.reset();
   if (std::exchange(link.is_open_, false)) observer_.handle_link_close(link);
 }
@@ -112,8 +114,8 @@ std::vector<LinkReport> LinkSet::build_reports() const {
   for (const auto& [key, link] : links_) {
     if (!is_acquired(link)) continue;
     const Duration lag = std::max(link->round_trip_, now - link->unanswered_ping_time_.value_or(now));
-    reports.push_back(
-        {key.peer, now - link->last_frame_time_, lag, link->recent_bytes_ / (kThroughputTimeConstant / 1s)});
+    reports.push_back({key.peer, now - link->last_frame_time_, lag,
+                       link->recent_bytes_ / (kThroughputTimeConstant / 1s), link->is_closed_});
   }
   return reports;
 }

@@ -39,6 +39,7 @@ class Link {
   ConnectionId connection_{};
   uint64_t generation_ = 0;
   bool is_open_ = false;
+  bool is_closed_ = false;  // Unlike !is_open_, false during the first attempt to connect.
   TimePoint last_frame_time_;
   std::optional<TimePoint> unanswered_ping_time_;
   Duration round_trip_{};

@@ -79,7 +79,7 @@ std::unique_ptr<Role> Replica::create_role() {
     return std::make_unique<Joiner>(server_, config_, joiner_log_);
   }
   // A server that an operator has removed may be alive, but the map no longer lists its standby.
-  if (!config_.rebuild || server_.map.has_crashed(server_.id)) return nullptr;
+  if (!config_.rebuild || server_.map.is_removed(server_.id)) return nullptr;
   if (config_.rebuild->target == server_.id)
     return std::make_unique<RebuildTarget>(server_, config_, standby_, joiner_log_);
   if (!contains_value(config_.rebuild->sources, server_.id)) return nullptr;

@@ -120,7 +120,10 @@ void ServerNode::handle_link_open(Link& link) {
   replicas_.notify_roles(&LinkObserver::handle_link_open, link);
 }
 
-void ServerNode::handle_link_close(Link& link) { replicas_.notify_roles(&LinkObserver::handle_link_close, link); }
+void ServerNode::handle_link_close(Link& link) {
+  replicas_.notify_roles(&LinkObserver::handle_link_close, link);
+  tick_timer_.fire_within(0s);  // If the peer has crashed, its eviction waits for this server's report.
+}
 
 void ServerNode::handle_link_frame(Link& link, Buffer frame) {
   if (get_frame_type(frame) == FrameType::kMapUpdate) {

@@ -49,7 +49,7 @@ void restart_all_nodes(const std::string& data_directory) {
     const ClusterMap map = wait_for_node(cluster, node);
     if (const ServerRecord* server = find_server_process(map, node)) {
       // A new process would rejoin the ring, which an operator has made this one leave.
-      if (server->is_drain_requested || server->state == ServerState::kCrashed) continue;
+      if (server->is_drain_requested || has_crashed(server->state)) continue;
       drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server->info.id}}, kRestartTimeout);
     }
     wait_for_node(cluster, local_cluster.restart_node(node.name));

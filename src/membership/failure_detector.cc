@@ -30,11 +30,13 @@ bool needs_decision(const ReplicaReport& report) {
          report.phase == ReplicaPhase::kRebuildFailed || report.phase == ReplicaPhase::kSourceCrashed;
 }
 
+bool has_write_error(const ThreadView& thread) { return !thread.heartbeat.write_error.empty(); }
+
 std::optional<ServerFailure> find_write_failure(const ServerView& server) {
   // Without disk durability, only a joiner log has failed, and the end of its copy is the quickest repair.
   if (!server.is_available() || server.info.disk_id == DiskId{}) return std::nullopt;
   for (const ThreadView& thread : server.threads) {
-    if (thread.heartbeat.write_error.empty()) continue;
+    if (!has_write_error(thread)) continue;
     return ServerFailure{server.info.id, ServerState::kEvicted, thread.heartbeat.write_error};
   }
   return std::nullopt;
@@ -55,68 +57,75 @@ Duration compute_quarantine_limit(const ClusterMap& map, const ServerViews& serv
 
 }  // namespace
 
-FailureDetector::FailureDetector(Duration failure_timeout, TimePoint now)
+FailureDetector::FailureDetector(Duration failure_timeout, bool has_peers, TimePoint now)
     : failure_timeout_(failure_timeout),
       report_lifetime_(failure_timeout / 2),
       tick_time_(now),
       resume_time_(now),
       cut_off_time_(now),
-      map_time_(now) {}
+      map_time_(now),
+      crashes_(failure_timeout, has_peers) {}
 
 ServerView& FailureDetector::find_or_add_server(const ServerInfo& info, TimePoint now) {
   ServerView& server = servers_[info.id];
   if (server.threads.empty()) {
-    server = {.info = info, .threads = std::vector(info.thread_count, ThreadView{now}), .last_silent_time = now};
+    server = {.info = info,
+              .threads = std::vector(info.thread_count, ThreadView{now}),
+              .crash_doubt_time = now,
+              .last_silent_time = now};
   }
   return server;
 }
 
-bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, TimePoint now) {
+bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId connection, TimePoint now) {
   ServerView& server = find_or_add_server(heartbeat.server, now);
   if (heartbeat.thread_index >= server.threads.size()) return false;
-  if (!server.state) confirm_replaced_servers(heartbeat);
   ThreadView& thread = server.threads[heartbeat.thread_index];
   const bool has_new_report = std::ranges::count_if(heartbeat.replicas, needs_decision) >
                               std::ranges::count_if(thread.heartbeat.replicas, needs_decision);
-  thread = {now, std::move(heartbeat)};
-  return has_new_report;
+  thread = {now, std::move(heartbeat), connection};
+  return has_new_report || std::ranges::any_of(get_crash_votes(), &CrashVote::has_evidence);
 }
 
-// The order of arrival does not tell which of two incarnations is the newer one, because a heartbeat may be delayed.
-// A process that has seen a map listing the other one was alive after that one started, and so must have replaced it.
-void FailureDetector::confirm_replaced_servers(const ServerHeartbeat& heartbeat) {
-  for (const auto& [id, server] : servers_) {
-    if (server.state && server.listed_version <= heartbeat.map_version &&
-        server.info.address == heartbeat.server.address) {
-      record_crash(id, "a new process has its address");
+bool FailureDetector::record_disconnection(ConnectionId connection) {
+  for (auto& [id, server] : servers_) {
+    if (ThreadView* thread = find_element(server.threads, connection, &ThreadView::connection)) {
+      thread->is_disconnected = true;
+      return true;
     }
   }
+  return false;
 }
 
 void FailureDetector::record_suspects(const SuspectList& list, TimePoint now) {
   peer_suspects_[list.manager_index] = {now, list.suspects};
+  crashes_.record_votes(list, now);
 }
 
-void FailureDetector::record_crash(ServerId server, std::string reason) {
-  if (const auto view = servers_.find(server); view != servers_.end()) view->second.crash_reason = std::move(reason);
+void FailureDetector::record_probe_state(ServerId server, ProbeState state) {
+  if (const auto view = servers_.find(server); view != servers_.end()) view->second.probe_state = state;
+}
+
+void FailureDetector::update_crash_verdicts(TimePoint now) {
+  crashes_.update_verdicts(servers_, map_version_, has_current_view(now), now);
 }
 
 void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
   map_time_ = now;
+  map_version_ = map.version;
   for (const ServerRecord& record : map.servers) find_or_add_server(record.info, now);
   for (auto& [id, server] : servers_) {
     const ServerRecord* record = map.find_server(id);
     const bool was_available = server.is_available();
-    if (record != nullptr && !server.state) {
-      server.listed_version = map.version;
-      registration_time_ = now;
-    }
+    if (record != nullptr && !server.state) registration_time_ = now;
+    if (server.state != ServerState::kCrashed) server.verdict_time = now;
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
-    if (server.state == ServerState::kCrashed) server.crash_reason = "an earlier map confirmed it";
+    if (server.state == ServerState::kRemoved) server.is_removed = true;
     if (was_available && !server.is_available()) start_quarantine(server, now);
     if (!was_available && server.is_available()) server.admission_time = now;
   }
   quarantine_limit_ = compute_quarantine_limit(map, servers_);
+  update_crash_verdicts(now);
 }
 
 void FailureDetector::start_quarantine(ServerView& server, TimePoint now) const {
@@ -132,6 +141,7 @@ void FailureDetector::handle_tick(TimePoint now) {
   std::erase_if(servers_, [&](const auto& entry) {
     return !entry.second.state && entry.second.get_silence(now) > kViewRetention;
   });
+  update_crash_verdicts(now);
   size_t available_count = 0;
   size_t heard_count = 0;
   for (auto& [id, server] : servers_) {
@@ -156,7 +166,7 @@ std::vector<ServerId> FailureDetector::list_suspects(TimePoint now) const {
   std::vector<ServerId> suspects;
   if (!is_witness(now)) return suspects;
   for (const auto& [id, server] : servers_) {
-    if (server.state && server.state != ServerState::kCrashed && server.get_silence(now) >= failure_timeout_) {
+    if (server.state && !has_crashed(*server.state) && server.get_silence(now) >= failure_timeout_) {
       suspects.push_back(id);
     }
   }
@@ -193,7 +203,8 @@ std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerVi
 bool FailureDetector::is_candidate(const ServerView& server, TimePoint now) const {
   const Duration quarantine = std::min(server.quarantine, quarantine_limit_);
   return !server.is_available() && server.is_heard_within(report_lifetime_, now) &&
-         now >= server.quarantine_start + quarantine && count_suspecting_peers(server.info.id, now) < 2;
+         server.probe_state == ProbeState::kOpen && now >= server.quarantine_start + quarantine &&
+         count_suspecting_peers(server.info.id, now) < 2;
 }
 
 void FailureDetector::collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const {
@@ -209,14 +220,12 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   Observations observations{
       .share_limits = compute_share_limits(map, servers_),
       .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_};
+  crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);
-    if (!server.crash_reason.empty()) {
-      if (server.state && server.state != ServerState::kCrashed) {
-        observations.failures.push_back({id, ServerState::kCrashed, server.crash_reason});
-      }
-    } else if (is_current) {
+    if (std::ranges::any_of(server.threads, has_write_error)) observations.full_log_servers.insert(id);
+    if (is_current && !server.is_presumed_dead()) {
       if (const auto failure = find_silent_failure(server, now)) observations.failures.push_back(*failure);
       if (const auto failure = find_write_failure(server)) observations.failures.push_back(*failure);
       if (is_candidate(server, now)) observations.candidates.push_back(server.info);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "membership/crash_detector.h"
 #include "membership/observations.h"
 #include "membership/server_view.h"
 #include "wire/manager_messages.h"
@@ -13,18 +14,24 @@ namespace chainps {
 /// Turns the heartbeats of servers and of other managers into Observations. It does no I/O and reads no clock.
 class FailureDetector {
  public:
-  FailureDetector(Duration failure_timeout, TimePoint now);
+  /// `has_peers` tells whether the cluster has other managers.
+  FailureDetector(Duration failure_timeout, bool has_peers, TimePoint now);
 
   /// `heartbeat` has a valid thread index and belongs to this cluster or to none.
   /// Returns true if it may call for a new map at once.
-  bool record_heartbeat(ServerHeartbeat heartbeat, TimePoint now);
+  bool record_heartbeat(ServerHeartbeat heartbeat, ConnectionId connection, TimePoint now);
+  /// Returns true if heartbeats arrived on `connection`.
+  bool record_disconnection(ConnectionId connection);
   void record_suspects(const SuspectList& list, TimePoint now);
-  void record_crash(ServerId server, std::string reason);
+  void record_probe_state(ServerId server, ProbeState state);
   /// Call it with each map that the manager adopts.
   void update_map(const ClusterMap& map, TimePoint now);
   /// Call it every kHeartbeatInterval. A longer gap means that this manager was paused.
   void handle_tick(TimePoint now);
+  /// Call it before get_observations(), to take the events since the last tick into account.
+  void update_crash_verdicts(TimePoint now);
 
+  [[nodiscard]] const std::vector<CrashVote>& get_crash_votes() const { return crashes_.get_votes(); }
   /// Returns the servers against which this manager is a witness.
   [[nodiscard]] std::vector<ServerId> list_suspects(TimePoint now) const;
   [[nodiscard]] Observations get_observations(const ClusterMap& map, TimePoint now) const;
@@ -39,7 +46,6 @@ class FailureDetector {
   };
 
   ServerView& find_or_add_server(const ServerInfo& info, TimePoint now);
-  void confirm_replaced_servers(const ServerHeartbeat& heartbeat);
   void start_quarantine(ServerView& server, TimePoint now) const;
   /// False after a start or a pause, until silence is meaningful and the queued, stale heartbeats have been read.
   [[nodiscard]] bool has_current_view(TimePoint now) const;
@@ -56,7 +62,9 @@ class FailureDetector {
   TimePoint map_time_;
   TimePoint registration_time_;  // When a map last listed a new server.
   Duration quarantine_limit_{};  // Lower while a range needs a server.
+  MapVersion map_version_ = 0;
   ServerViews servers_;
+  CrashDetector crashes_;
   std::map<uint32_t, PeerSuspects> peer_suspects_;
 };
 

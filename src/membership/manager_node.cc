@@ -32,7 +32,7 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
       publisher_(transport, store, [this](bool is_proposer) { handle_new_map(is_proposer); }),
       owners_(transport, store, registry_),
       catalog_(store, registry_),
-      detector_(settings_.failure_timeout, start_time_),
+      detector_(settings_.failure_timeout, options.manager_addresses.size() > 1, start_time_),
       channels_(transport, registry_),
       peers_(transport, options.manager_addresses, options.manager_index),
       recoveries_(transport, options.manager_index, options.manager_addresses.size()),
@@ -56,6 +56,7 @@ void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
 
 void ManagerNode::handle_close(ConnectionId connection, CloseReason /*reason*/) {
   channels_.remove_connection(connection);
+  if (detector_.record_disconnection(connection)) decision_timer_.fire_within(0ms);
 }
 
 void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heartbeat) {
@@ -77,7 +78,8 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   if (heartbeat.map_version >= get_map().version && detector_.is_witness(transport_.get_time())) {
     recoveries_.record_reports(heartbeat.abandoned_workers, RecoveryGoal::kResolvePushes, get_map());
   }
-  if (detector_.record_heartbeat(std::move(heartbeat), transport_.get_time())) decision_timer_.fire_within(0ms);
+  if (detector_.record_heartbeat(std::move(heartbeat), connection, transport_.get_time()))
+    decision_timer_.fire_within(0ms);
 }
 
 void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
@@ -174,7 +176,8 @@ void ManagerNode::set_checkpoint_status(CheckpointStatus status) {
 void ManagerNode::handle_tick() {
   tick_timer_.fire_within(kHeartbeatInterval);
   detector_.handle_tick(transport_.get_time());
-  peers_.send_suspects(detector_.list_suspects(transport_.get_time()));
+  peers_.send_suspects(detector_.list_suspects(transport_.get_time()), detector_.get_crash_votes());
+  update_probes();
   recoveries_.handle_tick();
   channels_.set_prefault_hints(compute_prefault_hints(get_map(), detector_.get_servers()));
   reconfigure_cluster();
@@ -201,19 +204,33 @@ void ManagerNode::handle_new_map(bool is_proposer) {
   decision_timer_.fire_within(0ms);
 }
 
+// A verdict ends a server's probe, so that only a new connection to its address can readmit it.
 void ManagerNode::update_probes() {
-  std::erase_if(probes_, [&](const auto& entry) { return get_map().find_server(entry.first) == nullptr; });
-  for (const ServerRecord& record : get_map().servers) {
-    const ServerInfo& info = record.info;
-    if (record.state == ServerState::kCrashed) {
-      probes_.erase(info.id);
+  const ServerViews& servers = detector_.get_servers();
+  std::erase_if(probes_, [&](const auto& entry) { return !servers.contains(entry.first); });
+  for (const auto& [id, server] : servers) {
+    if (server.state ? has_crashed(*server.state) : server.is_presumed_dead()) {
+      end_probe(id);
       continue;
     }
-    probes_.try_emplace(info.id, transport_, info.address, [this, server = info.id] {
-      detector_.record_crash(server, "it closed its connection and its port refuses a new one");
-      decision_timer_.fire_within(0ms);
-    });
+    probes_.try_emplace(id, transport_, server.info, std::bind_front(&ManagerNode::handle_probe_state, this, id));
   }
+}
+
+void ManagerNode::handle_probe_state(ServerId id, ProbeState state) {
+  detector_.record_probe_state(id, state);
+  decision_timer_.fire_within(0ms);
+  const ServerView& server = detector_.get_servers().at(id);
+  if (server.state || state != ProbeState::kOpen) return;
+  // A new server has taken this address, so older connections to it no longer show where it leads.
+  for (const ServerRecord& record : get_map().servers) {
+    if (record.info.address == server.info.address) end_probe(record.info.id);
+  }
+}
+
+void ManagerNode::end_probe(ServerId id) {
+  probes_.erase(id);
+  detector_.record_probe_state(id, ProbeState::kUnknown);
 }
 
 bool ManagerNode::can_reconfigure() const {
@@ -224,6 +241,7 @@ bool ManagerNode::can_reconfigure() const {
 }
 
 void ManagerNode::reconfigure_cluster() {
+  detector_.update_crash_verdicts(transport_.get_time());
   if (!can_reconfigure()) return;
   Observations observations = detector_.get_observations(get_map(), transport_.get_time());
   if (observations == settled_observations_) return;
@@ -254,7 +272,7 @@ bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)
   bool have_all_reported = true;
   bool have_all_failed = get_map().version > 0;
   for (const auto& [id, server] : detector_.get_servers()) {
-    if (!server.crash_reason.empty()) continue;
+    if (server.is_presumed_dead()) continue;
     const bool is_heard = server.is_heard_within(settings_.failure_timeout, now);
     if (is_heard && std::ranges::any_of(server.threads, is_ahead, &ThreadView::heartbeat)) return false;
     if (get_map().version > 0 && !server.state) continue;
@@ -269,7 +287,7 @@ bool ManagerNode::hears_listed_server() const {
   return std::ranges::any_of(detector_.get_servers(), [this](const auto& entry) {
     const ServerView& server = entry.second;
     return (server.state || get_map().version == 0) &&
-           server.is_heard_within(settings_.failure_timeout, transport_.get_time()) && server.crash_reason.empty();
+           server.is_heard_within(settings_.failure_timeout, transport_.get_time());
   });
 }
 

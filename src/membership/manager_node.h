@@ -59,6 +59,8 @@ class ManagerNode : public ConnectionHandler {
   void load_registry();
   void handle_new_map(bool is_proposer);
   void update_probes();
+  void handle_probe_state(ServerId id, ProbeState state);
+  void end_probe(ServerId id);
   [[nodiscard]] bool can_reconfigure() const;
   void reconfigure_cluster();
   Status propose_server_action(const ServerActionRequest& request);

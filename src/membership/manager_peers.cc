@@ -2,7 +2,6 @@
 
 #include "base/containers.h"
 #include "wire/codec.h"
-#include "wire/manager_messages.h"
 
 namespace chainps {
 
@@ -15,15 +14,16 @@ ManagerPeers::ManagerPeers(Transport& transport, const std::vector<std::string>&
 
 ManagerPeers::~ManagerPeers() { close_connections(); }
 
-void ManagerPeers::send_suspects(std::vector<ServerId> suspects) {
+void ManagerPeers::send_suspects(std::vector<ServerId> suspects, std::vector<CrashVote> crash_votes) {
+  const bool is_empty = suspects.empty() && crash_votes.empty();
   // A short lifetime keeps a partition from queueing stale suspicions and delivering them when it heals.
   constexpr Duration kConnectionLifetime = 1s;
-  if (const TimePoint now = transport_.get_time(); suspects.empty() || now >= reconnect_time_) {
+  if (const TimePoint now = transport_.get_time(); is_empty || now >= reconnect_time_) {
     close_connections();
     reconnect_time_ = now + kConnectionLifetime;
   }
-  if (suspects.empty()) return;
-  const Buffer frame = encode_message(SuspectList{own_index_, std::move(suspects)});
+  if (is_empty) return;
+  const Buffer frame = encode_message(SuspectList{own_index_, std::move(suspects), std::move(crash_votes)});
   for (Peer& peer : peers_) {
     if (peer.connection == ConnectionId{}) peer.connection = transport_.open_connection(peer.endpoint, *this);
     transport_.send_frame(peer.connection, frame);

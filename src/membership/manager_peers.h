@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
+#include "wire/manager_messages.h"
 #include "wire/transport.h"
 
 namespace chainps {
@@ -16,8 +16,8 @@ class ManagerPeers : private ConnectionHandler {
   ManagerPeers(const ManagerPeers&) = delete;
   ManagerPeers& operator=(const ManagerPeers&) = delete;
 
-  /// Call it every kHeartbeatInterval. The connections exist only while there are suspects.
-  void send_suspects(std::vector<ServerId> suspects);
+  /// Call it every kHeartbeatInterval. The connections exist only while there are suspects or votes.
+  void send_suspects(std::vector<ServerId> suspects, std::vector<CrashVote> crash_votes);
 
  private:
   struct Peer {

@@ -5,6 +5,7 @@
 
 #include "base/containers.h"
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "membership/map_invariants.h"
 #include "membership/range_decision.h"
 #include "membership/ring_decision.h"
@@ -30,24 +31,30 @@ std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& serv
 
 void apply_failure(MapDecision& decision, const ServerFailure& failure) {
   ServerRecord* record = decision.map.find_server(failure.server);
-  if (record == nullptr || record->state == failure.state || record->state == ServerState::kCrashed) return;
+  if (record == nullptr || record->state == failure.state || has_crashed(record->state)) return;
   record->state = failure.state;
   decision.reasons.push_back(fmt::format("server {} {}: {}", record->info.name,
                                          failure.state == ServerState::kCrashed ? "crashed" : "evicted",
                                          failure.reason));
 }
 
+void withdraw_verdict(MapDecision& decision, ServerId server) {
+  ServerRecord* record = decision.map.find_server(server);
+  if (record == nullptr || record->state != ServerState::kCrashed) return;
+  record_probe("verdict_withdrawn");
+  record->state = ServerState::kEvicted;
+  for (RangeConfig& range : decision.map.ranges) range.crash_count = 0;  // Any of them may have counted this verdict.
+  decision.reasons.push_back(fmt::format("server {} has not crashed: its heartbeats arrive again", record->info.name));
+}
+
 void admit_server(MapDecision& decision, const ServerInfo& server) {
   ClusterMap& map = decision.map;
-  const auto has_same_address = [&](const ServerRecord& other) {
-    return other.state != ServerState::kCrashed && other.info.address == server.address;
-  };
   if (ServerRecord* record = map.find_server(server.id)) {
     if (record->state != ServerState::kEvicted) return;
     record->state = contains_value(map.ring, server.id) ? ServerState::kServing : ServerState::kSpare;
     if (record->is_drain_requested) record->state = ServerState::kDraining;
     decision.reasons.push_back(fmt::format("server {} is reachable again", server.name));
-  } else if (std::ranges::none_of(map.servers, has_same_address)) {
+  } else {
     map.servers.push_back({server, ServerState::kSpare});
     decision.reasons.push_back(fmt::format("server {} registered at {}", server.name, server.address));
   }
@@ -77,6 +84,10 @@ void reconfigure_ranges(MapDecision& decision, const Observations& observations)
     if (next.is_lost && !range.is_lost) {
       decision.reasons.push_back(
           fmt::format("range {} is lost: every complete replica crashed", to_underlying(next.id)));
+    }
+    if (range.is_lost && !next.is_lost) {
+      record_probe("loss_withdrawn");
+      decision.reasons.push_back(fmt::format("range {} is no longer lost", to_underlying(next.id)));
     }
     range = std::move(next);
   }
@@ -110,6 +121,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   if (map.ranges.empty()) return bootstrap_cluster(observations.candidates, settings);
   MapDecision decision{map};
   for (const ServerFailure& failure : observations.failures) apply_failure(decision, failure);
+  for (const ServerId server : observations.false_crashes) withdraw_verdict(decision, server);
   for (const ServerInfo& server : observations.candidates) admit_server(decision, server);
   assign_spares(decision);
   grow_ring(decision, observations);

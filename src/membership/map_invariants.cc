@@ -56,6 +56,25 @@ void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) 
   }
 }
 
+/// A push is acknowledged by at least two servers. The exception needs crash verdicts on the others, and no disk.
+void assert_enough_participants(const ClusterMap& map, const RangeConfig& next) {
+  const std::vector<ServerId> participants = next.list_participants();
+  CHAINPS_CHECK(!next.members.empty() && !next.is_lost);
+  CHAINPS_CHECK(std::ranges::all_of(participants, std::bind_front(&ClusterMap::is_available, &map)));
+  if (participants.size() >= std::min(2U, map.replica_count)) return;
+  const auto listed_crash_count =
+      std::ranges::count_if(next.list_referenced_servers(), std::bind_front(&ClusterMap::has_crashed, &map));
+  CHAINPS_CHECK(map.durability == Durability::kMemory &&
+                1 + next.crash_count + listed_crash_count >= map.replica_count);
+}
+
+/// The standbys and joiner logs of a removed server have been forgotten.
+void assert_removals_are_final(const ClusterMap& current, const ClusterMap& next) {
+  for (const ServerRecord& record : next.servers) {
+    CHAINPS_CHECK(record.state == ServerState::kRemoved || !current.is_removed(record.info.id));
+  }
+}
+
 /// Copies, standbys and joiner logs cannot be divided.
 void assert_range_can_split(const ClusterMap& map, const RangeConfig& previous) {
   CHAINPS_CHECK(previous.members.size() == map.replica_count && previous.joiners.empty() && previous.standbys.empty());
@@ -65,6 +84,7 @@ void assert_range_can_split(const ClusterMap& map, const RangeConfig& previous) 
 
 void assert_map_invariants(const ClusterMap& current, const ClusterMap& next, const PhaseReports& reports) {
   if (current.ranges.empty()) return;
+  assert_removals_are_final(current, next);
   for (const RangeConfig& range : next.ranges) {
     const RangeConfig& previous = current.ranges[current.find_range_index(range.arc.first)];
     assert_epoch_names_one_configuration(previous, range);
@@ -76,6 +96,7 @@ void assert_map_invariants(const ClusterMap& current, const ClusterMap& next, co
       assert_rebuild_is_complete(next, range);
     } else {
       assert_serving_epoch_is_recorded(range);
+      assert_enough_participants(next, range);
     }
   }
 }

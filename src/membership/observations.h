@@ -38,6 +38,9 @@ struct Observations {
   PhaseReports reports;                // Only the phases that call for a decision.
   ShareLimits share_limits;
   bool has_recent_registration = false;  // More servers may follow, and adding them together copies less.
+  std::vector<ServerId> false_crashes;   // Alive, although the map lists them as crashed.
+  std::set<ServerId> recent_crashes;     // Their verdicts are too new to report a range lost.
+  std::set<ServerId> full_log_servers;   // They cannot extend their joiner logs.
 
   bool operator==(const Observations&) const = default;
 };

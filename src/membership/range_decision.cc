@@ -71,9 +71,7 @@ class RangePlanner {
     const bool is_copying = !next.joiners.empty();
     converge_members(next.members);
     add_joiners(next);
-    const size_t crash_count =
-        current_.crash_count + count_crashed_servers(current_) + is_bug_seeded("two_participants");
-    if (next.members.size() + next.joiners.size() + crash_count < map_.replica_count) return std::nullopt;
+    if (!has_enough_participants(next)) return std::nullopt;
 
     // Every new epoch restarts the copies, so only a repair may interrupt one.
     std::optional<EpochCause> cause = find_repair_cause(next);
@@ -84,6 +82,13 @@ class RangePlanner {
       next.joiner_history.pop_back();
     next.joiner_history.push_back({current_.epoch + 1, next.joiners});
     return RangeDecision{std::move(next), cause};
+  }
+
+  [[nodiscard]] bool has_enough_participants(const RangeConfig& next) const {
+    if (next.list_participants().size() >= std::min(2U, map_.replica_count) || is_bug_seeded("sole_participant"))
+      return true;
+    return map_.durability == Durability::kMemory &&
+           1 + current_.crash_count + count_crashed_servers(current_) >= map_.replica_count;
   }
 
   void converge_members(std::vector<ServerId>& members) const {
@@ -140,7 +145,9 @@ class RangePlanner {
   }
 
   [[nodiscard]] std::optional<RangeDecision> plan_rebuild_epoch() const {
-    if (is_rebuild_running(map_, current_)) return std::nullopt;
+    // A target may have given up on a source whose crash verdict has been withdrawn since.
+    if (is_rebuild_running(map_, current_) && !has_reported(current_.rebuild->target, ReplicaPhase::kSourceCrashed))
+      return std::nullopt;
     RangeConfig next = current_;
     next.members.clear();
     next.joiners.clear();
@@ -152,13 +159,31 @@ class RangePlanner {
   }
 
   [[nodiscard]] bool has_lost_data(ServerId server) const {
-    return map_.has_crashed(server) && map_.durability == Durability::kMemory;
+    return map_.is_removed(server) && map_.durability == Durability::kMemory;
+  }
+
+  /// A crash verdict may be wrong, so a crashed standby is kept unless that would stall the range.
+  [[nodiscard]] bool may_forget_standby(const RangeConfig& next, const Standby& standby) const {
+    const auto is_available = [&](ServerId server) { return map_.is_available(server); };
+    const bool is_copying = !next.joiners.empty() && std::ranges::all_of(next.members, is_available);
+    if (map_.durability == Durability::kDisk || !is_copying) return false;
+    // No joiner has logged such an epoch, so the standby is useless, and its server may need the memory for the copy.
+    const auto is_unlogged = [&](const EpochJoiners& entry) {
+      return entry.epoch >= standby.eviction_epoch && entry.joiners.empty();
+    };
+    if (std::ranges::any_of(next.joiner_history, is_unlogged)) return true;
+    const auto has_full_log = [&](ServerId joiner) { return observations_.full_log_servers.contains(joiner); };
+    return map_.has_crashed(standby.server) &&
+           (std::ranges::any_of(next.joiners, has_full_log) ||
+            next.joiner_history.size() > kMaxHistoryForCrashedStandby || is_bug_seeded("forget_crashed_standby"));
   }
 
   /// Drops the standbys and past joiners that no rebuild can use, and counts each crashed server as it is dropped.
   void prune_repair_state(RangeConfig& next) const {
     const bool is_repaired = next.members.size() >= map_.replica_count;
-    std::erase_if(next.standbys, [&](const Standby& standby) { return is_repaired || has_lost_data(standby.server); });
+    std::erase_if(next.standbys, [&](const Standby& standby) {
+      return is_repaired || has_lost_data(standby.server) || may_forget_standby(next, standby);
+    });
     std::erase_if(next.joiner_history, [&](const EpochJoiners& entry) {
       return next.standbys.empty() || entry.epoch < next.standbys.front().eviction_epoch;
     });
@@ -171,15 +196,18 @@ class RangePlanner {
 
   [[nodiscard]] bool is_lost(const RangeConfig& range) const {
     if (map_.durability == Durability::kDisk) return false;  // A disk may always return, or become readable.
-    // The end of a copy, or the report of it, may still be in flight, and workers treat a loss as final.
+    const auto has_crashed = [&](ServerId server) { return map_.has_crashed(server); };
+    if (!std::ranges::all_of(range.members, has_crashed) || may_be_rebuilt(map_, range)) return false;
+    if (range.is_lost && range.epoch == current_.epoch) return true;
+    // The end of a copy, or the report of it, may still be in flight.
     const auto may_be_complete = [&](ServerId server) {
       return !map_.has_crashed(server) && !has_reported(server, ReplicaPhase::kSourceCrashed) &&
              !has_reported(server, ReplicaPhase::kRebuildFailed);
     };
-    if (range.is_lost && range.epoch == current_.epoch) return true;
-    return std::ranges::all_of(range.members, [&](ServerId member) { return map_.has_crashed(member); }) &&
-           std::ranges::none_of(range.joiners, may_be_complete) &&
-           !(range.rebuild && may_be_complete(range.rebuild->target)) && !may_be_rebuilt(map_, range);
+    const auto is_recent = [&](ServerId server) { return observations_.recent_crashes.contains(server); };
+    return std::ranges::none_of(range.joiners, may_be_complete) &&
+           !(range.rebuild && may_be_complete(range.rebuild->target)) &&
+           std::ranges::none_of(range.list_referenced_servers(), is_recent);
   }
 
   const ClusterMap& map_;

@@ -8,6 +8,9 @@
 
 namespace chainps {
 
+/// Bounds the map while joiners keep failing: a longer joiner history makes a range forget its crashed standbys.
+inline constexpr size_t kMaxHistoryForCrashedStandby = 16;
+
 /// Why a range gets a new epoch.
 enum class EpochCause : uint8_t {
   // Repairs, which may interrupt a copy.
@@ -37,7 +40,8 @@ struct RangeDecision {
 ///   no complete replica is available                 a rebuild, if a standby and enough joiner logs are available
 ///   the rebuild target has caught up                 with it as the only member
 ///
-/// No serving epoch has fewer participants than replica_count minus the confirmed crashes: the range waits instead.
+/// If no server can replace a participant, two serve. One serves alone only with memory durability, and after crash
+/// verdicts on the others. Otherwise the range waits.
 /// A range that has all its members gets only the joiners that `budget` permits.
 RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
                            const MoveBudget& budget);

@@ -83,7 +83,7 @@ Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, 
 }
 
 Status check_removal(const ClusterMap& map, ServerId server, bool is_heard, bool accepts_data_loss) {
-  if (map.has_crashed(server)) return {};
+  if (map.is_removed(server)) return {};
   if ((is_heard || map.is_available(server)) && is_in_use(map, server)) {
     return make_status(StatusCode::kConflict, "server {} is alive and holds {} ranges; drain it first",
                        map.format_names({server}), map.count_held_ranges(server));
@@ -99,9 +99,9 @@ Status check_removal(const ClusterMap& map, ServerId server, bool is_heard, bool
   return {};
 }
 
-void confirm_crashes(MapDecision& decision, const std::vector<ServerId>& servers, const ShareLimits& limits) {
+void remove_servers(MapDecision& decision, const std::vector<ServerId>& servers, const ShareLimits& limits) {
   for (const ServerId server : servers) {
-    decision.map.find_server(server)->state = ServerState::kCrashed;
+    decision.map.find_server(server)->state = ServerState::kRemoved;
     decision.reasons.push_back(fmt::format("an operator removed server {}", decision.map.format_names({server})));
   }
   // If the ring cannot shrink, the servers keep their tokens for their replacements.
@@ -125,7 +125,7 @@ Status apply_server_action(MapDecision& decision, const ServerActionRequest& req
     Status status = check_removal(decision.map, server, is_heard, request.accepts_data_loss);
     if (!status.is_ok()) return status;
   }
-  confirm_crashes(decision, request.servers, limits);
+  remove_servers(decision, request.servers, limits);
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "membership/liveness_probe.h"
 #include "wire/control_messages.h"
 
 namespace chainps {
@@ -24,6 +25,8 @@ struct LinkHealth {
 struct ThreadView {
   TimePoint receive_time;  // Before the first heartbeat: when the manager learned of the server.
   ServerHeartbeat heartbeat;
+  ConnectionId connection{};  // On which `heartbeat` arrived.
+  bool is_disconnected = false;
 
   [[nodiscard]] bool has_reported() const { return heartbeat.server.id != ServerId{}; }
 };
@@ -33,10 +36,14 @@ struct ServerView {
   ServerInfo info;
   std::vector<ThreadView> threads;
   std::optional<ServerState> state;  // In the manager's map, if it is listed there.
-  MapVersion listed_version = 0;     // The first map in which this manager saw it.
-  std::string crash_reason;          // Not empty once its crash is confirmed.
-  TimePoint admission_time;          // When a map last made it available.
-  TimePoint last_silent_time;        // When its silence last exceeded the failure timeout.
+  ProbeState probe_state = ProbeState::kUnknown;
+  std::optional<std::string> crash_reason;  // Set while this manager has a crash verdict that its map lacks.
+  TimePoint crash_doubt_time;               // When the managers last did not agree that it has crashed.
+  TimePoint verdict_time;                   // While its state is kCrashed: since when.
+  bool has_outlived_verdict = false;        // Its state is kCrashed, but it has adopted the map that says so.
+  bool is_removed = false;                  // Remains true when the map no longer lists it.
+  TimePoint admission_time;                 // When a map last made it available.
+  TimePoint last_silent_time;               // When its silence last exceeded the failure timeout.
   std::map<ServerId, LinkHealth> links;
   std::map<ServerId, TimePoint> link_fault_times;  // By peer, for recent faults that either end reported.
   // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
@@ -45,12 +52,17 @@ struct ServerView {
 
   [[nodiscard]] bool is_available() const { return state && chainps::is_available(*state); }
   [[nodiscard]] bool has_reported() const { return std::ranges::all_of(threads, &ThreadView::has_reported); }
+  [[nodiscard]] bool is_disconnected() const { return std::ranges::all_of(threads, &ThreadView::is_disconnected); }
+  [[nodiscard]] bool is_presumed_dead() const {
+    if (!state) return is_removed || is_disconnected();
+    return has_crashed(*state) ? !has_outlived_verdict : crash_reason.has_value();
+  }
   /// Returns the silence of the thread that has been silent the longest.
   [[nodiscard]] Duration get_silence(TimePoint now) const {
     return now - std::ranges::min_element(threads, {}, &ThreadView::receive_time)->receive_time;
   }
   [[nodiscard]] bool is_heard_within(Duration timeout, TimePoint now) const {
-    return crash_reason.empty() && has_reported() && get_silence(now) < timeout;
+    return !is_presumed_dead() && has_reported() && get_silence(now) < timeout;
   }
   /// Returns its latest report about `range`, which may be of another epoch, or null.
   [[nodiscard]] const ReplicaReport* find_report(const RangeConfig& range) const {

@@ -114,7 +114,12 @@ bool ClusterMap::is_available(ServerId server) const {
 
 bool ClusterMap::has_crashed(ServerId server) const {
   const ServerRecord* record = find_server(server);
-  return record != nullptr && record->state == ServerState::kCrashed;
+  return record != nullptr && chainps::has_crashed(record->state);
+}
+
+bool ClusterMap::is_removed(ServerId server) const {
+  const ServerRecord* record = find_server(server);
+  return record != nullptr && record->state == ServerState::kRemoved;
 }
 
 bool ClusterMap::share_failure_domain(ServerId first, ServerId second) const {

@@ -48,12 +48,15 @@ enum class ServerState : uint32_t {
   kSpare = 1,
   kDraining = 2,
   kEvicted = 3,  // Unreachable, but possibly alive.
-  kCrashed = 4,  // Confirmed dead.
+  kCrashed = 4,  // Presumed dead. The verdict is withdrawn if the server is heard again.
+  kRemoved = 5,  // An operator has declared it dead. Final.
 };
 
-constexpr bool is_available(ServerState state) {
-  return state != ServerState::kEvicted && state != ServerState::kCrashed;
+constexpr bool has_crashed(ServerState state) {
+  return state == ServerState::kCrashed || state == ServerState::kRemoved;
 }
+
+constexpr bool is_available(ServerState state) { return state != ServerState::kEvicted && !has_crashed(state); }
 
 struct ServerRecord {
   ServerInfo info;
@@ -65,7 +68,7 @@ struct ServerRecord {
   bool operator==(const ServerRecord&) const = default;
 };
 
-/// An evicted member that may still hold a complete replica.
+/// An evicted or crashed member that may still hold a complete replica.
 struct Standby {
   ServerId server{};
   Epoch eviction_epoch = 0;  // The first epoch in which it was not a member.
@@ -111,7 +114,7 @@ struct RangeConfig {
   std::vector<Standby> standbys;             // Joiners keep their logs while this is not empty.
   std::vector<EpochJoiners> joiner_history;  // Each serving epoch since the oldest standby's eviction.
   std::optional<Rebuild> rebuild;
-  bool is_lost = false;
+  bool is_lost = false;      // It cannot serve again unless a crash verdict is withdrawn.
   uint32_t crash_count = 0;  // Confirmed crashes among its participants since it last had replica_count members.
   std::vector<RebuildInput> failed_inputs;  // No further rebuild uses these.
 
@@ -144,7 +147,9 @@ struct ClusterMap {
   [[nodiscard]] const ServerRecord* find_server(ServerId server) const;
   [[nodiscard]] ServerRecord* find_server(ServerId server);
   [[nodiscard]] bool is_available(ServerId server) const;
+  /// Unless is_removed() is also true, this is a guess: no safety rule may depend on it, and no data be dropped for it.
   [[nodiscard]] bool has_crashed(ServerId server) const;
+  [[nodiscard]] bool is_removed(ServerId server) const;
   /// An empty failure domain is distinct from all.
   [[nodiscard]] bool share_failure_domain(ServerId first, ServerId second) const;
   /// Returns the number of ranges of which `server` may hold a replica or a joiner log.

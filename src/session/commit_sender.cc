@@ -62,8 +62,7 @@ void CommitSender::send_commits() {
   const TimePoint now = get_router().get_transport().get_time();
   std::vector<uint32_t> notified_ranges;
   for_each_unconfirmed_range(routes, [&](uint32_t range_index, const RangeConfig& range) {
-    if (range.is_lost) return;
-    timer_.fire_within(kConfirmationInterval);
+    timer_.fire_within(range.is_lost ? kNoticeTimeout : kConfirmationInterval);
     RangeProgress& progress = routes.get_route(range_index).progress;
     if (progress.sent_commit >= progress.required_commit) return;
     if (progress.notified_commit < progress.required_commit && !range.members.empty()) {

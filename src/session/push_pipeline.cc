@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kClientHeartbeatInterval = kOwnerSilenceTimeout / 5;
 constexpr Backoff kPreemptionBackoff{1ms, 20ms};
+constexpr Duration kLostRangeRetryDelay = 1s;
 
 }  // namespace
 
@@ -48,6 +49,8 @@ void PushPipeline::stop(const Status& reason) {
     pushes_.front().outcome = stop_reason_;
     complete_first_push();
   }
+  // A lost range may return. No manager recovers a worker that keeps pulling, so its fragments would block sync().
+  if (reason.code == StatusCode::kDataLoss) recovery_.start_attempt(kLostRangeRetryDelay);
 }
 
 void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {

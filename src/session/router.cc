@@ -184,6 +184,7 @@ void Router::restart_timeout(PendingRequest& request) {
 void Router::handle_deadline(PendingRequest& request) {
   const RangeConfig& range = routes_.get_map().ranges[request.range_index];
   if (range.is_lost) {
+    map_fetcher_.schedule_poll();  // The range returns if a crash verdict is withdrawn.
     return fail_request(request, make_status(StatusCode::kDataLoss, "range {} is lost: all its replicas have failed",
                                              to_underlying(range.id)));
   }

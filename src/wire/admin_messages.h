@@ -53,7 +53,7 @@ struct StatusResponse {
 enum class ServerAction : uint32_t {
   kDrain,            // The servers leave the ring, and all others share their replicas.
   kDrainForRestart,  // The servers keep their tokens for the next processes, unless spares take them over.
-  kRemove,           // Confirms the servers' crashes. They leave the ring if it can shrink.
+  kRemove,           // The servers never return. They leave the ring if it can shrink.
 };
 
 struct ServerActionRequest {

@@ -76,7 +76,7 @@ enum class ReplicaPhase : uint32_t {
   kCaughtUp,       // A joiner or rebuild target that may become a member of the next epoch.
   kStreamBroken,   // A tail that lost a joiner's stream. Only a new epoch resumes the range.
   kRebuildFailed,  // A rebuild target or source whose data is incomplete or unreadable.
-  kSourceCrashed,  // A joiner or rebuild target that will never catch up in this epoch, whatever is still in flight.
+  kSourceCrashed,  // A joiner or rebuild target that is incomplete, and whose map says that its source crashed.
 };
 
 struct ReplicaReport {
@@ -94,6 +94,7 @@ struct LinkReport {
   Duration silence{};             // Since the last frame from the peer, or since the link was first needed.
   Duration lag{};                 // The latest ping's round trip, or the age of the unanswered ping if that is greater.
   uint64_t bytes_per_second = 0;  // Sent and received, smoothed over about two seconds.
+  bool is_closed = false;         // A connection or an attempt has ended, and none has opened since.
 };
 
 inline constexpr Duration kHeartbeatInterval = 50ms;

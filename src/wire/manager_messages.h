@@ -40,11 +40,19 @@ struct TableResponse {
   std::vector<TableRecord> tables;
 };
 
-/// Not a call: each manager sends this to the others every kHeartbeatInterval while it has suspects.
+/// One manager's view of a server that it or another manager believes to have crashed.
+struct CrashVote {
+  ServerId server{};
+  bool has_evidence = false;  // Such a vote asks for the votes of the other managers.
+  bool is_heard = false;      // By the manager, or by a server that it hears.
+};
+
+/// Not a call: each manager sends this to the others every kHeartbeatInterval while it has suspects or votes.
 struct SuspectList {
   static constexpr FrameType kType = FrameType::kSuspectList;
   uint32_t manager_index = 0;
   std::vector<ServerId> suspects;  // The servers that it has not heard for the failure timeout.
+  std::vector<CrashVote> crash_votes;
 };
 
 }  // namespace chainps

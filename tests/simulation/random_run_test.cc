@@ -24,6 +24,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "incomplete_snapshot",
                             "joiner_failure",
                             "joiner_log_file_read",
+                            "loss_withdrawn",
                             "manager_writes_map_back",
                             "merged_entry_applied",
                             "merged_entry_refused",
@@ -44,6 +45,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "split",
                             "torn_file_end",
                             "unavailable_range",
+                            "verdict_withdrawn",
                             "write_error"}) {
     EXPECT_TRUE(result.probe_seed_counts.contains(probe)) << "no seed reached " << probe;
   }
@@ -70,7 +72,8 @@ INSTANTIATE_TEST_SUITE_P(Protocol, SeededBug,
                                          "stale_caught_up_report", "copy_without_sessions", "copy_without_fragments",
                                          "no_duplicate_check", "no_ballot_check", "no_joiner_log",
                                          "rebuild_keeps_stale_entry", "recovery_drops_staged_push", "partial_resolve",
-                                         "two_participants", "refusal_confirms_crash", "no_sync", "only_tail_syncs",
+                                         "sole_participant", "final_crash_verdict", "forget_crashed_standby",
+                                         "refusal_confirms_crash", "no_sync", "only_tail_syncs",
                                          "no_stored_configuration", "no_preview", "fused_read_skips_push",
                                          "lose_update", "double_update", "cut_from_first_range", "restore_beyond_cut"),
                          [](const auto& test) { return test.param; });

@@ -58,7 +58,7 @@ void Simulation::finish() {
   check_exactly_once(history);
   check_freshness(history);
   check_atomicity(history);
-  check_errors(history);
+  check_errors(history, cluster.has_reported_loss());
   for (const Checkpointer& checkpointer : checkpointers_) {
     if (checkpointer.has_succeeded()) check_checkpoint(history, checkpointer, cluster.checkpoint_disk);
   }
@@ -130,6 +130,7 @@ void Simulation::set_session_counters(const std::string& worker_name, uint64_t v
 void Simulation::end_faults() {
   write_trace("all faults end");
   network.remove_all_rules();
+  cluster.restore_addresses();
   for (VirtualProcess* process : network.list_processes()) process->end_faults();
   for (SimulatedServer* server : cluster.list_live_servers()) {
     server->memory.set_limit_bytes(SIZE_MAX);
@@ -195,6 +196,8 @@ void Simulation::wait_for_loss_errors() {
 
 void Simulation::read_final_state() {
   wait_for_pending_calls();
+  if (cluster.has_reported_loss())
+    wait_until("no manager reports the loss", [this] { return cluster.is_map_distributed(); });
   Worker& auditor = open_worker("");
   wait_for_success(auditor.sync());
   History& history = workload.get_history();

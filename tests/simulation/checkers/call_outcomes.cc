@@ -13,7 +13,7 @@ bool may_be_superseded(const History& history, const Call& call) {
   });
 }
 
-bool is_status_justified(const History& history, const Call& call) {
+bool is_status_justified(const History& history, const Call& call, bool was_loss_reported) {
   if (call.fused_push != nullptr && call.fused_push->has_status(call.status->code)) return true;
   switch (call.status->code) {
     case StatusCode::kOk:
@@ -23,7 +23,7 @@ bool is_status_justified(const History& history, const Call& call) {
     case StatusCode::kResourceExhausted:
       return call.kind == CallKind::kPush && history.had_full_server;
     case StatusCode::kDataLoss:
-      return history.has_lost_range;
+      return was_loss_reported;
     case StatusCode::kNotFound:
       return call.uses_scratch_table;
     case StatusCode::kConflict:
@@ -43,9 +43,9 @@ void check_latency(const History& history) {
   }
 }
 
-void check_errors(const History& history) {
+void check_errors(const History& history, bool was_loss_reported) {
   for (const Call& call : history.calls) {
-    if (call.status && !is_status_justified(history, call)) {
+    if (call.status && !is_status_justified(history, call, was_loss_reported)) {
       throw Violation("unexpected error: {}: {}", describe_call(call), call.status->message);
     }
   }

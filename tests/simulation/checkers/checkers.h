@@ -25,7 +25,7 @@ void check_latency(const History& history);
 void check_checkpoint(const History& history, const Checkpointer& checkpointer, const VirtualDisk& disk);
 
 /// A call fails only for a reason that the injected faults justify.
-void check_errors(const History& history);
+void check_errors(const History& history, bool was_loss_reported);
 /// The members of each range have the same rows and session records. The cluster must be repaired and idle.
 void check_identical_replicas(Cluster& cluster);
 /// Memory is reserved only for pending pushes. The cluster must be repaired and idle.

@@ -6,9 +6,9 @@
 
 namespace chainps::simulation {
 
-SimulatedServer::SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, VirtualDisk& checkpoint_disk,
-                                 ServerNodeOptions options)
-    : VirtualProcess(network, network.get_host(options.info.address), options.info.thread_count, options.info.id),
+SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDisk& data_disk,
+                                 VirtualDisk& checkpoint_disk, ServerNodeOptions options)
+    : VirtualProcess(network, host, options.info.thread_count, options.info.id),
       info(options.info),
       data_disk(data_disk) {
   DataDirectoryOptions& directory = options.data_directory = {.path = "data"};
@@ -42,7 +42,12 @@ SimulatedManager::SimulatedManager(VirtualNetwork& network, VirtualStore& store,
 }
 
 Cluster::Cluster(VirtualNetwork& network, const ClusterOptions& options)
-    : network_(network), options_(options), store_{network.get_host("etcd")}, current_managers_(kManagerCount) {
+    : network_(network),
+      options_(options),
+      store_{network.get_host("etcd")},
+      maps_([this](ServerId server) { return !get_server(server).is_alive(); },
+            options.limits.joiner_log_bytes < ServerLimits{}.joiner_log_bytes),
+      current_managers_(kManagerCount) {
   options_.limits.initial_index = options.counter_origin;
   for (uint32_t index = 0; index < kManagerCount; ++index) manager_addresses_.push_back(fmt::format("m{}", index));
   for (uint32_t index = 0; index < kManagerCount; ++index) restart_manager(index);
@@ -81,15 +86,27 @@ std::vector<SimulatedServer*> Cluster::list_stopped_servers() {
 }
 
 SimulatedServer& Cluster::add_server(bool is_spare) {
-  return start_server(fmt::format("s{}", current_servers_.size()), is_spare);
+  Host& host = add_host();
+  return start_server(host, host.address, is_spare);
+}
+
+SimulatedServer& Cluster::clone_server(const SimulatedServer& server) {
+  return start_server(add_host(), server.info.address, server.info.starts_as_spare);
+}
+
+void Cluster::restore_addresses() {
+  std::map<std::string, std::vector<Host*>> hosts_by_address;
+  for (const auto& [host_name, server] : current_servers_)
+    hosts_by_address[server->info.address].push_back(&server->get_host());
+  for (const auto& [address, hosts] : hosts_by_address) network_.assign_address(address, hosts);
 }
 
 SimulatedServer& Cluster::restart_server(SimulatedServer& server) {
-  current_servers_.at(server.info.address)->crash();
-  return start_server(server.info.address, server.info.starts_as_spare);
+  current_servers_.at(server.get_host().address)->crash();
+  return start_server(server.get_host(), server.info.address, server.info.starts_as_spare);
 }
 
-SimulatedServer& Cluster::start_server(const std::string& address, bool is_spare) {
+SimulatedServer& Cluster::start_server(Host& host, const std::string& address, bool is_spare) {
   Random& random = network_.get_scheduler().get_random();
   ServerInfo info{.id = ServerId{random.draw_bits()},
                   .name = address,
@@ -99,10 +116,10 @@ SimulatedServer& Cluster::start_server(const std::string& address, bool is_spare
   if (options_.failure_domain_count > 0) {
     info.failure_domain = fmt::format("rack{}", random.draw_integer(1, options_.failure_domain_count));
   }
-  if (options_.durability == Durability::kDisk) info.disk_id = DiskId{hash_string(address)};
-  SimulatedServer& server = servers_.emplace_back(network_, data_disks_[address], checkpoint_disk,
+  if (options_.durability == Durability::kDisk) info.disk_id = DiskId{hash_string(host.address)};
+  SimulatedServer& server = servers_.emplace_back(network_, host, data_disks_[host.address], checkpoint_disk,
                                                   ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
-  servers_by_id_[info.id] = current_servers_[address] = &server;
+  servers_by_id_[info.id] = current_servers_[host.address] = &server;
   return server;
 }
 
@@ -117,7 +134,7 @@ void Cluster::restart_manager(uint32_t manager_index) {
 
 bool Cluster::is_repaired(const RangeConfig& range) {
   return range.members.size() == options_.replica_count && range.joiners.empty() && range.standbys.empty() &&
-         std::ranges::all_of(range.members, [&](ServerId member) {
+         !range.is_lost && std::ranges::all_of(range.members, [&](ServerId member) {
            const Role* role = get_server(member).find_role(range);
            return role != nullptr && role->get_phase() == ReplicaPhase::kServing;
          });
@@ -140,7 +157,7 @@ bool Cluster::is_map_distributed() {
 
 bool Cluster::must_survive(const RangeConfig& range, const SimulatedServer* next_victim) {
   const auto is_dead = [&](ServerId id) { return !get_server(id).is_alive() || &get_server(id) == next_victim; };
-  return std::ranges::count_if(maps_.get_recent_participants(range.id), is_dead) < options_.replica_count;
+  return maps_.must_survive(range.id, is_dead);
 }
 
 }  // namespace chainps::simulation

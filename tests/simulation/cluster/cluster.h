@@ -28,7 +28,7 @@ struct ClusterOptions {
 };
 
 struct SimulatedServer : VirtualProcess {
-  SimulatedServer(VirtualNetwork& network, VirtualDisk& data_disk, VirtualDisk& checkpoint_disk,
+  SimulatedServer(VirtualNetwork& network, Host& host, VirtualDisk& data_disk, VirtualDisk& checkpoint_disk,
                   ServerNodeOptions options);
 
   /// Returns null unless the server is running, and has a role in this epoch of `range`.
@@ -70,24 +70,31 @@ class Cluster {
   SimulatedServer& add_server(bool is_spare = false);
   /// Crashes the process at the address of `server` if it is alive, and starts an empty one there.
   SimulatedServer& restart_server(SimulatedServer& server);
+  /// Starts a server on a new host under the name and the address of `server`, which keeps running.
+  SimulatedServer& clone_server(const SimulatedServer& server);
+  /// Makes each address lead to all hosts that use it.
+  void restore_addresses();
+  /// From now on a crash verdict on a live server is no Violation.
+  void permit_false_verdicts() { maps_.permit_false_verdicts(); }
   void restart_manager(uint32_t manager_index);
 
   /// The newest map that any manager has held.
   [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_latest_map(); }
+  [[nodiscard]] bool has_reported_loss() const { return maps_.has_reported_loss(); }
   void record_map(const ClusterMap& map) { maps_.record_map(map); }
   /// Whether `range` has replica_count members, all running and serving in its epoch, and no joiner or standby.
   bool is_repaired(const RangeConfig& range);
   bool is_repaired();
   /// Whether every live server thread and manager holds get_map().
   bool is_map_distributed();
-  /// Whether fewer than replica_count are dead, counting `next_victim`, of the servers that took part in `range` since
-  /// it last had replica_count members.
+  /// See MapHistory::must_survive(). `next_victim` counts as dead.
   bool must_survive(const RangeConfig& range, const SimulatedServer* next_victim = nullptr);
 
   VirtualDisk checkpoint_disk;  // Shared by all servers.
 
  private:
-  SimulatedServer& start_server(const std::string& address, bool is_spare);
+  SimulatedServer& start_server(Host& host, const std::string& address, bool is_spare);
+  Host& add_host() { return network_.get_host(fmt::format("s{}", current_servers_.size())); }
   void store_initial_records();
 
   VirtualNetwork& network_;
@@ -97,10 +104,10 @@ class Cluster {
   std::vector<std::string> manager_addresses_;
   std::deque<SimulatedManager> managers_;
   std::vector<SimulatedManager*> current_managers_;
-  std::map<std::string, VirtualDisk> data_disks_;  // By address.
+  std::map<std::string, VirtualDisk> data_disks_;  // By host.
   std::deque<SimulatedServer> servers_;
   std::map<ServerId, SimulatedServer*> servers_by_id_;
-  std::map<std::string, SimulatedServer*> current_servers_;  // By address.
+  std::map<std::string, SimulatedServer*> current_servers_;  // By host.
 };
 
 }  // namespace chainps::simulation

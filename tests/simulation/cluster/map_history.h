@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -7,21 +8,41 @@
 
 namespace chainps::simulation {
 
-/// Every map that a manager has held.
+/// Every map that a manager has held. Throws a Violation for a verdict or a loss that no fault explains.
 class MapHistory {
  public:
+  using ServerPredicate = std::function<bool(ServerId)>;
+
+  MapHistory(ServerPredicate is_dead, bool may_fill_joiner_logs)
+      : is_dead_(std::move(is_dead)), may_fill_joiner_logs_(may_fill_joiner_logs) {}
+
   void record_map(const ClusterMap& map);
+  void permit_false_verdicts() { permits_false_verdicts_ = true; }
 
   /// The reference stays valid, and keeps its value, when a newer map is recorded.
   [[nodiscard]] const ClusterMap& get_latest_map() const { return maps_.rbegin()->second; }
-  /// Returns the servers that took part in `range` since it last had three members.
-  [[nodiscard]] const std::set<ServerId>& get_recent_participants(RangeId range) const {
-    return recent_participants_.at(range);
-  }
+  [[nodiscard]] bool has_reported_loss() const { return has_reported_loss_; }
+  /// Whether fewer than replica_count have failed of the servers that took part in `range` since it last had
+  /// replica_count members. A server that left without a replacement counts as failed.
+  [[nodiscard]] bool must_survive(RangeId range, const ServerPredicate& is_dead) const;
 
  private:
+  /// What has happened to a range since it last had replica_count members.
+  struct Repair {
+    /// By a number of missing participants: the participants of the first epoch that lacked so many, and of later ones.
+    std::map<size_t, std::set<ServerId>> participants{{0, {}}};
+    std::set<ServerId> forgotten_standbys;
+  };
+
+  void check_verdicts(const ClusterMap& map) const;
+  void record_repair(const ClusterMap& map, const RangeConfig* previous_range, const RangeConfig& range);
+
+  ServerPredicate is_dead_;
+  bool may_fill_joiner_logs_;
+  bool permits_false_verdicts_ = false;
+  bool has_reported_loss_ = false;
   std::map<MapVersion, ClusterMap> maps_{{0, {}}};
-  std::map<RangeId, std::set<ServerId>> recent_participants_;
+  std::map<RangeId, Repair> repairs_;
 };
 
 }  // namespace chainps::simulation

@@ -59,6 +59,7 @@ std::vector<Fault> list_process_faults();
 std::vector<Fault> list_disk_faults();
 std::vector<Fault> list_checkpoint_faults();
 std::vector<Fault> list_network_faults();
+std::vector<Fault> list_address_faults();
 std::vector<Fault> list_worker_faults();
 std::vector<Fault> list_control_plane_faults();
 std::vector<Fault> list_resize_faults();

@@ -25,6 +25,7 @@ bool NetworkRule::matches_route(const Host& source, const Host& destination) con
 std::string describe_rule(const NetworkRule& rule) {
   std::string effect = rule.effect == RuleEffect::kHold ? "hold" : "refuse";
   if (rule.effect == RuleEffect::kDelay) effect = fmt::format("delay by {} ms", rule.delay / 1ms);
+  if (rule.effect == RuleEffect::kStopProxy) effect = "stop the proxy for";
   if (rule.effect == RuleEffect::kLose) effect = "lose a few";
   return fmt::format("{} {} from{} to{}{}", effect, rule.frame_filter ? "some frames" : "packets",
                      describe_hosts(rule.sources), describe_hosts(rule.destinations),

@@ -22,8 +22,9 @@ using Hosts = std::vector<const Host*>;
 using FrameFilter = std::function<bool(const Buffer& frame)>;
 
 enum class RuleEffect : uint8_t {
-  kHold,    // Total packet loss under TCP: the connection stalls, and resumes in order when the rule is removed.
-  kRefuse,  // A firewall that answers with resets.
+  kHold,       // Total packet loss under TCP: the connection stalls, and resumes in order when the rule is removed.
+  kRefuse,     // A firewall that answers with resets.
+  kStopProxy,  // The connections that the sources have opened end with a FIN, and new ones are refused.
   kDelay,
   kLose,  // Occasional packet loss: a few packets, and those behind them, arrive up to `delay` late.
 };

@@ -23,6 +23,19 @@ Host& VirtualNetwork::get_host(const std::string& address) {
   return hosts_.try_emplace(address, Host{address}).first->second;
 }
 
+void VirtualNetwork::assign_address(const std::string& address, std::vector<Host*> hosts) {
+  assigned_addresses_[address] = std::move(hosts);
+}
+
+Host& VirtualNetwork::resolve_endpoint(const Endpoint& endpoint) {
+  const auto assignment = assigned_addresses_.find(endpoint.address);
+  if (assignment == assigned_addresses_.end()) return get_host(endpoint.address);
+  return *std::ranges::max(assignment->second, {}, [&](const Host* host) {
+    return std::pair(host->process != nullptr && host->process->get_server_id() == endpoint.server,
+                     host->process != nullptr);
+  });
+}
+
 std::vector<VirtualProcess*> VirtualNetwork::list_processes() const {
   std::vector<VirtualProcess*> processes;
   for (const auto& [address, host] : hosts_) {
@@ -33,6 +46,11 @@ std::vector<VirtualProcess*> VirtualNetwork::list_processes() const {
 
 RuleId VirtualNetwork::add_rule(NetworkRule rule) {
   if (Tracer::is_enabled()) write_trace("add rule {}: {}", next_rule_id_, describe_rule(rule));
+  for (uint64_t index = 0; rule.effect == RuleEffect::kStopProxy && index < sockets_.size(); index += 2) {
+    if (sockets_[index].loop != nullptr && rule.matches_route(*sockets_[index].host, *sockets_[index + 1].host)) {
+      abort_connection(ConnectionId{index}, CloseReason::kOrderly);
+    }
+  }
   return rules_.emplace(RuleId{next_rule_id_++}, std::move(rule)).first->first;
 }
 
@@ -63,18 +81,21 @@ void VirtualNetwork::reset_connections(const Host& host, const Hosts& peers, uin
   for (uint64_t index = 0; index < sockets_.size(); ++index) {
     if (sockets_[index].loop == nullptr || sockets_[index].host != &host) continue;
     if (!peers.empty() && !contains_value(peers, sockets_[index ^ 1].host)) continue;
-    if (!scheduler_.get_random().draw_boolean(percent)) continue;
-    for (const ConnectionId connection : {ConnectionId{index}, ConnectionId{index ^ 1}}) {
-      truncate_incoming_packets(connection);
-      raise_error(connection, CloseReason::kBroken);
-    }
+    if (scheduler_.get_random().draw_boolean(percent)) abort_connection(ConnectionId{index}, CloseReason::kBroken);
+  }
+}
+
+void VirtualNetwork::abort_connection(ConnectionId connection, CloseReason reason) {
+  for (const ConnectionId end : {connection, get_peer(connection)}) {
+    truncate_incoming_packets(end);
+    raise_error(end, reason);
   }
 }
 
 ConnectionId VirtualNetwork::open_connection(VirtualLoop& loop, const Endpoint& endpoint, ConnectionHandler& handler) {
   const ConnectionId connection{sockets_.size()};
   sockets_.push_back({&loop.get_process().get_host(), &loop, &handler});
-  sockets_.push_back({&get_host(endpoint.address)});
+  sockets_.push_back({&resolve_endpoint(endpoint)});
   scheduler_.schedule_task(draw_latency(), [this, connection, endpoint] { attempt_connection(connection, endpoint); });
   scheduler_.schedule_task(kHandshakeTimeout, [this, connection] {
     if (!get_socket(connection).is_open) raise_error(connection, CloseReason::kBroken);
@@ -175,7 +196,8 @@ void VirtualNetwork::attempt_connection(ConnectionId connection, const Endpoint&
   if (get_socket(connection).loop == nullptr) return;
   const ConnectionId peer = get_peer(connection);
   Socket& acceptor = get_socket(peer);
-  const bool is_refused = find_rule(RuleEffect::kRefuse, peer) != nullptr;
+  const bool is_refused =
+      find_rule(RuleEffect::kRefuse, peer) != nullptr || find_rule(RuleEffect::kStopProxy, peer) != nullptr;
   const bool is_lost = !acceptor.host->is_powered || !is_reachable(*get_socket(connection).host, *acceptor.host);
   if (is_lost && !is_refused) {
     scheduler_.schedule_task(kSynRetransmissionDelay, [=, this] { attempt_connection(connection, endpoint); });

@@ -34,6 +34,9 @@ class VirtualNetwork {
   Scheduler& get_scheduler() { return scheduler_; }
   /// Creates the host on first use.
   Host& get_host(const std::string& address);
+  /// Changes where new connections to `address` lead, like a DNS record. At first that is the host of the same name.
+  /// Of several hosts, a connection reaches the one with the server that it expects.
+  void assign_address(const std::string& address, std::vector<Host*> hosts);
   /// `observer` sees every frame just before its receiver does.
   void set_observer(FrameObserver observer) { observer_ = std::move(observer); }
   [[nodiscard]] std::vector<VirtualProcess*> list_processes() const;
@@ -85,6 +88,9 @@ class VirtualNetwork {
   };
 
   Socket& get_socket(ConnectionId connection) { return sockets_[to_underlying(connection)]; }
+  Host& resolve_endpoint(const Endpoint& endpoint);
+  /// Ends both sockets of a connection.
+  void abort_connection(ConnectionId connection, CloseReason reason);
   Duration draw_latency();
   Duration draw_rule_delay(ConnectionId receiver, const Buffer& frame);
   const NetworkRule* find_rule(RuleEffect effect, ConnectionId receiver, const Buffer& frame = {});
@@ -101,6 +107,7 @@ class VirtualNetwork {
   Scheduler& scheduler_;
   NetworkOptions options_;
   std::map<std::string, Host> hosts_;
+  std::map<std::string, std::vector<Host*>> assigned_addresses_;
   std::deque<Socket> sockets_{2};  // The id 0 means no connection.
   std::map<RuleId, NetworkRule> rules_;
   uint64_t next_rule_id_ = 0;

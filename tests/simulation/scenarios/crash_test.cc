@@ -60,6 +60,20 @@ TEST_P(DoubleCrash, LosesNothingAndResumesInTime) {
   });
 }
 
+TEST(Crash, TwoOfThreeServersTrainOnAfterAPowerLoss) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    run_scenario({.cluster = {.server_count = 3, .durability = durability}, .checks_latency = true},
+                 [](Scenario& scenario) {
+                   scenario.get_member(kMiddle).crash(CrashKind::kPowerLoss);
+                   scenario.train_for(4s);
+                   const StatusResponse status = scenario.cluster.get_manager(0).node.get_status();
+                   EXPECT_FALSE(status.is_healthy);
+                   EXPECT_TRUE(status.stalled_ranges.empty());
+                   EXPECT_EQ(scenario.get_range().members.size(), 2);
+                 });
+  }
+}
+
 TEST(Crash, TrainingContinuesOnTheLastServer) {
   run_scenario({.cluster = {.server_count = 3}, .checks_latency = true}, [](Scenario& scenario) {
     scenario.get_member(kHead).crash();
@@ -107,26 +121,25 @@ TEST(Crash, AStandbyIsRebuiltAfterBothOtherMembersDieDuringTheCopy) {
                });
 }
 
-TEST(Crash, ARebuildDoesNotFinishAfterItsRangeWasDeclaredLost) {
+TEST(Crash, ARangeIsLostWithTheOnlySourceOfItsRebuild) {
   const SimulationOptions options{.cluster = {.range_count = 1, .limits = {.copy_window_bytes = 1}},
                                   .workload = {.initial_row_count = 1000}};
   run_scenario(options, [](Scenario& scenario) {
     SimulatedServer& standby = make_paused_standby(scenario);
     SimulatedServer& source = scenario.get_joiner();
-    scenario.network.add_rule(
-        {.effect = RuleEffect::kDelay, .delay = 200ms, .frame_filter = match_frames(FrameType::kJoinerLogBatch)});
+    scenario.hold_frames(match_frames(FrameType::kJoinerLogBatch));
     scenario.crash_members();
     standby.resume();
     scenario.wait_for_delivery(match_frames(FrameType::kJoinerLogRequest));
     scenario.scheduler.run_for(10ms);
     source.crash(CrashKind::kPowerLoss);
     scenario.cluster.restart_server(source);
-    scenario.train_for(1s);
+    scenario.train_for(2s);
     EXPECT_TRUE(scenario.get_range().is_lost);
   });
 }
 
-TEST(Crash, AFinishedRebuildKeepsItsLinksWhileItWaitsForAThirdServer) {
+TEST(Crash, AFinishedRebuildKeepsItsLinksWhileItWaitsForItsPromotion) {
   const SimulationOptions options{.cluster = {.server_count = 4, .range_count = 1, .limits = {.copy_window_bytes = 1}},
                                   .workload = {.initial_row_count = 1000}};
   run_scenario(options, [](Scenario& scenario) {
@@ -134,6 +147,8 @@ TEST(Crash, AFinishedRebuildKeepsItsLinksWhileItWaitsForAThirdServer) {
     SimulatedServer& source = scenario.get_joiner();
     for (const ServerId member : scenario.get_range().members) scenario.cluster.get_server(member).pause();
     standby.resume();
+    scenario.wait_for_delivery(match_frames(FrameType::kJoinerLogRequest));
+    scenario.cluster.get_store().is_available = false;
     scenario.train_for(10s);
     ASSERT_TRUE(scenario.get_range().rebuild);
     for (const ServerNode& node : source.nodes) {

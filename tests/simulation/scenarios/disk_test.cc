@@ -29,10 +29,11 @@ void stall_copies(Scenario& scenario) {
   }
 }
 
-/// Inverts one byte in the first half of each file.
+/// Inverts one byte in the first half of each file. A second call with an equal `random` repairs the unchanged files.
 void corrupt_files(VirtualDisk& disk, Random& random) {
+  const uint64_t seed = random.draw_bits();
   for (const auto& [path, file] : disk.files)
-    file->content.at(random.draw_integer(0, file->content.size() / 2)) ^= std::byte{0xff};
+    file->content.at(Random(seed ^ hash_string(path)).draw_integer(0, file->content.size() / 2)) ^= std::byte{0xff};
 }
 
 void wait_for_idle_disks(Scenario& scenario) {

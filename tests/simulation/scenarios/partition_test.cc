@@ -111,8 +111,9 @@ TEST(Partition, DelayedHeartbeatsEvictNobody) {
   });
 }
 
-TEST(Partition, ARangeWithoutAReplacementAnswersRetry) {
+TEST(Partition, TheLastReachableServerAnswersRetry) {
   run_scenario({.cluster = {.server_count = 3}}, [](Scenario& scenario) {
+    scenario.isolate_process(scenario.get_member(kMiddle));
     scenario.isolate_process(scenario.get_member(kTail));
     for (int attempt = 0; attempt < 3; ++attempt) {
       EXPECT_EQ(scenario.raw_client.call_head(scenario.cluster.get_map(), scenario.get_range(), make_barrier_request()),

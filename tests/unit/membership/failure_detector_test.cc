@@ -19,6 +19,7 @@ class FailureDetectorTest : public testing::Test {
   FailureDetectorTest() {
     map.version = 1;
     detector.update_map(map, now);
+    for (const ServerRecord& server : map.servers) detector.record_probe_state(server.info.id, ProbeState::kOpen);
     EXPECT_THAT(run_for(2s), IsEmpty());
   }
 
@@ -28,7 +29,7 @@ class FailureDetectorTest : public testing::Test {
     for (const TimePoint end = now + duration; now < end;) {
       now += kHeartbeatInterval;
       for (uint64_t server = 1; server <= 7; ++server) {
-        if (!unheard.contains(server)) detector.record_heartbeat(make_heartbeat(server), now);
+        if (!unheard.contains(server)) detector.record_heartbeat(make_heartbeat(server), ConnectionId{server}, now);
       }
       if (!peer_suspects.empty()) detector.record_suspects({1, peer_suspects}, now);
       detector.handle_tick(now);
@@ -66,7 +67,7 @@ class FailureDetectorTest : public testing::Test {
 
   TimePoint now{1h};
   ClusterMap map = create_initial_map(make_servers(6, 1), 6, 3);
-  FailureDetector detector{500ms, now};
+  FailureDetector detector{500ms, /*has_peers=*/true, now};
   Numbers unheard;
   Numbers slow;
   uint64_t link_bytes_per_second = 0;
@@ -179,15 +180,30 @@ TEST_F(FailureDetectorTest, RepeatedEvictionsOfAReachableServerDoubleItsQuaranti
   }
 }
 
-TEST_F(FailureDetectorTest, OnlyAProvablyNewerIncarnationConfirmsACrash) {
-  ServerHeartbeat heartbeat{.server = make_server(2)};
-  heartbeat.server.id = ServerId{99};
-  detector.record_heartbeat(heartbeat, now);
-  EXPECT_THAT(get_observations().failures, IsEmpty());
-  heartbeat.map_version = map.version;
-  detector.record_heartbeat(heartbeat, now);
+TEST_F(FailureDetectorTest, AnotherServerAtTheAddressMeansACrashOnlyOnceNobodyHearsTheOldOne) {
+  detector.record_probe_state(ServerId{2}, ProbeState::kWrongServer);
+  EXPECT_THAT(run_for(2s), IsEmpty());
+  unheard = {2};
+  EXPECT_THAT(run_for(2s), IsEmpty());
+  isolate_server(2);
+  run_for(500ms);
   EXPECT_THAT(get_observations().failures,
               ElementsAre(testing::FieldsAre(ServerId{2}, ServerState::kCrashed, testing::_)));
+  detector.record_suspects({.manager_index = 1, .crash_votes = {{.server = ServerId{2}, .is_heard = true}}}, now);
+  detector.update_crash_verdicts(now);
+  EXPECT_THAT(get_observations().failures,
+              ElementsAre(testing::FieldsAre(ServerId{2}, ServerState::kEvicted, testing::_)));
+}
+
+TEST_F(FailureDetectorTest, OnlyAHeartbeatFromAfterTheVerdictWithdrawsIt) {
+  const ServerHeartbeat delayed_heartbeat = make_heartbeat(2);
+  ++map.version;
+  set_state(2, ServerState::kCrashed);
+  detector.record_heartbeat(delayed_heartbeat, ConnectionId{2}, now);
+  detector.update_crash_verdicts(now);
+  EXPECT_THAT(get_observations().false_crashes, IsEmpty());
+  run_for(50ms);
+  EXPECT_EQ(get_observations().false_crashes, make_ids({2}));
 }
 
 }  // namespace

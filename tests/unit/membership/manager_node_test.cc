@@ -34,7 +34,21 @@ struct ManagerNodeTest : testing::Test {
     return messages;
   }
 
+  /// A restarted server has reset the probe of its predecessor.
+  void answer_probes() {
+    for (const auto& [id, connection] : std::map(transport.connections)) {
+      const ServerInfo* server = find_element(servers, connection.endpoint.address, &ServerInfo::address);
+      if (!connection.endpoint.is_liveness_probe || server == nullptr || !transport.connections.contains(id)) continue;
+      if (server->id != connection.endpoint.server) {
+        transport.break_connection(id, CloseReason::kWrongServer);
+      } else if (!std::exchange(transport.connections.at(id).is_open, true)) {
+        connection.handler->handle_open(id);
+      }
+    }
+  }
+
   void run_servers() {
+    answer_probes();
     for (const ServerInfo& server : servers) {
       const ServerHeartbeat heartbeat{.server = server,
                                       .cluster_id = map.cluster_id,

@@ -26,7 +26,7 @@ class RandomHistory {
       if (crashed_.contains(server)) continue;
       if (draw_chance(3)) observations.reports.insert(make_report(server, ReplicaPhase::kCaughtUp));
       if (draw_chance(10)) observations.reports.insert(make_report(server, ReplicaPhase::kStreamBroken));
-      if (draw_chance(25) && count_recent_crashes() < 2) {
+      if (draw_chance(25) && count_recent_crashes() < 2 && !may_have_two_failures()) {
         crashed_.insert(server);
         observations.failures.push_back({server, ServerState::kCrashed});
       } else if (draw_chance(5)) {
@@ -75,6 +75,16 @@ class RandomHistory {
     return std::ranges::count_if(participants, [&](ServerId server) { return crashed_.contains(server); });
   }
 
+  /// A server that left without a replacement counts as a failure, besides the crashes.
+  [[nodiscard]] bool may_have_two_failures() const {
+    bool lacks_participant = false;
+    for (const RangeConfig& range : epochs_) {
+      if (range.members.size() == 3) lacks_participant = false;
+      if (!range.rebuild && range.list_participants().size() < 3) lacks_participant = true;
+    }
+    return lacks_participant && count_recent_crashes() > 0;
+  }
+
   void apply_observations(Observations observations) {
     observations.has_recent_registration = true;  // Growth would split the range.
     auto decision = decide_map(map_, observations, {});
@@ -91,7 +101,9 @@ class RandomHistory {
 
   void check_serving_epoch(const RangeConfig& next, const PhaseReports& reports) const {
     const RangeConfig& previous = epochs_.back();
-    EXPECT_GE(next.list_participants().size() + count_recent_crashes(), 3);
+    const auto available_count = std::ranges::count_if(map_.servers, &ServerRecord::is_available);
+    EXPECT_GE(std::ssize(next.list_participants()), std::min<ptrdiff_t>(available_count, 3));
+    EXPECT_TRUE(next.list_participants().size() >= 2 || count_recent_crashes() >= 2);
     for (const ServerId member : next.members) {
       if (previous.has_member(member)) continue;
       EXPECT_TRUE(previous.has_joiner(member) || (previous.rebuild && previous.rebuild->target == member));

@@ -95,7 +95,7 @@ TEST_F(MapDecisionTest, LogsEachChangeWithItsReason) {
 
 TEST_F(MapDecisionTest, SpareTakesTheRoleOfACrashedHead) {
   start_cluster(4, 1);
-  EXPECT_EQ(crash_servers({1}), "2: [s2, s3] joiners [s5]");
+  EXPECT_EQ(crash_servers({1}), "2: [s2, s3] joiners [s5] s1@2");
   EXPECT_EQ(report_caught_up({5}), "3: [s5, s2, s3]");
   EXPECT_EQ(get_range().owner, ServerId{5});
 }
@@ -110,8 +110,8 @@ TEST_F(MapDecisionTest, NextServerFillsInUntilTheEvictedOneReturns) {
 
 TEST_F(MapDecisionTest, TwoJoinersArePromotedTogether) {
   start_cluster(3, 2);
-  EXPECT_EQ(crash_servers({1, 3}), "2: [s2] joiners [s4, s5]");
-  EXPECT_EQ(report_caught_up({4}), "2: [s2] joiners [s4, s5]");
+  EXPECT_EQ(crash_servers({1, 3}), "2: [s2] joiners [s4, s5] s1@2 s3@2");
+  EXPECT_EQ(report_caught_up({4}), "2: [s2] joiners [s4, s5] s1@2 s3@2");
   EXPECT_EQ(report_caught_up({4, 5}), "3: [s4, s2, s5]");
 }
 
@@ -120,33 +120,55 @@ TEST_F(MapDecisionTest, CaughtUpJoinerSurvivesTheLastMember) {
   crash_servers({1, 3});
   EXPECT_EQ(apply_observations({.failures = {{ServerId{2}, ServerState::kCrashed}},
                                 .reports = {{RangeId{0}, 2, ServerId{4}, ReplicaPhase::kCaughtUp}}}),
-            "3: [s4] joiners [s5]");
+            "3: [s4] joiners [s5] s1@2 s3@2 s2@3");
 }
 
 TEST_F(MapDecisionTest, BrokenStreamStartsAnEpochThatIgnoresEarlierReports) {
   start_cluster(4);
   crash_servers({1});
-  EXPECT_EQ(report_phase({3}, ReplicaPhase::kStreamBroken), "3: [s2, s3] joiners [s4]");
+  EXPECT_EQ(report_phase({3}, ReplicaPhase::kStreamBroken), "3: [s2, s3] joiners [s4] s1@2");
   EXPECT_EQ(apply_observations({.reports = {{RangeId{0}, 2, ServerId{4}, ReplicaPhase::kCaughtUp}}}),
-            "3: [s2, s3] joiners [s4]");
+            "3: [s2, s3] joiners [s4] s1@2");
 }
 
-TEST_F(MapDecisionTest, OnlyAConfirmedCrashLowersTheParticipantCount) {
+TEST_F(MapDecisionTest, TwoServeWithoutAReplacementAndOneOnlyAfterTwoCrashes) {
   start_cluster(3);
-  EXPECT_EQ(evict_servers({1}), "1: [s1, s2, s3]");
-  EXPECT_EQ(crash_servers({1}), "2: [s2, s3]");
-  EXPECT_EQ(evict_servers({2}), "2: [s2, s3]");
-  EXPECT_EQ(admit_server(4), "3: [s3] joiners [s4] s2@3");
-  EXPECT_EQ(admit_server(2), "4: [s3] joiners [s4, s2] s2@3");
-  EXPECT_EQ(report_caught_up({2, 4}), "5: [s4, s2, s3]");
-  EXPECT_EQ(evict_servers({3}), "5: [s4, s2, s3]");
+  EXPECT_EQ(evict_servers({1}), "2: [s2, s3] s1@2");
+  EXPECT_EQ(evict_servers({2}), "2: [s2, s3] s1@2");
+  EXPECT_EQ(crash_servers({2}), "2: [s2, s3] s1@2");
+  EXPECT_EQ(crash_servers({1}), "3: [s3] s1@2 s2@3");
+  EXPECT_EQ(admit_server(4), "4: [s3] joiners [s4]");
+  EXPECT_EQ(evict_servers({4}), "5: [s3]");
 }
 
-TEST_F(MapDecisionTest, CrashedStandbyIsDroppedWithoutAnEpoch) {
-  start_cluster(4);
-  evict_servers({1});
-  EXPECT_EQ(crash_servers({1}), "2: [s2, s3] joiners [s4]");
-  EXPECT_TRUE(get_range().joiner_history.empty());
+TEST_F(MapDecisionTest, WithdrawnVerdictDoesNotLetOneServeAlone) {
+  start_cluster(3);
+  crash_servers({1, 2});
+  admit_server(4);
+  apply_observations({.false_crashes = {ServerId{1}}});
+  EXPECT_EQ(evict_servers({4}), "3: [s3] joiners [s4]");
+}
+
+TEST(DiskDurability, NoServerServesAlone) {
+  ClusterMap map = create_initial_map(make_servers(3), 1, 3);
+  map.durability = Durability::kDisk;
+  const Observations observations{
+      .failures = {{ServerId{1}, ServerState::kCrashed}, {ServerId{2}, ServerState::kCrashed}}};
+  EXPECT_EQ(decide_map(map, observations, {}).value_or(MapDecision{}).map.ranges.at(0).epoch, 1);
+}
+
+TEST_F(MapDecisionTest, CrashedStandbyIsDroppedOnlyWhenAJoinerLogIsFull) {
+  start_cluster(5);
+  evict_servers({1, 2});
+  EXPECT_EQ(crash_servers({1}), "2: [s3] joiners [s4, s5] s1@2 s2@2");
+  EXPECT_EQ(apply_observations({.full_log_servers = {ServerId{4}}}), "2: [s3] joiners [s4, s5] s2@2");
+}
+
+TEST_F(MapDecisionTest, LostRangeReturnsWhenAVerdictIsWithdrawn) {
+  start_cluster(5);
+  EXPECT_EQ(crash_servers({1, 2, 3}), "1: [s1, s2, s3] lost");
+  EXPECT_EQ(apply_observations({.false_crashes = {ServerId{2}}}), "1: [s1, s2, s3]");
+  EXPECT_EQ(admit_server(2), "2: [s2] joiners [s4, s5] s1@2 s3@2");
 }
 
 TEST_F(MapDecisionTest, RebuildNeedsAJoinerOfEveryEpoch) {
@@ -155,8 +177,8 @@ TEST_F(MapDecisionTest, RebuildNeedsAJoinerOfEveryEpoch) {
   EXPECT_EQ(evict_servers({4}), "3: [s2, s3] joiners [s5] s1@2");
   crash_servers({2, 3});
   EXPECT_EQ(admit_server(1), "3: [s2, s3] joiners [s5] s1@2");
-  EXPECT_EQ(admit_server(4), "4: [] s1@2 rebuild s1 from [s4, s5]");
-  EXPECT_EQ(report_caught_up({1}), "5: [s1] joiners [s4, s5]");
+  EXPECT_EQ(admit_server(4), "4: [] s1@2 s2@4 s3@4 rebuild s1 from [s4, s5]");
+  EXPECT_EQ(report_caught_up({1}), "5: [s1] joiners [s4, s5] s2@4 s3@4");
 }
 
 TEST_F(MapDecisionTest, FailedRebuildWaitsForALaterStandby) {

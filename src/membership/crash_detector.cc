@@ -1,0 +1,103 @@
+#include "membership/crash_detector.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace chainps {
+namespace {
+
+/// Workers stop pushing when a range is reported lost, so that waits until the verdicts are this many timeouts old.
+constexpr int kLossTimeoutFactor = 2;
+
+bool is_thread_connected(const ThreadView& thread, Duration timeout, TimePoint now) {
+  return thread.has_reported() && !thread.is_disconnected && now - thread.receive_time < timeout;
+}
+
+MapVersion get_adopted_version(const ServerView& server) { return server.threads.front().heartbeat.map_version; }
+
+}  // namespace
+
+void CrashDetector::record_votes(const SuspectList& list, TimePoint now) {
+  peer_votes_[list.manager_index] = {now, list.crash_votes};
+}
+
+bool CrashDetector::hears_server(const ServerView& server, TimePoint now) const {
+  return std::ranges::any_of(
+      server.threads, [&](const ThreadView& thread) { return is_thread_connected(thread, failure_timeout_, now); });
+}
+
+CrashDetector::Contact CrashDetector::get_neighbour_contact(const ServerViews& servers, ServerId server,
+                                                            TimePoint now) const {
+  Contact contact = Contact::kNoReport;
+  for (const auto& [id, neighbour] : servers) {
+    for (const ThreadView& thread : neighbour.threads) {
+      if (!is_thread_connected(thread, failure_timeout_ / 2, now)) continue;
+      for (const LinkReport& link : thread.heartbeat.links) {
+        if (link.peer != server) continue;
+        if (!link.is_closed && link.silence < failure_timeout_) return Contact::kHeard;
+        contact = Contact::kUnheard;
+      }
+    }
+  }
+  return contact;
+}
+
+std::vector<CrashVote> CrashDetector::list_peer_votes(ServerId server, TimePoint now) const {
+  std::vector<CrashVote> votes;
+  for (const auto& [manager_index, peer] : peer_votes_) {
+    const CrashVote* vote = find_element(peer.votes, server, &CrashVote::server);
+    if (vote != nullptr && now - peer.receive_time < failure_timeout_ / 2) votes.push_back(*vote);
+  }
+  return votes;
+}
+
+void CrashDetector::update_verdict(const ServerViews& servers, ServerView& server, bool has_current_view,
+                                   TimePoint now) {
+  const ServerId id = server.info.id;
+  const std::vector<CrashVote> peer_votes = list_peer_votes(id, now);
+  const bool is_connected = hears_server(server, now);
+  const bool is_refused = !is_connected && server.probe_state == ProbeState::kRefused;
+  const bool is_replaced = !is_connected && server.probe_state == ProbeState::kWrongServer;
+  const bool has_evidence = is_refused || is_replaced;
+  if (!has_evidence) server.crash_doubt_time = now;
+  if (!has_evidence && std::ranges::none_of(peer_votes, &CrashVote::has_evidence)) return;
+
+  const Contact neighbour_contact = get_neighbour_contact(servers, id, now);
+  votes_.push_back({id, has_evidence, is_connected || neighbour_contact == Contact::kHeard});
+  const bool is_heard = votes_.back().is_heard || std::ranges::any_of(peer_votes, &CrashVote::is_heard);
+  // A manager whose own proxy is down has evidence against every server, and receives no vote.
+  if (is_heard || !has_current_view || (has_peers_ && peer_votes.empty())) server.crash_doubt_time = now;
+  if (is_heard || !has_evidence) return;
+
+  const bool is_witnessed = neighbour_contact == Contact::kUnheard || now - server.crash_doubt_time >= failure_timeout_;
+  if (is_refused && is_witnessed) {
+    server.crash_reason = "it closed its connections and its port refuses a new one";
+  } else if (is_replaced && (is_witnessed || has_current_view)) {
+    server.crash_reason = "a new process has its address";
+  }
+}
+
+void CrashDetector::update_verdicts(ServerViews& servers, MapVersion map_version, bool has_current_view,
+                                    TimePoint now) {
+  votes_.clear();
+  for (auto& [id, server] : servers) {
+    server.crash_reason.reset();
+    if (server.state && !has_crashed(*server.state)) update_verdict(servers, server, has_current_view, now);
+    // A heartbeat from before the crash may arrive late, but cannot name the map that has the verdict.
+    server.has_outlived_verdict = server.state == ServerState::kCrashed && hears_server(server, now) &&
+                                  get_adopted_version(server) >= map_version && !is_bug_seeded("final_crash_verdict");
+  }
+}
+
+void CrashDetector::collect_observations(const ServerViews& servers, TimePoint now, Observations& observations) const {
+  for (const auto& [id, server] : servers) {
+    if (server.crash_reason) observations.failures.push_back({id, ServerState::kCrashed, *server.crash_reason});
+    if (server.has_outlived_verdict) observations.false_crashes.push_back(id);
+    const bool is_recent = now - server.verdict_time < kLossTimeoutFactor * failure_timeout_;
+    if (server.crash_reason || (server.state == ServerState::kCrashed && is_recent))
+      observations.recent_crashes.insert(id);
+  }
+}
+
+}  // namespace chainps
