@@ -12,16 +12,13 @@ STEPS_PER_BATCH = 1_000_000
 @dataclasses.dataclass
 class PushWindow:
     base_step: int
-    applied_push_count: int  # The first pushes of the batch, which the servers already have.
-    # The same for the gradients of optimizer steps. It is higher if rank 0 has pushed them on behalf of all ranks.
-    applied_gradient_count: int
     push_count: int = 0
-    is_optimizer_step: bool = False
+    applied_count: int = 0  # The first pushes of the batch, which the servers already have.
+    # Rank 0 pushes some tables for all ranks, so for those the servers may have more pushes of the batch.
+    applied_counts_by_table: dict[str, int] = dataclasses.field(default_factory=dict)
 
-    def begin_optimizer_step(self) -> bool:
-        """Returns whether this rank's gradients are new. The next push is sent anyway: it may hold other ranks' too."""
-        self.is_optimizer_step = True
-        return self.push_count >= self.applied_gradient_count
+    def is_next_update_applied(self, table_name: str) -> bool:
+        return self.push_count < self.applied_counts_by_table.get(table_name, 0)
 
     def admit_push(self, client: _native.Client) -> bool:
         """Selects the step of the next push, and returns whether to send it."""
@@ -29,6 +26,4 @@ class PushWindow:
         if self.push_count >= STEPS_PER_BATCH:
             raise ResourceExhaustedError(f"one batch of a job may make at most {STEPS_PER_BATCH - 1} pushes")
         client.set_min_default_step(self.base_step + self.push_count)
-        is_admitted = self.is_optimizer_step or self.push_count > self.applied_push_count
-        self.is_optimizer_step = False
-        return is_admitted
+        return self.push_count > self.applied_count

@@ -30,6 +30,9 @@ from chainps.table import Ids, Rows, Table
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
 
+# Auxiliary sessions count their steps from here, which distinguishes them from the workers that train.
+FIRST_AUXILIARY_STEP = 1 << 63
+
 _DEFAULT_TIMEOUT_S = 60.0
 _FINALIZER_TIMEOUT_S = 5.0
 
@@ -77,6 +80,8 @@ class Client:
         self._native = native
         self.cluster_file = cluster_file
         self.worker_id = worker_id
+        self._initial_step = native.get_last_step()
+        self._has_job = False  # Whether chainps.torch.resume() has succeeded.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
         self._timeout = timeout
@@ -172,6 +177,8 @@ class Client:
             PushTimeoutError: The push is still in flight. Until it is awaited or repeated, `step` is required.
         """
         pushes = _make_pushes(updates, "gradients", lr)
+        if (window := self._push_window) is not None and window.applied_counts_by_table and step is None:
+            pushes = [push for push in pushes if not window.is_next_update_applied(push[0].get_spec().name)]
         if self._admit_push(step):
             self._native.push(pushes, convert_step(step), convert_timeout(timeout))
 
@@ -247,6 +254,7 @@ class Client:
         with self._deferred_write_lock:
             if self._auxiliary_client is None:
                 self._auxiliary_client = self._open_session(None)
+                self._auxiliary_client._native.set_min_default_step(FIRST_AUXILIARY_STEP)
             return self._auxiliary_client
 
     def _run_deferred_write(self, key: Hashable) -> None:

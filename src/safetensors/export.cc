@@ -11,6 +11,9 @@
 namespace chainps {
 namespace {
 
+/// The tables of python/chainps/torch/job_store.py refer to the workers' steps, which an export does not have.
+bool is_exported(const TableSpec& spec) { return !spec.name.starts_with("chainps.job/"); }
+
 void read_all_rows(const CheckpointDirectory& checkpoint, const RecordSink& sink) {
   for (size_t index = 0; index < checkpoint.get_manifest().ranges.size(); ++index)
     checkpoint.open_range(index).read_rows(sink);
@@ -33,9 +36,11 @@ SafetensorsHeader plan_export(const CheckpointDirectory& checkpoint) {
   };
   // The ids come first, so that every tensor is aligned.
   for (const auto& [id, spec] : checkpoint.get_manifest().tables) {
-    if (spec.tensor_shape.empty()) add_tensor(spec.name + kIdsSuffix, "I64", sizeof(int64_t), {row_counts[id]});
+    if (is_exported(spec) && spec.tensor_shape.empty())
+      add_tensor(spec.name + kIdsSuffix, "I64", sizeof(int64_t), {row_counts[id]});
   }
   for (const auto& [id, spec] : checkpoint.get_manifest().tables) {
+    if (!is_exported(spec)) continue;
     if (spec.tensor_shape.empty()) {
       add_tensor(spec.name + kValuesSuffix, "F32", sizeof(float), {row_counts[id], spec.dim});
     } else {
@@ -86,7 +91,7 @@ class ExportWriter {
       if (!spec.tensor_shape.empty()) write_initial_blocks(spec);
     }
     read_all_rows(checkpoint, [this](const TableRecord& table, std::span<const std::byte> records) {
-      write_records(table.spec, records);
+      if (is_exported(table.spec)) write_records(table.spec, records);
     });
     ids_.flush_bytes();
     values_.flush_bytes();

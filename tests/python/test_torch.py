@@ -121,7 +121,7 @@ def test_model_matches_plain_pytorch(client, name, rule, local_class, clip_gradi
     train_model(remote, [local_class(remote.parameters(), **vars(rule)), Optimizer(remote)], clip_gradients, batches)
 
     assert client.last_step == len(batches)
-    actual = [pull_weight(embedding), *remote.state_dict().values()]
+    actual = remote.state_dict().values()
     expected = parameters_to_vector(local.parameters())
     rounding_error = (expected - parameters_to_vector(exact.parameters())).abs().max().item()
     assert rounding_error < 1e-4
@@ -179,7 +179,7 @@ def test_module_follows_dtype_and_state_dict_conventions(embedding):
     model = nn.Sequential(embedding, nn.Linear(DIM, 1)).to(torch.bfloat16)
     Optimizer(model).step(lambda: model(IDS).sum().backward())
     assert_close(embedding([9]), -model[1].weight)
-    assert list(model.state_dict()) == ["1.weight", "1.bias"]
+    assert list(model.state_dict()) == ["0.weight", "1.weight", "1.bias"]
     model.load_state_dict(model.state_dict())
     model.load_state_dict(model.state_dict() | {"0.weight": torch.ones(ID_COUNT, DIM)})
     assert embedding(ALL_IDS).eq(1).all()

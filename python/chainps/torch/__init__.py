@@ -9,6 +9,8 @@ from chainps.torch import distributed, local_optimizers  # noqa: F401 (they regi
 from chainps.torch.collection import EmbeddingCollection
 from chainps.torch.dense import Dense
 from chainps.torch.embedding import Embedding, EmbeddingBag
+from chainps.torch.job import Job, resume
+from chainps.torch.load_policy import keep_server_rows, overwrite_server_rows
 from chainps.torch.module import ServerModule, prefetch
 from chainps.torch.optimizer import Optimizer
 from chainps.torch.parameter import ServerParameter
@@ -18,8 +20,12 @@ __all__ = [
     "Embedding",
     "EmbeddingBag",
     "EmbeddingCollection",
+    "Job",
     "Optimizer",
     "ServerModule",
     "ServerParameter",
+    "keep_server_rows",
+    "overwrite_server_rows",
     "prefetch",
+    "resume",
 ]

@@ -10,7 +10,9 @@ from chainps.errors import InvalidArgumentError
 from chainps.initializers import Zeros
 from chainps.optimizers import Optimizer
 from chainps.table import Ids, Table
+from chainps.torch.dense_state import register_load_hooks
 from chainps.torch.dense_store import DenseStore
+from chainps.torch.load_policy import WorkerSteps, is_keeping_rows, read_worker_steps, record_worker_steps
 from chainps.torch.module import Selection, ServerModule, run_eagerly
 from chainps.torch.parameter import Phase, select_server_parameters
 from chainps.torch.tables import TableSettings
@@ -45,9 +47,9 @@ class Dense(ServerModule):
         self.module = module
         settings = TableSettings(client, optimizer, None, Zeros(), create)
         self._store = DenseStore(module, convert_string("name", name), settings)
-        self.register_load_state_dict_post_hook(  # type: ignore[no-untyped-call]
-            lambda dense, _: dense.assign_parameters()
-        )
+        self._saved_steps: WorkerSteps = {}
+        register_load_hooks(module, self._store)
+        self._register_state_dict_hook(Dense._record_saved_steps)
 
     @property
     def tables(self) -> dict[str, Table]:
@@ -65,10 +67,6 @@ class Dense(ServerModule):
         """Updates the parameters and buffers of `module` from the servers."""
         self._fetch_parameters()
         self._store.pull_buffers()
-
-    def assign_parameters(self) -> None:
-        """Overwrites the servers' tensors, trained or not, with the parameters and buffers of `module`."""
-        self._store.assign_all()
 
     @run_eagerly
     def _prepare_forward(self) -> None:
@@ -95,10 +93,11 @@ class Dense(ServerModule):
         return self._store.write_count
 
     def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
+        if not is_keeping_rows():
+            self._store.enter_phase(Phase.READING)  # A write to an entry must not be taken for an initialization.
+            self._saved_steps = read_worker_steps(self.client)
         self._prefetches.clear()
         self.pull_parameters()
 
-    def _load_from_state_dict(self, *args: Any, **kwargs: Any) -> None:
-        self._prefetches.clear()
-        self.pull_parameters()  # The tensors that the state lacks keep the servers' values.
-        super()._load_from_state_dict(*args, **kwargs)
+    def _record_saved_steps(self, destination: dict[str, Any], prefix: str, local_metadata: object) -> None:
+        record_worker_steps(self._saved_steps, destination, prefix)

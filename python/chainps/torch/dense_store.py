@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -179,14 +179,22 @@ class DenseStore:
                 self._known_values |= values
                 self.write_count += 1
 
-    def assign_all(self) -> None:
-        """Overwrites the servers' tensors with the module's, in any phase."""
+    def load_tensors(self, tensors: Mapping[str, torch.Tensor], authorize: Callable[[Table], None]) -> None:
+        """Overwrites the servers' tensors, in any phase. The caller then copies the same values to the module."""
         with self._lock:
+            self.enter_phase(Phase.READING)
+            self._client._native.sync(None)
+            values = {key: self._encode_tensor(key, tensor) for key, tensor in tensors.items()}
+            current_values = self._pull(self._auxiliary_tables, list(values))
+            if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
+                authorize(self.tables[changed_keys[0]])
             self._phase = Phase.TRAINING
-            values = {key: self._read_local(key) for key in self.tables}
-            self._known_values = {key: np.full_like(array, np.nan) for key, array in values.items()}
-            self._overwrite_elements(values)
-            self._known_values = values
+            for key in changed_keys:
+                self._overwrite_tensor(key, values[key])
+            get_auxiliary_client(self._client).flush()
+            for key in values.keys() & self.parameters.keys():
+                self.parameters[key].__class__ = DenseParameter
+            self._known_values |= values
             self.write_count += 1
 
     def _open_tensor(self, key: str, shape: tuple[int, ...], settings: TableSettings) -> None:
@@ -230,12 +238,15 @@ class DenseStore:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
         self._client._native.flush(None)
         for key, current in self._pull(self._auxiliary_tables, list(values)).items():
-            table = self._auxiliary_tables[key]
             merged = np.where(values[key] == self._round_known_values(key), current, values[key])
             if not np.array_equal(merged, current):
-                with preserve_optimizer_state(table, np.arange(math.ceil(current.size / table.dim))):
-                    self._assign(self._auxiliary_tables, {key: merged})
+                self._overwrite_tensor(key, merged)
         get_auxiliary_client(self._client).flush()
+
+    def _overwrite_tensor(self, key: str, values: Rows) -> None:
+        table = self._auxiliary_tables[key]
+        with preserve_optimizer_state(table, np.arange(math.ceil(values.size / table.dim))):
+            self._assign(self._auxiliary_tables, {key: values})
 
     def _is_written_by_other_rank(self, key: str) -> bool:
         parameter = self.parameters.get(key)
@@ -252,7 +263,10 @@ class DenseStore:
         return self._module.get_buffer(key) if key in self._buffer_keys else self._module.get_parameter(key)
 
     def _read_local(self, key: str) -> Rows:
-        tensor = self._get_tensor(key).detach()
+        return self._encode_tensor(key, self._get_tensor(key))
+
+    def _encode_tensor(self, key: str, tensor: torch.Tensor) -> Rows:
+        tensor = tensor.detach()
         return encode_buffer(tensor) if key in self._buffer_keys else tensor.float().numpy(force=True).copy()
 
     def _round_known_values(self, key: str) -> Rows:

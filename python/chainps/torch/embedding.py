@@ -20,11 +20,13 @@ from chainps.initializers import Initializer, Normal
 from chainps.optimizers import Optimizer
 from chainps.table import Ids, Table
 from chainps.torch.gradient import find_distinct_ids
+from chainps.torch.load_policy import get_recorded_steps, is_keeping_rows
 from chainps.torch.matrix import TableMatrix
 from chainps.torch.module import Selection, ServerModule, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.tables import TableSettings
 from chainps.torch.weight import TableWeight
+from chainps.torch.weight_state import WeightState
 
 
 @dataclasses.dataclass(frozen=True)
@@ -84,6 +86,7 @@ class _EmbeddingBase(ServerModule):
             matrix.enter_phase(Phase.READING)
         template = (torch.empty if _weight is None else _weight.new_empty)(0, device=device, dtype=dtype)
         self.weight = TableWeight.create(matrix, template, requires_grad=not _freeze)
+        self._state = WeightState(matrix)
 
     @classmethod
     def from_table(cls, table: Table, num_embeddings: int | None = None, **options: Any) -> Self:
@@ -100,6 +103,7 @@ class _EmbeddingBase(ServerModule):
 
     @property
     def table(self) -> Table:
+        self.client._run_deferred_write(self._state)
         return self._get_weight().table
 
     def reset_parameters(self) -> None:
@@ -154,9 +158,11 @@ class _EmbeddingBase(ServerModule):
         return weight
 
     def _get_write_count(self) -> int:
+        self.client._run_deferred_write(self._state)
         return self._get_weight().matrix.write_count
 
     def _select_rows(self, input: Ids) -> Selection:
+        self.client._run_deferred_write(self._state)
         ids, row_indices = find_distinct_ids(convert_ids(input).view(np.int64))
         if self.num_embeddings is not None and len(ids) > 0 and (ids[0] < 0 or int(ids[-1]) >= self.num_embeddings):
             raise IdOutOfRangeError(
@@ -174,14 +180,43 @@ class _EmbeddingBase(ServerModule):
         indices = torch.from_numpy(selection.row_indices.reshape(np.shape(input))).to(parameter.device)
         return _Lookup(indices, weight, padding_index)
 
-    # The cluster's checkpoints hold the rows, so a state dictionary has no entry for this module.
-    def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
-        pass
+    def _get_state(self) -> WeightState:
+        if self._state.matrix is not (matrix := self._get_weight().matrix):  # The weight was tied to another module's.
+            self._state = WeightState(matrix)
+        return self._state
 
-    def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
-        if prefix + "weight" in state_dict:
-            self.weight.enter_phase(Phase.TRAINING)
-            super()._load_from_state_dict(state_dict, prefix, *args, **kwargs)
+    def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
+        super()._save_to_state_dict(destination, prefix, keep_vars)
+        if is_keeping_rows():
+            del destination[prefix + "weight"]
+        elif not keep_vars:
+            self._get_state().save_entry(destination, prefix)
+
+    def _load_from_state_dict(
+        self,
+        state_dict: dict[str, Any],
+        prefix: str,
+        local_metadata: dict[str, Any],
+        strict: bool,
+        missing_keys: list[str],
+        unexpected_keys: list[str],
+        error_msgs: list[str],
+    ) -> None:
+        key, weight = prefix + "weight", self._get_weight()
+        entry = state_dict.pop(key, None)  # PyTorch loads the entries of a subclass, and reports this one as missing.
+        super()._load_from_state_dict(
+            state_dict, prefix, local_metadata, strict, missing_keys, unexpected_keys, error_msgs
+        )
+        if entry is None and not is_keeping_rows():
+            return
+        if strict:
+            missing_keys.remove(key)
+        if is_keeping_rows() or entry is weight:
+            self._get_state().discard_writes()
+        elif isinstance(entry, torch.Tensor) and entry.shape != (shape := (self.num_embeddings, self.embedding_dim)):
+            error_msgs.append(f"size mismatch for {key}: expected shape {shape}, got {tuple(entry.shape)}")
+        else:
+            self._get_state().load_entry(key, entry, get_recorded_steps(local_metadata))
 
 
 class Embedding(_EmbeddingBase):

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from chainps.client import Client
 from chainps.errors import UnsupportedOperationError
 from chainps.table import Rows, Table
+from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.parameter import Phase, make_ambiguous_write_error
 from chainps.torch.sessions import (
     get_auxiliary_client,
@@ -53,7 +54,7 @@ class TableMatrix:
         """Stores zeros in the row, unless something else has replaced its initial value."""
         self._padding_id = padding_id
         ids = np.array([padding_id])
-        initial_row = _compute_initial_rows(self.table, ids)
+        initial_row = compute_initial_rows(self.table, ids)
         if initial_row.any():
             self._assign_once(
                 lambda table: ids[(table.pull(ids) == initial_row).all(1)], lambda _: np.zeros_like(initial_row)
@@ -65,7 +66,7 @@ class TableMatrix:
             with self.edit_rows(range(self.shape[0])) as rows:
                 rows[:] = self._compute_default_rows(np.arange(len(rows)))
         elif self.phase != Phase.INITIALIZING:
-            table = self._get_exact_table()
+            table = self.get_exact_table()
             ids = table.list_ids().view(np.int64)
             if self.phase == Phase.READING and (ids != self._padding_id).any():
                 raise make_ambiguous_write_error(table.name)
@@ -85,24 +86,27 @@ class TableMatrix:
 
     def read_rows(self, ids: range) -> Rows:
         self.check_size(len(ids))
-        return pull_rows(self._get_exact_table(), np.arange(ids.start, ids.stop))
+        return pull_rows(self.get_exact_table(), np.arange(ids.start, ids.stop))
 
     @contextlib.contextmanager
     def edit_rows(self, ids: range) -> Iterator[Rows]:
         """Yields rows to modify in place."""
+        if is_keeping_rows():  # A layer that shares the weight loads its entry of a state dictionary this way.
+            yield self.read_rows(ids)
+            return
         self.write_count += 1
         if self.phase == Phase.TRAINING:
             old_rows = self.read_rows(ids)
             yield (rows := old_rows.copy())
             indices = np.flatnonzero((rows != old_rows).any(1))
-            self._overwrite_rows(ids.start + indices, rows[indices])
+            self.overwrite_rows(ids.start + indices, rows[indices])
             return
         self.check_size(self.shape[0])
         if self._published_rows is None:
             self._published_rows = self._compute_default_rows(np.arange(self.shape[0]))
         if self._draft is None:
             all_ids = np.arange(self.shape[0])
-            if self.phase == Phase.READING and not self._test_untrained(self._get_exact_table(), all_ids).all():
+            if self.phase == Phase.READING and not self._test_untrained(self.get_exact_table(), all_ids).all():
                 raise make_ambiguous_write_error(self.table.name)
             self.table.client._run_deferred_write(self.table.name)  # That of another module with this table.
             self._draft = self._published_rows.copy()
@@ -145,7 +149,7 @@ class TableMatrix:
             self.table.client, self.table.name, lambda: len(select_ids(self._auxiliary_table)) > 0, assign_rows
         )
 
-    def _overwrite_rows(self, ids: NDArray[np.int64], rows: Rows) -> None:
+    def overwrite_rows(self, ids: NDArray[np.int64], rows: Rows) -> None:
         table = self._auxiliary_table
         for part in split_requests(len(ids), table.dim):
             with preserve_optimizer_state(table, ids[part]):
@@ -153,12 +157,12 @@ class TableMatrix:
         table.client.flush()
 
     def _compute_default_rows(self, ids: NDArray[np.int64]) -> Rows:
-        rows = _compute_initial_rows(self.table, ids)
+        rows = compute_initial_rows(self.table, ids)
         if self._padding_id is not None:
             rows[ids == self._padding_id] = 0
         return rows
 
-    def _get_exact_table(self) -> Table:
+    def get_exact_table(self) -> Table:
         """Returns a handle that reads unrounded values, with all pushes of the module's client."""
         self.table.client._run_deferred_write(self.table.name)
         self.table.client._native.flush(None)
@@ -173,5 +177,5 @@ def _test_stored(table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:
     return np.isin(ids, table.list_ids().view(np.int64))
 
 
-def _compute_initial_rows(table: Table, ids: NDArray[np.int64]) -> Rows:
+def compute_initial_rows(table: Table, ids: NDArray[np.int64]) -> Rows:
     return table._native.get_spec().compute_initial_rows(ids.view(np.uint64))

@@ -12,7 +12,9 @@ from chainps.errors import InvalidArgumentError
 from chainps.table import Ids, Table
 from chainps.torch.dense_store import DenseParameter
 from chainps.torch.gradient import GradientRows
+from chainps.torch.load_policy import is_keeping_rows, read_worker_steps
 from chainps.torch.module import get_common_client, run_eagerly
+from chainps.torch.optimizer_state import load_optimizer_state, save_optimizer_state
 from chainps.torch.parameter import Phase, ServerParameter, select_server_parameters
 
 # Options of torch.optim that a push cannot carry. Other keys of a group, such as "name", are the program's own.
@@ -49,6 +51,28 @@ class Optimizer(torch.optim.Optimizer):
         for group_lr, group_entries in entries_by_lr.items():
             _check_options(param_group)
             super().add_param_group(param_group | {"params": group_entries, "lr": group_lr})
+        self._mark_state_initialized()
+
+    def state_dict(self) -> dict[str, Any]:
+        """Includes the optimizer state of all rows, except inside `keep_server_rows`."""
+        state_dict = super().state_dict()
+        if not is_keeping_rows():
+            self.client.flush()
+            worker_steps, parameters = read_worker_steps(self.client), list_server_parameters(self)
+            state_dict["state"] = {
+                index: save_optimizer_state(parameter.table, worker_steps) for index, parameter in enumerate(parameters)
+            }
+        return state_dict
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        super().load_state_dict(state_dict | {"state": {}})
+        self._mark_state_initialized()
+        if not is_keeping_rows():
+            self.client.flush()
+            keys = [key for group in state_dict["param_groups"] for key in group["params"]]
+            for key, parameter in zip(keys, list_server_parameters(self), strict=True):
+                if state := state_dict["state"].get(key):
+                    load_optimizer_state(parameter.table, state)
 
     @run_eagerly
     def step(
@@ -85,6 +109,11 @@ class Optimizer(torch.optim.Optimizer):
         for parameter in list_server_parameters(self):
             if parameter.skipped_gradient is not None:
                 parameter.skipped_gradient.is_cleared = True
+
+    def _mark_state_initialized(self) -> None:
+        """With an empty `state`, torch.distributed.checkpoint would take a step with zero gradients to create it."""
+        for parameter in list_server_parameters(self):
+            self.state[parameter] = {}
 
     def _take_gradient(self, parameter: ServerParameter) -> GradientRows | None:
         rows, skipped_rows = parameter.get_gradient_rows(), parameter.skipped_gradient

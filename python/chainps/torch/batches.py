@@ -1,0 +1,62 @@
+"""Divides a dataset into numbered batches that do not depend on the number of ranks."""
+
+from collections.abc import Callable, Iterable, Iterator, Sized
+from typing import Any
+
+import numpy as np
+from torch.utils.data import DataLoader, IterableDataset
+
+from chainps._arguments import check_type, convert_integer
+from chainps.errors import ArgumentTypeError, InvalidArgumentError
+
+
+class EpochBatches:
+    def __init__(
+        self, dataset: Any, epoch: int, batch_size: int | None, shuffle: bool, seed: int, loader_options: dict[str, Any]
+    ) -> None:
+        if (
+            isinstance(dataset, IterableDataset)
+            or not isinstance(dataset, Sized)
+            or not hasattr(dataset, "__getitem__")
+        ):
+            raise ArgumentTypeError(
+                f"dataset must have a length and be indexable, like a list, a range or a map-style Dataset, got "
+                f"{type(dataset).__name__}; instead of a DataLoader, pass its dataset and its keyword arguments"
+            )
+        for option in ("sampler", "batch_sampler", "in_order"):
+            if option in loader_options:
+                raise InvalidArgumentError(f"{option} must be omitted, because the job orders and divides the batches")
+        self._dataset: Any = dataset
+        self._epoch = epoch
+        self._batch_size = None if batch_size is None else convert_integer("batch_size", batch_size, minimum=1)
+        self._seed = convert_integer("seed", seed) if check_type("shuffle", shuffle, bool, "a bool") else None
+        self._loader_options = dict(loader_options)
+        self.batch_count, remainder = divmod(len(dataset), self._batch_size or 1)
+        if not self._loader_options.pop("drop_last", False) and remainder:
+            self.batch_count += 1
+
+    def describe_batching(self) -> dict[str, Any]:
+        """Returns what determines the samples of each batch. An unshuffled sequence of batches may be extended."""
+        is_extensible = self._batch_size is None and self._seed is None
+        length = None if is_extensible else len(self._dataset)
+        return {"batch_size": self._batch_size, "shuffle_seed": self._seed, "dataset_length": length}
+
+    def load_batches(self, batch_indices: Iterable[int]) -> Iterable[Any]:
+        order: Any = range(len(self._dataset))
+        if self._seed is not None:
+            order = np.random.default_rng([self._seed, self._epoch]).permutation(len(order))
+        if (size := self._batch_size) is None:
+            sampler = (int(order[index]) for index in batch_indices)
+            return DataLoader(self._dataset, batch_size=None, sampler=sampler, **self._loader_options)
+        batch_sampler = (list(map(int, order[index * size : (index + 1) * size])) for index in batch_indices)
+        return DataLoader(self._dataset, batch_sampler=batch_sampler, **self._loader_options)
+
+
+def prefetch_batches(batches: Iterable[Any], prefetch: Callable[[Any], object]) -> Iterator[Any]:
+    """Yields each batch after `prefetch` has received it and its successor."""
+    previous: list[Any] = []
+    for batch in batches:
+        prefetch(batch)
+        yield from previous
+        previous = [batch]
+    yield from previous

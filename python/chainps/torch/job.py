@@ -1,0 +1,295 @@
+"""Resumes training so that the servers and the local layers each train on every batch once."""
+
+import contextlib
+import io
+import pickle
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import torch
+from torch import distributed
+
+from chainps._arguments import check_type, convert_integer, convert_string
+from chainps._push_window import STEPS_PER_BATCH, PushWindow
+from chainps.client import Client
+from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentError, UnsupportedOperationError
+from chainps.torch.batches import EpochBatches, prefetch_batches
+from chainps.torch.job_record import JobRecord, Schedule, make_push_window
+from chainps.torch.job_store import JOB_PREFIX, JobStore
+from chainps.torch.load_policy import keep_server_rows
+from chainps.torch.parameter import ServerParameter, list_live_parameters
+
+_Value = TypeVar("_Value")
+
+
+def resume(
+    client: Client,
+    objects: Mapping[str, Any],
+    *,
+    save_interval: int = 100,
+    name: str | None = None,
+    process_group: "distributed.ProcessGroup | None" = None,
+) -> "Job":
+    """Restores `objects` and the data position from the servers, or starts a new job. All ranks must call it.
+
+    Args:
+        client: Has a `worker_id` that no other rank has.
+        objects: Names everything with `state_dict()` and `load_state_dict()` that training changes: the model,
+            optimizers, schedulers and gradient scaler. All ranks receive the state of rank 0.
+        save_interval: The number of iterations between saves. A restart computes at most that many again.
+        name: Identifies the job in the cluster. By default, it is the `worker_id` of rank 0.
+        process_group: The ranks that share the batches. By default all, or without torch.distributed, this process.
+    """
+    return Job(client, objects, save_interval, name, process_group)
+
+
+class Job:
+    """The result of `resume`.
+
+    Attributes:
+        is_new: Whether the servers had no saved state of this job.
+        epoch: The epoch in progress.
+        batch_index: The index of the current batch among those of all ranks in its epoch.
+        is_repeat: Whether the servers already have pushes of the current batch, which are therefore skipped.
+        is_padding: Whether this rank has no batch of its own in this iteration, and so computes another rank's.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        objects: Mapping[str, Any],
+        save_interval: int,
+        name: str | None,
+        process_group: "distributed.ProcessGroup | None",
+    ) -> None:
+        self._client = check_type("client", client, Client, "the result of chainps.connect()")
+        self._objects = _check_objects(objects)
+        self._save_interval = convert_integer("save_interval", save_interval, minimum=1)
+        self._ranks = _Ranks(process_group)
+        if client.worker_id is None:
+            raise InvalidArgumentError('client must have a worker_id, as in connect(file, f"trainer-{rank}"), got None')
+        workers = self._ranks.gather_values((client.worker_id, client._native.get_last_step()))
+        self._worker_ids = [worker_id for worker_id, _ in workers]
+        if len(set(self._worker_ids)) < len(workers):
+            raise InvalidArgumentError(f"each rank must have its own worker_id, got {self._worker_ids!r:.200}")
+        self.name = self._worker_ids[0] if name is None else convert_string("name", name)
+
+        self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
+        record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
+        self._record = record or JobRecord()
+        self._earlier_schedules = self._record.schedules
+        self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
+        self.is_new = record is None
+        self.epoch = self._record.epoch
+        self.batch_index = self._record.next_batch_index
+        self.is_repeat = self.is_padding = False
+        if self.is_new:
+            _decode_state(self._encode_state())  # A state that cannot be loaded is reported before any training.
+        else:
+            self._load_state()
+        client._has_job = True
+
+    def iterate_batches(
+        self,
+        dataset: Any,
+        *,
+        epoch: int = 0,
+        batch_size: int | None = None,
+        shuffle: bool = False,
+        seed: int = 0,
+        prefetch: Callable[[Any], object] | None = None,
+        **loader_options: Any,
+    ) -> Iterator[Any]:
+        """Yields this rank's share of the batches that remain, and saves the job's state between them.
+
+        The loop body must finish training on a batch before it takes the next. Its pushes are applied exactly once.
+        All ranks run equally many iterations: a rank that has no batch left repeats another's, without its pushes.
+
+        Args:
+            dataset: A sequence or map-style `Dataset` that is equal on all ranks. Its items are samples, or without
+                `batch_size` whole batches.
+            epoch: Increases from call to call. An epoch before `self.epoch` is complete, and yields nothing.
+            shuffle: Permutes the items by a function of `seed` and `epoch`.
+            prefetch: Receives each batch one iteration early, for example to call `EmbeddingCollection.prefetch`.
+            loader_options: Arguments of `DataLoader`, such as `num_workers`, `collate_fn` and `drop_last`.
+        """
+        epoch = convert_integer("epoch", epoch)
+        if self._previous_epoch is not None and epoch <= self._previous_epoch:
+            raise InvalidArgumentError(f"epoch must exceed {self._previous_epoch}, that of the last call, got {epoch}")
+        batches = EpochBatches(dataset, epoch, batch_size, shuffle, seed, loader_options)
+        batching = batches.describe_batching()
+        if epoch > self.epoch or not self._record.schedules:
+            self.epoch, self._record, self._earlier_schedules = epoch, JobRecord(epoch, 0, batching), []
+        elif epoch == self.epoch and batching != self._record.batching:
+            raise ConflictError(
+                f"job {self.name!r} began epoch {epoch} with {self._record.batching}, got {batching}; finish the epoch "
+                "with the same batches, or pass a higher epoch"
+            )
+        elif epoch == self.epoch and self._previous_epoch is not None:
+            self._load_state()  # Undoes what the program did after each complete epoch, such as stepping a scheduler.
+        self._previous_epoch = epoch
+        return self._run_epoch(batches, prefetch) if epoch == self.epoch else iter(())
+
+    def _run_epoch(self, batches: EpochBatches, prefetch: Callable[[Any], object] | None) -> Iterator[Any]:
+        self._saved_state = b""
+        if self._record.next_batch_index >= batches.batch_count:
+            return
+        rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
+        schedule = self._save_snapshot(boundaries)
+        base_step = schedule.base_step
+        loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
+        if prefetch is not None:
+            loader = prefetch_batches(loader, prefetch)
+        for iteration_count, (group, batch) in enumerate(zip(schedule.iterate_groups(), loader, strict=True), 1):
+            self.batch_index = group[rank % len(group)]
+            window = make_push_window(self._earlier_schedules, self.batch_index, base_step)
+            self.is_repeat, self.is_padding = window.applied_count > 0, rank >= len(group)
+            if self.is_padding:
+                window.applied_count = STEPS_PER_BATCH
+            self._client._push_window = window
+            try:
+                yield batch
+            finally:
+                if self._client._push_window is window:  # An abandoned iterator may be finalized during a later epoch.
+                    self._client._push_window = None
+            if self.batch_index == 0 and self.epoch == 0:
+                _check_first_batch(window)
+            base_step += STEPS_PER_BATCH
+            if iteration_count % self._save_interval == 0 or group.stop == batches.batch_count:
+                remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
+                base_step = self._save_snapshot(remaining_boundaries).base_step
+
+    def _plan_boundaries(self, batch_count: int) -> list[int]:
+        """If rank 0 pushes for all ranks, no iteration may mix applied batches with others."""
+        first_index = self._record.next_batch_index
+        boundaries = {first_index, batch_count}
+        gathered_tables = set(self._list_gathered_tables())
+        for schedule in self._select_schedules(first_index) if gathered_tables else []:
+            if len(schedule.worker_ids) > 1 and not gathered_tables <= set(schedule.gathered_tables):
+                raise ConflictError(
+                    f"job {self.name!r} was interrupted while DistributedDataParallel did not wrap the tables "
+                    f"{sorted(gathered_tables)!r:.200}; finish epoch {self.epoch} with the same wrapping"
+                )
+            group = schedule.find_group(schedule.last_steps[0])
+            boundaries |= {group.start, group.stop}
+        return sorted(index for index in boundaries if first_index <= index <= batch_count)
+
+    def _select_schedules(self, first_index: int) -> list[Schedule]:
+        """Returns the schedules of earlier processes that have pushed a batch from `first_index` on."""
+        schedules = self._earlier_schedules
+        return [schedule for schedule in schedules if schedule.find_group(max(schedule.last_steps)).stop > first_index]
+
+    def _save_snapshot(self, boundaries: list[int]) -> Schedule:
+        """Saves the state before the batch `boundaries[0]`, and returns the schedule from there on."""
+        self._client.sync()  # A checkpoint that has this save then also has every rank's earlier pushes.
+        last_steps = self._ranks.gather_values(self._client._native.get_last_step())
+        base_step = (max(last_steps) // STEPS_PER_BATCH + 1) * STEPS_PER_BATCH
+        schedule = Schedule(self._worker_ids, last_steps, base_step, boundaries, self._list_gathered_tables())
+        self._earlier_schedules = self._select_schedules(boundaries[0])
+        self._record.next_batch_index = boundaries[0]
+        self._record.table_names = sorted({parameter.table.name for parameter in self._list_parameters()})
+        self._record.schedules = [*self._earlier_schedules, schedule]
+        self._ranks.broadcast_result(self._write_snapshot)
+        return schedule
+
+    def _write_snapshot(self) -> None:
+        assert self._store is not None
+        self._store.write_snapshot(self._record, self._encode_state())
+
+    def _read_snapshot(self, last_steps: dict[str, int]) -> tuple[JobRecord | None, bytes]:
+        """Completes the saved record with the steps that its workers have reached since."""
+        assert self._store is not None
+        if (record := self._store.read_record()) is None:
+            return None, b""
+        schedule = record.schedules[-1]
+        absent_ids = [worker_id for worker_id in schedule.worker_ids if worker_id not in last_steps]
+        with ThreadPoolExecutor() as executor:
+            last_steps |= zip(absent_ids, executor.map(self._fence_worker, absent_ids), strict=True)
+        for rank, worker_id in enumerate(schedule.worker_ids):
+            if last_steps[worker_id] < schedule.last_steps[rank]:
+                raise ConflictError(
+                    f"job {self.name!r} was saved after step {schedule.last_steps[rank]} of {worker_id!r}, but this "
+                    f"cluster has only step {last_steps[worker_id]}; drop the table {JOB_PREFIX + self.name!r} to "
+                    "start a new job"
+                )
+            schedule.last_steps[rank] = last_steps[worker_id]
+        return record, self._store.read_state()
+
+    def _fence_worker(self, worker_id: str) -> int:
+        """Returns the final step of a former rank. Opening its session stops its pushes, even if it still runs."""
+        with contextlib.closing(self._client._open_session(worker_id)) as session:
+            return session.last_step
+
+    def _list_parameters(self) -> list[ServerParameter]:
+        return [parameter for parameter in list_live_parameters() if parameter.table.client is self._client]
+
+    def _list_gathered_tables(self) -> list[str]:
+        parameters = self._list_parameters()
+        return sorted({parameter.table.name for parameter in parameters if parameter.process_group is not None})
+
+    def _encode_state(self) -> bytes:
+        file = io.BytesIO()
+        with keep_server_rows():
+            torch.save({key: value.state_dict() for key, value in self._objects.items()}, file)
+        return file.getvalue()
+
+    def _load_state(self) -> None:
+        states = _decode_state(self._saved_state)
+        if states.keys() != self._objects.keys():
+            raise ConflictError(
+                f"job {self.name!r} was saved with the objects {sorted(states)}, got {sorted(self._objects)}; pass "
+                "the same keys, or another name to start a new job"
+            )
+        with keep_server_rows():
+            for key, value in self._objects.items():
+                value.load_state_dict(states[key])
+
+
+class _Ranks:
+    """The collectives of a process group, or of one process without torch.distributed."""
+
+    def __init__(self, group: "distributed.ProcessGroup | None") -> None:
+        is_distributed = distributed.is_available() and distributed.is_initialized()
+        self._group = group
+        self._rank_count = distributed.get_world_size(group) if is_distributed else 1
+        self.rank = distributed.get_rank(group) if is_distributed else 0
+
+    def gather_values(self, value: _Value) -> list[_Value]:
+        values = [value] * self._rank_count
+        if self._rank_count > 1:
+            distributed.all_gather_object(values, value, self._group)
+        return values
+
+    def broadcast_result(self, function: Callable[[], _Value]) -> _Value:
+        """Calls `function` on rank 0, while the other ranks wait for its result."""
+        results: list[Any] = [function() if self.rank == 0 else None]
+        if self._rank_count > 1:
+            source = 0 if self._group is None else distributed.get_global_rank(self._group, 0)
+            distributed.broadcast_object_list(results, source, self._group)
+        result: _Value = results[0]
+        return result
+
+
+def _check_objects(objects: Mapping[str, Any]) -> dict[str, Any]:
+    for key, value in check_type("objects", objects, Mapping, 'a dictionary such as {"model": model}').items():
+        if not hasattr(value, "state_dict") or not hasattr(value, "load_state_dict"):
+            raise ArgumentTypeError(f"objects[{key!r}] must have state_dict() and load_state_dict(), got {value!r:.80}")
+    return dict(objects)
+
+
+def _decode_state(content: bytes) -> dict[str, Any]:
+    try:
+        # Any worker can write to the table, so loading it must not run code.
+        return dict(torch.load(io.BytesIO(content), map_location="cpu", weights_only=True))
+    except pickle.UnpicklingError as error:
+        raise InvalidArgumentError(f"each state_dict() of objects must hold tensors and plain data: {error}") from None
+
+
+def _check_first_batch(window: PushWindow) -> None:
+    """Detects a loop that reads ahead, for which a save would count a batch that has not been trained on."""
+    if window.push_count == 0:
+        raise UnsupportedOperationError(
+            "the second batch of iterate_batches() was taken before any push for the first; call optimizer.step() in "
+            "each iteration, accumulate gradients over parts of one batch, and pass prefetch= instead of reading ahead"
+        )

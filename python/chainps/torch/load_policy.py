@@ -1,0 +1,114 @@
+"""Decides whether `state_dict` and `load_state_dict` may touch the rows, which all workers share."""
+
+import contextlib
+import contextvars
+import enum
+import itertools
+from collections.abc import Iterator, Mapping
+from typing import Any, TypeAlias
+
+from torch import distributed
+
+from chainps import _native
+from chainps.client import FIRST_AUXILIARY_STEP, Client
+from chainps.errors import ConflictError
+from chainps.table import Table
+from chainps.torch.job_store import JOB_PREFIX, find_training_job
+from chainps.torch.sessions import get_auxiliary_client, get_initializer_id
+
+# The last step of each training worker, by the hash of its id.
+WorkerSteps: TypeAlias = Mapping[int, int]
+
+_STEPS_KEY = "chainps_worker_steps"  # In a module's part of a state dictionary's `_metadata`.
+
+
+class _Policy(enum.Enum):
+    CHECK = enum.auto()
+    KEEP = enum.auto()
+    OVERWRITE = enum.auto()
+
+
+_policy = contextvars.ContextVar("chainps_load_policy", default=_Policy.CHECK)
+
+
+def keep_server_rows() -> contextlib.AbstractContextManager[None]:
+    """In this block, `state_dict()` omits embedding rows, and `load_state_dict()` changes nothing on the servers."""
+    return _use_policy(_Policy.KEEP)
+
+
+def overwrite_server_rows() -> contextlib.AbstractContextManager[None]:
+    """In this block, `load_state_dict()` also overwrites rows that other workers or a `Job` have trained."""
+    return _use_policy(_Policy.OVERWRITE)
+
+
+def is_keeping_rows() -> bool:
+    return _policy.get() is _Policy.KEEP
+
+
+def read_worker_steps(client: Client) -> dict[int, int]:
+    """Syncs first. Omits the sessions that write initial values, loaded values and the state of jobs."""
+    internal_ids = {get_initializer_id(".*")}
+    for table in client.list_tables():
+        prefixes = itertools.accumulate(table.name.split("."), "{}.{}".format)  # The name of a Dense is among these.
+        internal_ids |= {get_initializer_id(table.name), *(get_initializer_id(f"{prefix}.*") for prefix in prefixes)}
+        if table.name.startswith(JOB_PREFIX):
+            internal_ids.add(table.name)
+    internal_hashes = set(map(_native.hash_worker_id, internal_ids))
+    return {
+        worker.worker_hash: worker.last_step
+        for worker in client._native.list_workers(None)
+        if worker.worker_hash not in internal_hashes and worker.last_step < FIRST_AUXILIARY_STEP
+    }
+
+
+def record_worker_steps(worker_steps: WorkerSteps, destination: dict[str, Any], prefix: str) -> None:
+    """Adds them to the metadata of the module with `prefix`, and of its descendants."""
+    for name, metadata in getattr(destination, "_metadata", {}).items():
+        if f"{name}.".startswith(prefix):
+            metadata[_STEPS_KEY] = worker_steps
+
+
+def get_recorded_steps(local_metadata: Mapping[str, Any]) -> WorkerSteps:
+    return dict(local_metadata.get(_STEPS_KEY, {}))
+
+
+def authorize_overwrite(table: Table, saved_steps: WorkerSteps) -> None:
+    """Call it before a load changes stored rows. Raises if that would erase pushes that nobody is going to repeat.
+
+    Args:
+        saved_steps: The result of `read_worker_steps` when the state was saved, or empty if that is unknown.
+    """
+    client = table.client
+    own_hash, own_step = client._native.get_worker_hash(), client._native.get_last_step()
+    if _policy.get() is _Policy.CHECK:
+        auxiliary_client = get_auxiliary_client(client)
+        if not client._has_job and (job_table := find_training_job(auxiliary_client, table.name)):
+            advice = "load initial weights after chainps.torch.resume(), if job.is_new. Otherwise "
+            raise _make_conflict_error(table, f"the job in {job_table!r} has trained", advice)
+        # The ranks of a process group run one program, and so return to a saved state together.
+        if not (distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1):
+            steps = read_worker_steps(auxiliary_client).items()
+            if count := sum(worker != own_hash and step > saved_steps.get(worker, 0) for worker, step in steps):
+                raise _make_conflict_error(table, f"may hold later pushes of other workers ({count})")
+    if own_step == client._initial_step and own_step > saved_steps.get(own_hash, 0):
+        client._last_step_error = (
+            f"last_step is {own_step}, but load_state_dict() has replaced the rows of {table.name!r} that those steps "
+            "trained; resume with chainps.torch.resume() or at the position that was saved with the state, or load "
+            "inside `with chainps.torch.keep_server_rows()`"
+        )
+
+
+def _make_conflict_error(table: Table, reason: str, advice: str = "") -> ConflictError:
+    return ConflictError(
+        f"load_state_dict() would overwrite rows of {table.name!r} that {reason}; {advice}load inside "
+        "`with chainps.torch.keep_server_rows()` to keep them, or `with chainps.torch.overwrite_server_rows()`"
+    )
+
+
+@contextlib.contextmanager
+def _use_policy(policy: _Policy) -> Iterator[None]:
+    token = _policy.set(policy)
+    try:
+        yield
+    finally:
+        _policy.reset(token)

@@ -1,0 +1,218 @@
+"""A saved state brings the same model back, and loading one erases no training unnoticed."""
+
+import copy
+import io
+
+import pytest
+import torch
+import torch.distributed.checkpoint as distributed_checkpoint
+from torch import nn
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled", "ignore:TypedStorage")
+
+ALL_IDS = torch.arange(10)
+SIZES = [10, 10**12, None]
+
+
+@pytest.fixture(autouse=True)
+def drop_tables(cluster):
+    yield
+    with cluster.connect() as client:
+        for table in client.list_tables():
+            client.drop_table(table.name)
+
+
+def build_model(client, size=10, rule=None, **options):
+    rule = rule or chainps.Adagrad(0.1)
+    embedding = Embedding(size, 4, padding_idx=1, client=client, name="item", optimizer=rule, **options)
+    return nn.Sequential(embedding, Dense(nn.Linear(4, 3), client=client, name="head", optimizer=rule), nn.Linear(3, 1))
+
+
+def train_model(model, optimizer, ids):
+    for _ in range(3):
+        optimizer.zero_grad()
+        (model(ids) - 3).square().mean().backward()
+        optimizer.step()
+    return model(ALL_IDS).tolist()
+
+
+def save_and_load(state):
+    file = io.BytesIO()
+    torch.save(state, file)
+    return torch.load(io.BytesIO(file.getvalue()), weights_only=True)
+
+
+def clone_entries(state):
+    return {key: value.detach().cpu().clone() for key, value in state.items()}
+
+
+def delete_model(client):
+    for name in ("item", "head.weight", "head.bias"):
+        client.drop_table(name)
+
+
+@pytest.mark.parametrize("size", SIZES)
+@pytest.mark.parametrize("assign", [False, True])
+def test_saved_state_recreates_the_model(cluster, size, assign):
+    with cluster.connect(bfloat16=True) as client:
+        model = build_model(client, size)
+        expected = train_model(model, Optimizer(model), ALL_IDS[:5])
+        state = save_and_load(model.state_dict())
+    with cluster.connect() as client:
+        expected_rows = client.get_table("item").pull(ALL_IDS).tolist()
+        delete_model(client)
+        with cluster.connect(bfloat16=True) as loading_client:
+            model = build_model(loading_client, size)
+            model.load_state_dict(state, assign=assign)
+            assert (model(ALL_IDS).tolist(), loading_client.last_step) == (expected, 0)
+        assert client.get_table("item").pull(ALL_IDS).tolist() == expected_rows
+        assert client.get_table("item").count_rows() == 5
+
+
+@pytest.mark.parametrize("size", SIZES)
+@pytest.mark.parametrize("copy_state", [copy.deepcopy, clone_entries])
+def test_rollback_also_undoes_rows_that_were_created_later(client, size, copy_state):
+    model = build_model(client, size)
+    expected = train_model(model, optimizer := Optimizer(model), ALL_IDS[:5])
+    state = copy_state(model.state_dict())
+    train_model(model, optimizer, ALL_IDS)
+    model[0].prefetch(ALL_IDS)
+    model.load_state_dict(state)
+    assert (model(ALL_IDS).tolist(), client.last_step) == (expected, 6)
+
+
+@pytest.mark.parametrize("rule", [chainps.SGD(), chainps.RowWiseAdagrad(), chainps.Adam(), chainps.Ftrl()], ids=str)
+def test_optimizer_state_repeats_the_same_training(client, rule):
+    model = build_model(client, rule=rule)
+    train_model(model, optimizer := Optimizer(model), ALL_IDS[:5])
+    states = save_and_load([model.state_dict(), optimizer.state_dict()])
+    expected = train_model(model, optimizer, ALL_IDS)
+    model.load_state_dict(states[0])
+    optimizer.load_state_dict(states[1])
+    assert train_model(model, optimizer, ALL_IDS) == expected
+
+
+def test_state_is_interchangeable_with_torch(client):
+    remote, local = Embedding(10, 4, client=client, name="item"), nn.Embedding(10, 4)
+    remote.load_state_dict(local.state_dict())
+    assert torch.equal(remote(ALL_IDS), local.weight)
+    train_model(remote, Optimizer(remote), ALL_IDS)
+    local.load_state_dict(remote.state_dict())
+    assert torch.equal(remote(ALL_IDS), local.weight)
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_distributed_checkpoint_restores_model_and_optimizer(cluster, size, tmp_path):
+    with cluster.connect() as client:
+        model = build_model(client, size)
+        train_model(model, optimizer := Optimizer(model), ALL_IDS[:5])
+        model_state, optimizer_state = get_state_dict(model, optimizer)
+        distributed_checkpoint.save({"model": model_state, "optimizer": optimizer_state}, checkpoint_id=tmp_path)
+        expected = train_model(model, optimizer, ALL_IDS)
+        delete_model(client)
+    with cluster.connect() as client:
+        model = build_model(client, size)
+        state = dict(zip(["model", "optimizer"], get_state_dict(model, optimizer := Optimizer(model)), strict=True))
+        distributed_checkpoint.load(state, checkpoint_id=tmp_path)
+        set_state_dict(model, optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"])
+        assert client.last_step == 0
+        assert train_model(model, optimizer, ALL_IDS) == expected
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_distributed_checkpoint_loads_in_place(client, size, tmp_path):
+    model = build_model(client, size)
+    expected = train_model(model, optimizer := Optimizer(model), ALL_IDS[:5])
+    distributed_checkpoint.save({"model": model.state_dict()}, checkpoint_id=tmp_path)
+    train_model(model, optimizer, ALL_IDS)
+    distributed_checkpoint.load({"model": model.state_dict()}, checkpoint_id=tmp_path)
+    assert model(ALL_IDS).tolist() == expected
+
+
+def test_write_to_a_state_takes_effect_or_is_refused(client):
+    embedding = Embedding(10, 4, client=client, name="item")
+    embedding.state_dict()["weight"][3] = 7
+    assert embedding([3]).tolist() == [[7] * 4]
+    state = embedding.state_dict()
+    expected = train_model(embedding, Optimizer(embedding), ALL_IDS)
+    state["weight"][3] = 8
+    with pytest.raises(chainps.ConflictError, match="predates the last push"):
+        embedding([3])
+    assert embedding(ALL_IDS).tolist() == expected
+
+
+@pytest.mark.parametrize("module_index", [0, 1], ids=["embedding", "dense"])
+def test_pushes_of_other_workers_are_overwritten_only_on_request(cluster, client, module_index):
+    model = build_model(client)
+    train_model(model, Optimizer(model), ALL_IDS)
+    with cluster.connect() as other_client:
+        other_model = build_model(other_client)
+        other_optimizer = Optimizer(other_model[module_index])
+        train_model(other_model, other_optimizer, ALL_IDS)
+        state, saved_predictions = copy.deepcopy(model.state_dict()), model(ALL_IDS).tolist()
+        train_model(model, Optimizer(model), ALL_IDS)
+        model.load_state_dict(state)  # The state has all pushes of the other worker.
+
+        train_model(other_model, other_optimizer, ALL_IDS)
+        client.sync()
+        live_predictions = model(ALL_IDS).tolist()
+        with pytest.raises(chainps.ConflictError, match=r"other workers.*keep_server_rows"):
+            model.load_state_dict(state)
+        with keep_server_rows():
+            model.load_state_dict(state)
+        assert model(ALL_IDS).tolist() == live_predictions != saved_predictions
+        with overwrite_server_rows():
+            model.load_state_dict(state)
+        assert model(ALL_IDS).tolist() == saved_predictions
+
+
+def test_restarted_worker_cannot_resume_at_last_step_over_older_rows():
+    with chainps.LocalCluster(ranges=4) as cluster:  # Other tests would count a named worker's pushes as foreign.
+        with cluster.connect("trainer") as client:
+            model = build_model(client)
+            expected = train_model(model, optimizer := Optimizer(model), ALL_IDS)
+            state = save_and_load(model.state_dict())
+            train_model(model, optimizer, ALL_IDS)
+        with cluster.connect("trainer") as client:
+            model = build_model(client)
+            model.load_state_dict(state)
+            assert model(ALL_IDS).tolist() == expected
+            with pytest.raises(chainps.ConflictError, match="last_step is 6"):
+                range(client.last_step, 10)
+            Optimizer(model).step()
+            assert client.last_step == 7
+
+
+def test_state_without_rows_loads_only_on_request(client):
+    model = build_model(client)
+    with keep_server_rows():
+        state = model.state_dict()
+        model.load_state_dict(state)
+    with pytest.raises(RuntimeError, match=r"Missing key.*0\.weight"):
+        model.load_state_dict(state)
+    assert model.load_state_dict(state, strict=False).missing_keys == ["0.weight"]
+
+
+def test_invalid_state_changes_no_row(client):
+    embedding = Embedding(10, 4, client=client, name="item")
+    with pytest.raises(RuntimeError, match=r"size mismatch for weight.*\(11, 4\)"):
+        embedding.load_state_dict({"weight": torch.ones(11, 4)})
+    with pytest.raises(ValueError, match="weight must be finite, got inf"):
+        embedding.load_state_dict({"weight": 1 / torch.arange(-39.0, 1).view(10, 4)})
+    with pytest.raises(chainps.ConflictError, match="name and initializer"):
+        embedding.load_state_dict(Embedding(None, 4, client=client, name="user").state_dict())
+    with pytest.raises(RuntimeError, match=r"Unexpected key.*bias"):
+        embedding.load_state_dict(embedding.state_dict() | {"bias": torch.ones(4)})
+    assert embedding.table.count_rows() == 0
+
+
+def test_table_that_exceeds_the_memory_is_refused_when_it_is_saved(client, monkeypatch):
+    monkeypatch.setattr(chainps._native, "get_default_memory_limit", lambda: 0)
+    with pytest.raises(chainps.ResourceExhaustedError, match=r"160 bytes for the table 'item'.*save_checkpoint"):
+        build_model(client).state_dict()
