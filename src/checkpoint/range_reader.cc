@@ -93,7 +93,8 @@ class RangeReplay {
       const TableId id = section.header.table;
       if (id == kPlaceholderTable || state_->tables.get_dropped_tables().contains(id)) return;
       const TableRecord* table = find_element(snapshot_.tables, id, &TableRecord::id);
-      require_valid_frame(table != nullptr && table->spec.dim == section.header.dim, fragment);
+      require_valid_frame(table != nullptr && get_section_dim(table->spec, section.header.kind) == section.header.dim,
+                          fragment);
     });
     state_->sessions.restore_fragment(fragment);
   }

@@ -30,6 +30,37 @@ TEST(Checkpoint, HoldsWholePushesWhileRowsAreCreatedAndAPushIsAborted) {
       50);
 }
 
+// Range 0 reaches its stop mark before the first push, and range 1 after the second.
+TEST(Checkpoint, HoldsAPushThatASyncPutBeforeAnIncludedOne) {
+  const auto script = [&](Scenario& scenario) {
+    Worker& first = scenario.open_worker("first");
+    Worker& second = scenario.open_worker("second");
+    const Checkpointer& checkpointer = scenario.start_checkpoint({.is_shared = true});
+    const auto is_stop_request = [](const Buffer& frame) {
+      const auto request = decode_message<CheckpointRequest>(frame);
+      return request && request->phase == CheckpointPhase::kStop;
+    };
+    const SimulatedServer& late_head = scenario.cluster.get_server(scenario.get_range(1).members.front());
+    const RuleId rule = scenario.hold_frames(checkpointer, late_head, is_stop_request);
+    scenario.wait_for_delivery(is_stop_request);
+    scenario.scheduler.run_for(20ms);
+
+    first.push({scenario.create_row(0)});
+    scenario.wait_for_success(first.sync());
+    second.push({scenario.create_row(1)});
+    scenario.wait_for_success(second.flush());
+    scenario.network.remove_rule(rule);
+    scenario.wait_until("the end of the checkpoint",
+                        [&] { return checkpointer.coordinator.get_outcome().has_value(); });
+
+    Cut cut;
+    cut.add_commits(checkpointer.coordinator.get_manifest().cut);
+    EXPECT_TRUE(cut.contains_push(hash_worker_name("second"), 1));
+    EXPECT_TRUE(cut.contains_push(hash_worker_name("first"), 1));
+  };
+  run_scenario({.cluster = {.range_count = 2}, .workload = {.worker_count = 0}}, script);
+}
+
 TEST(Checkpoint, FailsOnAFullDiskOrACrashWithoutHarmingTrainingOrThePreviousOne) {
   run_scenario({.checks_latency = true}, [](Scenario& scenario) {
     VirtualDisk& disk = scenario.cluster.checkpoint_disk;

@@ -84,8 +84,9 @@ std::vector<Buffer> Worker::prepare_push(Call& call, const ScratchRows& scratch_
   if (scratch_rows.table != nullptr) {
     call.uses_scratch_table = true;
     session_.add_table(*scratch_rows.table);
-    scratch_values.resize(scratch_rows.ids.size() * scratch_rows.table->spec.dim);
-    for (float& value : scratch_values) value = scheduler_.get_random().draw_integer(0, 2000) / 1000.0F - 1;
+    scratch_values.resize(scratch_rows.ids.size() * get_section_dim(scratch_rows.table->spec, scratch_rows.kind));
+    const float minimum = scratch_rows.kind == SectionKind::kAssignState ? 0 : -1;
+    for (float& value : scratch_values) value = scheduler_.get_random().draw_integer(0, 2000) / 1000.0F + minimum;
     parts.push_back({scratch_rows.table, scratch_rows.ids, scratch_values, scratch_rows.kind});
   }
   // One row per fragment exercises the path of large pushes.

@@ -26,6 +26,8 @@ class Worker : public VirtualProcess {
   Worker(VirtualNetwork& network, History& history, const SessionOptions& options);
 
   [[nodiscard]] const WorkerRecord& get_record() const { return record_; }
+  /// For calls that the history does not record.
+  Session& get_session() { return session_; }
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] size_t get_pending_call_count() const { return pending_call_count_; }
 
