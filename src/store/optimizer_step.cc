@@ -127,7 +127,15 @@ struct FtrlStep {
   float l1;
   float quadratic_offset;
 
-  void operator()(size_t dim, const float* __restrict gradient, float* __restrict values,
+  void operator()(size_t dim, const float* gradient, float* values, float* state) const {
+    uint32_t implied_count = 0;
+    for (size_t i = 0; i < dim; ++i) implied_count += is_implied_linear_term(state[dim + i]) ? 1 : 0;
+    implied_count > 0 ? update_row<true>(dim, gradient, values, state)
+                      : update_row<false>(dim, gradient, values, state);
+  }
+
+  template <bool kHasImpliedTerms>
+  void update_row(size_t dim, const float* __restrict gradient, float* __restrict values,
                   float* __restrict state) const {
     float* accumulators = state;
     float* linear_terms = state + dim;
@@ -138,15 +146,20 @@ struct FtrlStep {
       const float quadratic = limit_below(root * inverse_learning_rate + quadratic_offset, kMinDivisor);
       const float value = values[i];
       const float stored_linear = linear_terms[i] + (gradient[i] - sigma * value);
+      // 0 where the stored term applies. GCC 12 would not vectorize this loop with bool variables.
+      const float implied_value = kHasImpliedTerms && is_implied_linear_term(linear_terms[i]) ? value : 0;
       const float implied_linear = gradient[i] - value * quadratic - std::copysign(l1, value);
-      const bool is_implied = is_implied_linear_term(linear_terms[i]) && value != 0;
-      const float linear = limit_magnitude(is_implied ? implied_linear : stored_linear);
-      // While an implied term keeps its sign, l1 cancels. The shorter formula does not round the value away.
-      const bool keeps_sign = is_implied && std::copysign(1.0F, value) * gradient[i] <= std::abs(value) * quadratic;
-      const float quotient = (keeps_sign ? gradient[i] : limit_magnitude(linear, l1) - linear) / quadratic;
-      values[i] = limit_magnitude(keeps_sign ? value - quotient : quotient);
+      const float linear = limit_magnitude(implied_value != 0 ? implied_linear : stored_linear);
+      const float thresholded_value = (limit_magnitude(linear, l1) - linear) / quadratic;
+      // While the value of an implied term keeps its sign, l1 cancels. The shorter formula does not round it away.
+      const float shifted_value = value - gradient[i] / quadratic;
+      const float continued_value = std::copysign(1.0F, value) * shifted_value > 0 ? shifted_value : thresholded_value;
+      const float new_value = limit_magnitude(implied_value != 0 ? continued_value : thresholded_value);
       accumulators[i] = accumulator;
-      linear_terms[i] = is_implied && values[i] != 0 ? kImpliedLinearTerm : linear;
+      linear_terms[i] = kHasImpliedTerms && limit_above(std::abs(implied_value), std::abs(new_value)) != 0
+                            ? kImpliedLinearTerm
+                            : linear;
+      values[i] = new_value;
     }
   }
 };
