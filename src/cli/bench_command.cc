@@ -178,7 +178,7 @@ void add_demo_command(CLI::App& app, const std::shared_ptr<BenchArguments>& argu
   add_set_option(command, *arguments);
   command.callback([arguments] {
     publish_report(
-        run_workload(bench::make_demo_workload(list_allowed_cpus().size(), get_physical_memory_bytes()), *arguments),
+        run_workload(bench::make_demo_workload(count_usable_cores(), get_physical_memory_bytes()), *arguments),
         arguments->report_file);
   });
 }

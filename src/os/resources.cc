@@ -33,12 +33,14 @@ std::vector<int> list_allowed_cpus() {
   return cpus;
 }
 
+size_t count_usable_cores() { return std::min<size_t>(list_allowed_cpus().size(), read_cgroup_cpu_limit()); }
+
 size_t get_default_memory_limit() {
   return std::min<size_t>(get_physical_memory_bytes(), read_cgroup_memory_limit()) / 5 * 4;
 }
 
 uint32_t get_default_thread_count(uint32_t server_count) {
-  return std::clamp<uint32_t>(list_allowed_cpus().size() / 2 / server_count, 1, 4);
+  return std::clamp<uint32_t>(count_usable_cores() / 2 / server_count, 1, 4);
 }
 
 void raise_descriptor_limit() {

@@ -14,6 +14,8 @@ size_t get_physical_memory_bytes();
 size_t read_resident_bytes(pid_t pid);
 
 std::vector<int> list_allowed_cpus();
+/// The allowed CPUs, or the quota of the cgroup if that is lower.
+size_t count_usable_cores();
 
 /// The memory that the rows of one machine may use by default: 80% of its physical memory or of the cgroup's limit.
 size_t get_default_memory_limit();

@@ -33,5 +33,22 @@ TEST_F(CgroupTest, Version1ContainerSeesItsGroupAtTheMountPoint) {
   EXPECT_EQ(read_cgroup_memory_limit(root), 8192);
 }
 
+TEST_F(CgroupTest, Version2CpuQuotaIsRoundedUp) {
+  write_text("proc/self/cgroup", "0::/slice/service\n");
+  write_text("sys/fs/cgroup/slice/service/cpu.max", "max 100000\n");
+  EXPECT_EQ(read_cgroup_cpu_limit(root), UINT64_MAX);
+  write_text("sys/fs/cgroup/slice/cpu.max", "250000 100000\n");
+  EXPECT_EQ(read_cgroup_cpu_limit(root), 3);
+}
+
+TEST_F(CgroupTest, Version1CpuQuotaIsInAHierarchyOfSeveralControllers) {
+  write_text("proc/self/cgroup", "6:cpuset:/other\n5:cpu,cpuacct:/job\n");
+  write_text("sys/fs/cgroup/cpu/job/cpu.cfs_period_us", "50000\n");
+  write_text("sys/fs/cgroup/cpu/job/cpu.cfs_quota_us", "-1\n");
+  EXPECT_EQ(read_cgroup_cpu_limit(root), UINT64_MAX);
+  write_text("sys/fs/cgroup/cpu/job/cpu.cfs_quota_us", "100000\n");
+  EXPECT_EQ(read_cgroup_cpu_limit(root), 2);
+}
+
 }  // namespace
 }  // namespace chainps
