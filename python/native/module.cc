@@ -8,6 +8,8 @@
 #include "base/hash.h"
 #include "chainps/client.h"
 #include "gil.h"
+#include "logging.h"
+#include "net/openssl_setup.h"
 #include "os/resources.h"
 #include "store/row_initializer.h"
 
@@ -210,6 +212,8 @@ void bind_client(py::module_& module) {
 }  // namespace chainps
 
 PYBIND11_MODULE(_native, module) {
+  chainps::disable_openssl_configuration();
+  chainps::connect_python_logging();
   module.attr("VERSION") = CHAINPS_VERSION;
   module.attr("MAX_DIM") = chainps::kMaxDim;
   module.def("get_default_memory_limit", &chainps::get_default_memory_limit);

@@ -4,18 +4,20 @@
 
 #include <utility>
 
+#include "base/text.h"
 #include "chainps/status.h"
 
 namespace chainps {
 
+/// The message is one line without control characters, whatever names or paths it includes.
 template <class... Arguments>
 Status make_status(StatusCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return {code, fmt::format(format, std::forward<Arguments>(arguments)...)};
+  return {code, replace_control_characters(fmt::format(format, std::forward<Arguments>(arguments)...))};
 }
 
 template <class... Arguments>
 [[noreturn]] void throw_error(StatusCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  throw Error(code, fmt::format(format, std::forward<Arguments>(arguments)...));
+  throw Error(make_status(code, format, std::forward<Arguments>(arguments)...));
 }
 
 }  // namespace chainps

@@ -1,33 +1,32 @@
 #include "base/log.h"
 
-#include <fmt/chrono.h>
-
 #include <atomic>
-#include <chrono>
-#include <cstdio>
-#include <string>
 
+#include "base/log_queue.h"
 #include "base/text.h"
 
 namespace chainps {
 namespace {
-
-void write_to_standard_error(std::string_view message) {
-  const auto now = std::chrono::system_clock::now();
-  const auto milliseconds = std::chrono::duration_cast<std::chrono::milliseconds>(now.time_since_epoch()).count();
-  const std::string line = fmt::format("{:%FT%T}.{:03}Z {}", fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
-                                       milliseconds % 1000, message);
-  std::fputs((replace_control_characters(line) + '\n').c_str(), stderr);
-}
-
-std::atomic<LogSink> log_sink = write_to_standard_error;
-
+std::atomic<LogLevel> minimum_log_level = LogLevel::kInfo;
+std::atomic<LogSink> log_sink = nullptr;
 }  // namespace
 
-void set_log_sink(LogSink sink) { log_sink = sink; }
+void set_log_level(LogLevel level) { minimum_log_level = level; }
 
-void write_formatted_log(fmt::string_view format, fmt::format_args arguments) {
-  if (const LogSink sink = log_sink) sink(fmt::vformat(format, arguments));
+void set_log_callback(LogCallback callback) { LogQueue::get_instance().set_callback(std::move(callback)); }
+
+bool flush_log() { return LogQueue::get_instance().flush_messages(); }
+
+void set_log_sink(LogSink sink) {
+  log_sink = sink;
+  set_log_level(sink != nullptr ? LogLevel::kInfo : LogLevel::kOff);
+}
+
+void write_formatted_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+  if (level < minimum_log_level) return;
+  const std::string text = fmt::vformat(format, arguments);
+  if (const LogSink sink = log_sink) return sink(text);
+  LogQueue::get_instance().append_message(level, replace_control_characters(text));
 }
 
 }  // namespace chainps

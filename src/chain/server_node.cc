@@ -166,6 +166,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   if (replaces_cluster(update->map)) registry_ = {};
   const bool is_eviction = map_.is_available(options_.info.id) && !update->map.is_available(options_.info.id);
   map_ = std::move(update->map);
+  prefetch_server_addresses(transport_, map_);
   map_frame_ = frame.compact();
   is_map_inherited_ = false;
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.

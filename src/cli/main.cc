@@ -1,9 +1,13 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
 
+#include "base/error.h"
+#include "base/log.h"
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/version.h"
+#include "net/openssl_setup.h"
 #include "os/resources.h"
 
 namespace chainps {
@@ -13,7 +17,8 @@ constexpr int kUsageExitCode = 2;
 
 int report_error(const std::exception& error, int exit_code) {
   constexpr std::string_view kPrefix = "chainps: ";
-  const std::string_view message = error.what();
+  const std::string message = replace_control_characters(error.what());
+  flush_log();
   fmt::print(stderr, "{}{}\n", message.starts_with(kPrefix) ? "" : kPrefix, message);
   return exit_code;
 }
@@ -25,6 +30,18 @@ void reject_empty_values(CLI::App& command) {
     if (option->get_expected_min() > 0) option->check(check_value);
   }
   for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+}
+
+/// A variable, unlike an option, also reaches the nodes that this process starts.
+void apply_log_level_variable() {
+  const char* name = std::getenv("CHAINPS_LOG_LEVEL");
+  if (name == nullptr) return;
+  const auto* level = std::ranges::find(kLogLevelNames, name);
+  if (level == kLogLevelNames.end()) {
+    throw_error(StatusCode::kInvalidArgument, "CHAINPS_LOG_LEVEL must be one of {}, got '{}'",
+                fmt::join(kLogLevelNames, ", "), name);
+  }
+  set_log_level(static_cast<LogLevel>(level - kLogLevelNames.begin()));
 }
 
 int run_command_line(int argc, char** argv) {
@@ -42,6 +59,7 @@ int run_command_line(int argc, char** argv) {
   add_bench_command(app);
   reject_empty_values(app);
   try {
+    apply_log_level_variable();
     app.parse(argc, argv);
     // Checked here because CLI11's own check would not name a misspelt subcommand.
     if (app.get_subcommands().empty()) throw CLI::RequiredError("a subcommand (see --help)");
@@ -63,6 +81,7 @@ int run_command_line(int argc, char** argv) {
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then fails the write, like a full disk.
+  chainps::disable_openssl_configuration();
   chainps::raise_descriptor_limit();
   chainps::reserve_descriptor_table();
   return chainps::run_command_line(argc, argv);

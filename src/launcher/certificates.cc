@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "net/address.h"
 
 namespace chainps {
 namespace {
@@ -75,7 +76,7 @@ std::string format_alternative_names(const std::vector<std::string>& hosts) {
   std::vector<std::string> names;
   for (const std::string& host : hosts) {
     ASN1_OCTET_STRING* ip_address = a2i_IPADDRESS(host.c_str());
-    names.push_back((ip_address != nullptr ? "IP:" : "DNS:") + host);
+    names.push_back((ip_address != nullptr ? "IP:" : "DNS:") + make_certificate_name(host));
     ASN1_OCTET_STRING_free(ip_address);
   }
   return fmt::format("{}", fmt::join(names, ","));

@@ -157,10 +157,12 @@ void complete_start(const ClusterFile& cluster, size_t member_index, const EtcdD
 
 /// etcd would not reap a child. The grandchild stays in its process group. The caller must have no other thread.
 void run_in_grandchild(const std::function<void()>& task) {
+  flush_log();
   const pid_t child = fork();
   if (child < 0) throw_errno("cannot fork");
   if (child == 0) {
     if (fork() == 0) task();
+    flush_log();
     _exit(EXIT_SUCCESS);
   }
   waitpid(child, nullptr, 0);

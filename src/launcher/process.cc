@@ -19,6 +19,7 @@
 #include "base/error.h"
 #include "base/time.h"
 #include "base/units.h"
+#include "chainps/log.h"
 #include "os/file.h"
 #include "os/polling.h"
 
@@ -142,6 +143,7 @@ ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime) {
 }
 
 void replace_current_process(const std::vector<std::string>& arguments) {
+  flush_log();
   execv(arguments[0].c_str(), const_cast<char* const*>(make_argument_vector(arguments).data()));
   throw_errno("cannot execute '{}'", arguments[0]);
 }

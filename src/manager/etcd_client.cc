@@ -26,7 +26,8 @@ EtcdClient::EtcdClient(const ClusterFile& cluster, Duration retry_duration)
     : key_prefix_(cluster.etcd_prefix), retry_duration_(retry_duration), timeout_(kMinTimeout) {
   if (cluster.etcd_endpoints.empty())
     throw Error(StatusCode::kInvalidArgument, "the cluster file lists no etcd endpoint");
-  for (const std::string& endpoint : cluster.etcd_endpoints) members_.emplace_back(cluster, endpoint);
+  for (const std::string& endpoint : cluster.etcd_endpoints)
+    members_.emplace_back(cluster, endpoint).prefetch_address();
 }
 
 StoreResult EtcdClient::read_record(const std::string& key) {

@@ -7,8 +7,12 @@
 #include <boost/beast/core/detail/base64.hpp>
 #include <boost/beast/http.hpp>
 
+#include <cstring>
+#include <list>
+
 #include "base/error.h"
-#include "net/address.h"
+#include "net/cached_name.h"
+#include "net/openssl_setup.h"
 
 namespace chainps {
 namespace {
@@ -36,13 +40,37 @@ asio::ssl::context create_tls_context(const ClusterFile& cluster) {
     }
   };
   context.set_verify_mode(asio::ssl::verify_peer);
-  if (cluster.etcd_ca_file.empty()) context.set_default_verify_paths();
+  if (cluster.etcd_ca_file.empty()) trust_system_authorities(context.native_handle());
   load_file("etcd_ca_file", cluster.etcd_ca_file, [&](const auto& path) { context.load_verify_file(path); });
   load_file("etcd_certificate_file", cluster.etcd_certificate_file,
             [&](const auto& path) { context.use_certificate_chain_file(path); });
   load_file("etcd_key_file", cluster.etcd_key_file,
             [&](const auto& path) { context.use_private_key_file(path, asio::ssl::context::pem); });
   return context;
+}
+
+/// Tries all `addresses` at once, because any of them may drop packets.
+asio::ip::tcp::socket connect_to_any(asio::io_context& io_context, const std::vector<SocketAddress>& addresses,
+                                     Duration timeout) {
+  std::list<asio::ip::tcp::socket> sockets;
+  std::optional<asio::ip::tcp::socket> connected_socket;
+  beast::error_code last_error;
+  for (const SocketAddress& address : addresses) {
+    asio::ip::tcp::endpoint endpoint;
+    std::memcpy(endpoint.data(), address.get(), address.size);
+    asio::ip::tcp::socket& socket = sockets.emplace_back(io_context);
+    socket.async_connect(endpoint, [&, socket = &socket](beast::error_code error) {
+      last_error = error == asio::error::operation_aborted ? beast::error::timeout : error;
+      if (!error && socket->is_open() && !connected_socket) connected_socket = std::move(*socket);
+    });
+  }
+  const TimePoint deadline = TimePoint::clock::now() + timeout;
+  io_context.restart();
+  while (!connected_socket && io_context.run_one_until(deadline) > 0) continue;
+  for (asio::ip::tcp::socket& socket : sockets) socket.close();
+  io_context.run();  // The handlers of the aborted attempts refer to these variables.
+  if (!connected_socket) throw boost::system::system_error(last_error);
+  return *std::move(connected_socket);
 }
 
 }  // namespace
@@ -82,10 +110,12 @@ class EtcdConnection::HttpClient {
                   response.result_int(), content.is_object() ? content.value("message", "") : response.body());
     } catch (const boost::system::system_error& error) {
       close_connection();
+      name_.refresh_addresses();
       throw_error(StatusCode::kUnavailable, "etcd at {}: {}", endpoint_, error.code().message());
     }
   }
 
+  void prefetch_address() { name_.refresh_addresses(); }
   [[nodiscard]] bool is_open() const { return tcp_.socket().is_open(); }
   void close_connection() { tcp_.close(); }
 
@@ -99,8 +129,9 @@ class EtcdConnection::HttpClient {
     request.set("Grpc-Metadata-hasleader", "true");
     request.prepare_payload();
 
+    const std::vector<SocketAddress> addresses = get_addresses();
     tcp_.expires_after(timeout);
-    if (!is_open()) open_connection();
+    if (!is_open()) open_connection(addresses, timeout);
     beast::flat_buffer buffer;
     Response response;
     const auto exchange_messages = [&](auto& stream) {
@@ -120,19 +151,28 @@ class EtcdConnection::HttpClient {
     operation.get();
   }
 
-  void open_connection() {
-    const auto endpoints = asio::ip::tcp::resolver(io_context_).resolve(address_.host, std::to_string(address_.port));
-    wait_for(tcp_.async_connect(endpoints, asio::use_future));
+  std::vector<SocketAddress> get_addresses() {
+    if (name_.get_snapshot().addresses.empty()) name_.refresh_addresses();
+    name_.wait_for_first_query();
+    const CachedName::Snapshot name = name_.get_snapshot();
+    if (name.addresses.empty()) throw_error(StatusCode::kUnavailable, "etcd at {}: {}", endpoint_, name.error);
+    return name.addresses;
+  }
+
+  void open_connection(const std::vector<SocketAddress>& addresses, Duration timeout) {
+    tcp_.socket() = connect_to_any(io_context_, addresses, timeout);
     tcp_.socket().set_option(asio::ip::tcp::no_delay(true));
     if (!tls_context_) return;
     tls_.emplace(tcp_, *tls_context_);
-    tls_->set_verify_callback(asio::ssl::host_name_verification(address_.host));
-    if (!resolve_numeric_address(address_)) SSL_set_tlsext_host_name(tls_->native_handle(), address_.host.c_str());
+    const std::string host = make_certificate_name(address_.host);
+    tls_->set_verify_callback(asio::ssl::host_name_verification(host));
+    if (!resolve_numeric_address(address_)) SSL_set_tlsext_host_name(tls_->native_handle(), host.c_str());
     wait_for(tls_->async_handshake(asio::ssl::stream_base::client, asio::use_future));
   }
 
   std::string endpoint_;
   HostPort address_;
+  CachedName name_{address_};
   asio::io_context io_context_;
   beast::tcp_stream tcp_{io_context_};
   std::optional<asio::ssl::context> tls_context_;
@@ -143,6 +183,8 @@ EtcdConnection::EtcdConnection(const ClusterFile& cluster, const std::string& en
     : client_(std::make_unique<HttpClient>(cluster, endpoint)) {}
 
 EtcdConnection::~EtcdConnection() = default;
+
+void EtcdConnection::prefetch_address() { client_->prefetch_address(); }
 
 nlohmann::json EtcdConnection::post_request(const std::string& path, const nlohmann::json& request, Duration timeout) {
   return client_->call(http::verb::post, path, request.dump(), timeout).second;

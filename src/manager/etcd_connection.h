@@ -27,6 +27,8 @@ class EtcdConnection {
   EtcdConnection(const EtcdConnection&) = delete;
   EtcdConnection& operator=(const EtcdConnection&) = delete;
 
+  /// Resolves the host in the background, so that a failover to this member does not depend on DNS.
+  void prefetch_address();
   /// Posts `request` to a path such as /v3/kv/range, connecting first if necessary. Throws kUnavailable.
   nlohmann::json post_request(const std::string& path, const nlohmann::json& request, Duration timeout);
   /// For a connection to a peer address. Returns the member's etcd cluster id and the resource. Throws kUnavailable.

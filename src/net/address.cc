@@ -34,6 +34,11 @@ bool is_host_character(unsigned char character) {
   return std::isalnum(character) != 0 || contains_value(std::string_view(".-_:%"), character);
 }
 
+bool is_loopback_address(const SocketAddress& address) {
+  const std::string host = address.to_host_port().host;
+  return host.starts_with("127.") || host == "::1";
+}
+
 }  // namespace
 
 HostPort HostPort::parse(std::string_view address) {
@@ -82,6 +87,10 @@ HostPort SocketAddress::to_host_port() const {
   return {host.data(), ntohs(storage.sin6_port)};  // The port has the same offset in both families.
 }
 
+bool SocketAddress::operator==(const SocketAddress& other) const {
+  return size == other.size && std::memcmp(get(), other.get(), size) == 0;
+}
+
 std::vector<SocketAddress> resolve_address(const HostPort& address) {
   std::vector<SocketAddress> results;
   if (const int error = query_addresses(address, 0, results)) {
@@ -101,6 +110,18 @@ HostPort choose_listen_address(std::string_view advertised_address) {
   if (address.host == "localhost" || resolve_numeric_address(address)) return address;
   const bool has_ipv6 = static_cast<bool>(FileDescriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)));
   return {has_ipv6 ? "::" : "0.0.0.0", address.port};  // The IPv6 wildcard accepts IPv4 too.
+}
+
+std::vector<SocketAddress> resolve_listen_address(const HostPort& address) {
+  std::vector<SocketAddress> results = resolve_address(address);
+  const bool is_loopback_name = address.host.find("localhost") != std::string::npos || address.host == "ip6-loopback";
+  if (is_loopback_name || !std::ranges::all_of(results, is_loopback_address)) return results;
+  return resolve_address(choose_listen_address(address.to_string()));
+}
+
+std::string make_certificate_name(std::string host) {
+  if (host.ends_with('.')) host.pop_back();
+  return host;
 }
 
 bool is_local_host(const std::string& host) {

@@ -35,6 +35,8 @@ struct SocketAddress {
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   /// The host is numeric. An IPv4-mapped address is written as IPv4.
   [[nodiscard]] HostPort to_host_port() const;
+
+  bool operator==(const SocketAddress& other) const;
 };
 
 /// Returns at least one address, or throws kUnavailable. Blocks on DNS.
@@ -45,6 +47,10 @@ std::optional<SocketAddress> resolve_numeric_address(const HostPort& address);
 /// Returns the address to bind in order to be reachable at `advertised_address`. For a host name other than localhost
 /// that is the wildcard, because many machines resolve their own name to a loopback address.
 HostPort choose_listen_address(std::string_view advertised_address);
+/// Like resolve_address(), but returns the wildcard for a machine's name that resolves only to loopback addresses.
+std::vector<SocketAddress> resolve_listen_address(const HostPort& address);
+/// Removes the final dot of an absolute DNS name, which certificates and TLS do not permit.
+std::string make_certificate_name(std::string host);
 /// True if `host` resolves to an address of this machine.
 bool is_local_host(const std::string& host);
 

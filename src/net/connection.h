@@ -25,6 +25,10 @@ class Connection {
   /// Writes what the socket accepts, and watches for EPOLLOUT while anything remains.
   void flush_frames();
 
+  /// Call it periodically while has_unconfirmed_output(). Returns true if the peer's kernel has stopped acknowledging.
+  [[nodiscard]] bool detect_stall(TimePoint now);
+  [[nodiscard]] bool has_unconfirmed_output() const { return has_unconfirmed_output_; }
+
   void set_send_mode(SendMode mode) { send_mode_ = mode; }
   [[nodiscard]] bool is_chain_link() const { return send_mode_ == SendMode::kChainLink; }
   [[nodiscard]] bool is_open() const { return channel_.socket.is_open(); }
@@ -38,6 +42,9 @@ class Connection {
   Channel channel_;
   SendMode send_mode_ = SendMode::kBatched;
   bool is_socket_full_ = false;
+  bool has_unconfirmed_output_ = false;
+  bool has_recent_input_ = false;  // Since the last detect_stall().
+  TimePoint stall_start_time_ = TimePoint::max();
   FrameReader reader_;
   SendQueue queue_;
 };

@@ -1,121 +1,151 @@
 #include "net/connector.h"
 
 #include <algorithm>
-#include <thread>
+
+#include "base/containers.h"
 
 namespace chainps {
 namespace {
-constexpr size_t kMaxStartsPerIteration = 32;
-/// Linux repeats a lost SYN only after 1 s, when the managers already consider a chain link broken. A new socket is
-/// quicker. The last attempt is left to the kernel, so a path with a longer round trip still connects.
+
+constexpr size_t kMaxAttemptsPerIteration = 32;
+/// Linux repeats a lost SYN only after 1 s, when the managers already consider a chain link broken, and then backs off.
+/// A new socket is quicker. The first socket stays open, so a path with a longer round trip still connects.
 constexpr Duration kSynTimeout = 200ms;
-constexpr uint32_t kMaxRestartCount = 3;
+
+/// A name often has an address without a route, such as ::1 where IPv6 is disabled. It must not hide a refusal, nor a
+/// refusal the answer of a process.
+int rank_failure(const ConnectionFailure& failure) {
+  if (failure.get_reason() == CloseReason::kBroken) return 0;
+  return failure.get_reason() == CloseReason::kRefused ? 1 : 2;
+}
+
 }  // namespace
 
+Connector::Connector(const Credentials& credentials, Poller& poller, std::shared_ptr<TaskQueue> tasks,
+                     Callbacks callbacks)
+    : credentials_(credentials),
+      callbacks_(std::move(callbacks)),
+      names_(std::move(tasks), std::bind_front(&Connector::handle_resolution, this)),
+      handshakes_(poller) {}
+
+void Connector::add_attempt(ConnectionId connection, const Endpoint& endpoint) {
+  attempts_.emplace(connection, Attempt{endpoint});
+  schedule_attempt(connection, {});
+}
+
+void Connector::cancel_attempt(ConnectionId connection) {
+  const auto node = attempts_.extract(connection);
+  if (node.empty()) return;
+  schedule_.erase({node.mapped().due_time, connection});
+  for (const Candidate& candidate : node.mapped().candidates) cancel_handshakes(candidate);
+}
+
 TimePoint Connector::get_next_deadline() const {
-  if (!queue_.empty()) return {};
-  const TimePoint deadline = handshakes_.get_next_deadline();
-  return started_attempts_.empty() ? deadline : std::min(deadline, started_attempts_.front().restart_time);
+  return std::min(names_.get_next_deadline(), schedule_.empty() ? TimePoint::max() : schedule_.begin()->first);
 }
 
 void Connector::run_due_attempts(TimePoint now) {
-  handshakes_.expire_handshakes(now);
-  restart_unanswered_attempts(now);
-  for (size_t count = std::min(queue_.size(), kMaxStartsPerIteration); count > 0; --count) {
-    Attempt attempt = std::move(queue_.front());
-    queue_.pop_front();
-    start_attempt(std::move(attempt));
-  }
-}
-
-void Connector::restart_unanswered_attempts(TimePoint now) {
-  for (; !started_attempts_.empty() && started_attempts_.front().restart_time <= now; started_attempts_.pop_front()) {
-    StartedAttempt& started = started_attempts_.front();
-    if (!handshakes_.cancel_if_unconnected(started.handshake_token)) continue;
-    ++started.attempt.restart_count;
-    queue_.push_back(std::move(started.attempt));
-  }
-}
-
-void Connector::start_attempt(Attempt attempt) {
-  try {
-    if (attempt.addresses.empty()) {
-      const HostPort name = HostPort::parse(attempt.endpoint.address);
-      const std::optional address = resolve_numeric_address(name);
-      if (!address) {
-        resolve_in_background(name, attempt);
-        return;
-      }
-      attempt.addresses = {*address};
-    }
-    connect_to_first_address(attempt);
-  } catch (const ConnectionFailure& failure) {
-    handle_failure(std::move(attempt), failure);
-  } catch (const std::runtime_error& error) {  // An invalid address, or the limit on threads.
-    handle_failure(std::move(attempt), ConnectionFailure(CloseReason::kBroken, error.what()));
-  }
-}
-
-void Connector::resolve_in_background(const HostPort& name, Attempt attempt) {
-  const std::string address = attempt.endpoint.address;
-  if (!resolving_attempts_.contains(address)) {
-    // getaddrinfo() cannot be cancelled, so the thread may outlive the loop. Its task then never runs.
-    std::thread([this, tasks = tasks_, name, address] {
-      try {
-        tasks->post_task([this, address, results = resolve_address(name)] { handle_resolution(address, results, {}); });
-      } catch (const Error& error) {
-        tasks->post_task([this, address, status = error.get_status()] { handle_resolution(address, {}, status); });
-      }
-    }).detach();
-  }
-  resolving_attempts_[address].push_back(std::move(attempt));
-}
-
-void Connector::handle_resolution(const std::string& address, const std::vector<SocketAddress>& results,
-                                  const Status& status) {
-  const auto node = resolving_attempts_.extract(address);
-  for (Attempt& attempt : node.mapped()) {
-    if (status.is_ok()) {
-      attempt.addresses = results;
-      queue_.push_back(std::move(attempt));
-    } else {
-      handle_failure(std::move(attempt), ConnectionFailure(CloseReason::kBroken, status.message));
+  names_.run_due_prefetch(now);
+  for (size_t count = std::min(schedule_.size(), kMaxAttemptsPerIteration); count > 0 && !schedule_.empty(); --count) {
+    const auto [due_time, connection] = *schedule_.begin();
+    if (due_time > now) return;
+    try {
+      advance_attempt(connection, now);
+    } catch (const ConnectionFailure& failure) {
+      failure_log_.record_failure(attempts_.at(connection).endpoint.address, failure.what());
+      cancel_attempt(connection);
+      callbacks_.handle_failure(connection, failure.get_reason());
     }
   }
 }
 
-void Connector::connect_to_first_address(const Attempt& attempt) {
-  Socket socket = Socket::connect_to(attempt.addresses.front());
-  const uint64_t token = handshakes_.add_handshake(
-      Handshake(std::move(socket), ConnectionRole::kConnector, credentials_,
-                {attempt.endpoint.server,
-                 attempt.endpoint.is_liveness_probe ? kLivenessThreadIndex : attempt.endpoint.thread_index}),
-      [this, attempt](Handshake& handshake, const ConnectionFailure* failure) {
-        if (failure != nullptr) {
-          handle_failure(attempt, *failure);
-        } else {
-          callbacks_.handle_success(attempt.connection, std::move(handshake.get_channel()));
-        }
+void Connector::schedule_attempt(ConnectionId connection, TimePoint due_time) {
+  schedule_.erase({std::exchange(attempts_.at(connection).due_time, due_time), connection});
+  schedule_.emplace(due_time, connection);
+}
+
+void Connector::handle_resolution(const std::string& address) {
+  const CachedName::Snapshot name = names_.get_name(address).get_snapshot();
+  for (auto& [connection, attempt] : attempts_) {
+    if (attempt.endpoint.address != address || !attempt.candidates.empty()) continue;
+    if (name.addresses.empty()) attempt.failure.emplace(CloseReason::kBroken, name.error);
+    schedule_attempt(connection, {});
+  }
+}
+
+void Connector::advance_attempt(ConnectionId connection, TimePoint now) {
+  Attempt& attempt = attempts_.at(connection);
+  if (now >= attempt.deadline) throw ConnectionFailure(CloseReason::kBroken, "the handshake timed out");
+  for (const SocketAddress& address : list_addresses(attempt)) {
+    if (find_element(attempt.candidates, address, &Candidate::address) == nullptr)
+      attempt.candidates.push_back({address, now});
+  }
+  // A refusal confirms a crash, so it does not wait long for an address that drops packets.
+  const bool was_answered = attempt.failure && attempt.failure->get_reason() != CloseReason::kBroken;
+  const auto may_succeed = [&](const Candidate& candidate) {
+    return !candidate.has_failed &&
+           (!was_answered || now < candidate.start_time + kSynTimeout || is_connected(candidate));
+  };
+  if (attempt.failure && std::ranges::none_of(attempt.candidates, may_succeed))
+    throw ConnectionFailure(*attempt.failure);
+  schedule_attempt(connection, now + kSynTimeout);
+  if (!attempt.candidates.empty()) attempt.deadline = std::min(attempt.deadline, now + HandshakePool::kTimeout);
+  for (size_t index = 0; index < attempt.candidates.size(); ++index) advance_candidate(connection, index);
+}
+
+/// Returns the addresses that `attempt` should be trying by now. There are none during the name's first query.
+std::vector<SocketAddress> Connector::list_addresses(const Attempt& attempt) try {
+  if (attempt.candidates.empty() && attempt.failure) return {};
+  CachedName& name = names_.get_name(attempt.endpoint.address);
+  std::vector<SocketAddress> addresses = name.get_snapshot().addresses;
+  if (attempt.candidates.empty() && !addresses.empty()) return {addresses.front()};
+  name.refresh_addresses();
+  return addresses;
+} catch (const Error& error) {
+  throw ConnectionFailure(CloseReason::kBroken, error.what());
+}
+
+void Connector::advance_candidate(ConnectionId connection, size_t candidate_index) try {
+  Attempt& attempt = attempts_.at(connection);
+  Candidate& candidate = attempt.candidates[candidate_index];
+  if (candidate.has_failed || is_connected(candidate)) return;
+  uint64_t& token = candidate.first_token == 0 ? candidate.first_token : candidate.repeated_token;
+  handshakes_.cancel_handshake(token);
+  const Endpoint& endpoint = attempt.endpoint;
+  const Destination destination{endpoint.server,
+                                endpoint.is_liveness_probe ? kLivenessThreadIndex : endpoint.thread_index};
+  token = handshakes_.add_handshake(
+      Handshake(Socket::connect_to(candidate.address), ConnectionRole::kConnector, credentials_, destination),
+      [this, connection, candidate_index](Handshake& handshake, const ConnectionFailure* failure) {
+        if (failure != nullptr) return handle_failure(connection, candidate_index, *failure);
+        handle_success(connection, candidate_index, std::move(handshake.get_channel()));
       });
-  if (attempt.restart_count < kMaxRestartCount) {
-    started_attempts_.push_back({attempt, token, TimePoint::clock::now() + kSynTimeout});
-  }
+} catch (const ConnectionFailure& failure) {
+  handle_failure(connection, candidate_index, failure);
 }
 
-void Connector::handle_failure(Attempt attempt, const ConnectionFailure& failure) {
-  const CloseReason reason = failure.get_reason();
-  const bool is_unreachable = reason == CloseReason::kRefused || reason == CloseReason::kBroken;
-  attempt.was_refused |= reason == CloseReason::kRefused;
-  if ((is_unreachable || reason == CloseReason::kWrongServer) && attempt.addresses.size() > 1) {
-    attempt.addresses.erase(attempt.addresses.begin());
-    queue_.push_back(std::move(attempt));
-  } else if (is_unreachable && attempt.was_refused) {
-    // A name often has an address without a route, such as ::1 where IPv6 is disabled. It must not hide a refusal.
-    callbacks_.handle_failure(attempt.connection, CloseReason::kRefused);
-  } else {
-    failure_log_.record_failure(attempt.endpoint.address, failure.what());
-    callbacks_.handle_failure(attempt.connection, reason);
-  }
+void Connector::handle_success(ConnectionId connection, size_t candidate_index, Channel channel) {
+  const Attempt& attempt = attempts_.at(connection);
+  names_.get_name(attempt.endpoint.address).prefer_address(attempt.candidates[candidate_index].address);
+  cancel_attempt(connection);
+  callbacks_.handle_success(connection, std::move(channel));
+}
+
+void Connector::handle_failure(ConnectionId connection, size_t candidate_index, const ConnectionFailure& failure) {
+  Attempt& attempt = attempts_.at(connection);
+  attempt.candidates[candidate_index].has_failed = true;
+  cancel_handshakes(attempt.candidates[candidate_index]);
+  if (!attempt.failure || rank_failure(failure) > rank_failure(*attempt.failure)) attempt.failure = failure;
+  schedule_attempt(connection, {});
+}
+
+bool Connector::is_connected(const Candidate& candidate) {
+  return handshakes_.is_connected(candidate.first_token) || handshakes_.is_connected(candidate.repeated_token);
+}
+
+void Connector::cancel_handshakes(const Candidate& candidate) {
+  handshakes_.cancel_handshake(candidate.first_token);
+  handshakes_.cancel_handshake(candidate.repeated_token);
 }
 
 }  // namespace chainps

@@ -1,19 +1,23 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "net/failure_log.h"
 #include "net/handshake_pool.h"
-#include "net/task_queue.h"
+#include "net/name_cache.h"
 
 namespace chainps {
 
-/// Turns endpoints into channels for one loop: resolves the name, tries each of its addresses and runs the handshake.
+/// Turns endpoints into channels for one loop.
+///
+/// An attempt starts with the cached address that worked last. Once that has failed or is overdue, the attempt
+/// refreshes the name and runs handshakes with all addresses at once. The first to complete wins.
 class Connector {
  public:
   struct Callbacks {
@@ -21,44 +25,52 @@ class Connector {
     std::function<void(ConnectionId, CloseReason)> handle_failure;
   };
 
-  Connector(const Credentials& credentials, Poller& poller, std::shared_ptr<TaskQueue> tasks, Callbacks callbacks)
-      : credentials_(credentials), tasks_(std::move(tasks)), callbacks_(std::move(callbacks)), handshakes_(poller) {}
+  Connector(const Credentials& credentials, Poller& poller, std::shared_ptr<TaskQueue> tasks, Callbacks callbacks);
 
-  /// Exactly one callback follows, never from inside this call.
-  void add_attempt(ConnectionId connection, const Endpoint& endpoint) { queue_.push_back({connection, endpoint}); }
+  /// Unless the attempt is cancelled, exactly one callback follows, never from inside this call.
+  void add_attempt(ConnectionId connection, const Endpoint& endpoint);
+  /// Ignores a connection that has no attempt.
+  void cancel_attempt(ConnectionId connection);
+  void prefetch_address(const Endpoint& endpoint) { names_.schedule_prefetch(endpoint); }
   void handle_event(uint64_t token) { handshakes_.handle_event(token); }
-  /// Times out old attempts and starts a bounded number of new ones.
+  /// Advances a bounded number of attempts.
   void run_due_attempts(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
-  struct Attempt {
-    ConnectionId connection{};
-    Endpoint endpoint;
-    std::vector<SocketAddress> addresses;  // Those that have not failed. Empty until resolved.
-    bool was_refused = false;
-    uint32_t restart_count = 0;
+  /// One address of an attempt, with the tokens of its handshakes.
+  struct Candidate {
+    SocketAddress address;
+    TimePoint start_time;
+    uint64_t first_token = 0;
+    uint64_t repeated_token = 0;
+    bool has_failed = false;
   };
-  struct StartedAttempt {
-    Attempt attempt;
-    uint64_t handshake_token = 0;
-    TimePoint restart_time;
+  struct Attempt {
+    Endpoint endpoint;
+    TimePoint due_time;
+    TimePoint deadline = TimePoint::max();
+    std::vector<Candidate> candidates;
+    std::optional<ConnectionFailure> failure;  // The most informative one.
   };
 
-  void restart_unanswered_attempts(TimePoint now);
-  void start_attempt(Attempt attempt);
-  void resolve_in_background(const HostPort& name, Attempt attempt);
-  void handle_resolution(const std::string& address, const std::vector<SocketAddress>& results, const Status& status);
-  void connect_to_first_address(const Attempt& attempt);
-  void handle_failure(Attempt attempt, const ConnectionFailure& failure);
+  void schedule_attempt(ConnectionId connection, TimePoint due_time);
+  void handle_resolution(const std::string& address);
+  /// Throws a ConnectionFailure if the attempt has failed.
+  void advance_attempt(ConnectionId connection, TimePoint now);
+  std::vector<SocketAddress> list_addresses(const Attempt& attempt);
+  void advance_candidate(ConnectionId connection, size_t candidate_index);
+  void handle_success(ConnectionId connection, size_t candidate_index, Channel channel);
+  void handle_failure(ConnectionId connection, size_t candidate_index, const ConnectionFailure& failure);
+  bool is_connected(const Candidate& candidate);
+  void cancel_handshakes(const Candidate& candidate);
 
   Credentials credentials_;
-  std::shared_ptr<TaskQueue> tasks_;
   Callbacks callbacks_;
+  NameCache names_;
   HandshakePool handshakes_;
-  std::deque<Attempt> queue_;
-  std::deque<StartedAttempt> started_attempts_;  // By restart_time. Includes those that have since finished.
-  std::map<std::string, std::vector<Attempt>> resolving_attempts_;  // By address: they share one DNS query.
+  std::map<ConnectionId, Attempt> attempts_;
+  std::set<std::pair<TimePoint, ConnectionId>> schedule_;  // One entry per attempt.
   FailureLog failure_log_;
 };
 

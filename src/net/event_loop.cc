@@ -12,6 +12,7 @@ constexpr size_t kAllClientsBudgetBytes = 1 * kMiB;
 /// A close that outlasted a partition would make Linux cache a round trip of seconds for the peer's machine, and derive
 /// the first retransmission timeout of new connections from it.
 constexpr Duration kCloseTimeout = 500ms;
+constexpr Duration kStallCheckInterval = 250ms;
 
 std::mt19937_64 create_random_engine() {
   const Secret entropy = generate_secret();
@@ -103,6 +104,18 @@ void EventLoop::flush_connections() {
   unflushed_connections_.clear();
 }
 
+void EventLoop::close_stalled_connections() {
+  std::vector<ConnectionId> stalled_connections;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->detect_stall(get_time())) stalled_connections.push_back(id);
+    if (connection->has_unconfirmed_output() || connection->get_queued_bytes() > 0)
+      stall_timer_.fire_within(kStallCheckInterval);
+  }
+  for (const ConnectionId id : stalled_connections) {
+    fail_connection(id, ConnectionFailure(CloseReason::kBroken, "the peer's machine does not acknowledge packets"));
+  }
+}
+
 void EventLoop::stop() {
   post([this] { is_stopping_ = true; });
 }
@@ -139,6 +152,7 @@ void EventLoop::set_send_mode(ConnectionId id, SendMode mode) {
 void EventLoop::send_frame(ConnectionId id, Buffer frame) {
   Connection* connection = find_connection(id);
   if (connection != nullptr && connection->send_frame(std::move(frame))) unflushed_connections_.push_back(id);
+  stall_timer_.fire_within(kStallCheckInterval);
 }
 
 size_t EventLoop::get_queued_bytes(ConnectionId id) const {
@@ -160,6 +174,7 @@ ConnectionId EventLoop::add_connection(ConnectionHandler& handler) {
 Socket EventLoop::remove_connection(ConnectionId id) {
   Socket socket = connections_.at(id)->detach_socket();
   connections_.erase(id);
+  connector_.cancel_attempt(id);
   std::erase(chain_links_, id);
   return socket;
 }

@@ -39,6 +39,7 @@ class EventLoop final : public Transport {
   void adopt_channel(Channel channel, ConnectionHandler& handler);
 
   ConnectionId open_connection(const Endpoint& endpoint, ConnectionHandler& handler) override;
+  void prefetch_address(const Endpoint& endpoint) override { connector_.prefetch_address(endpoint); }
   void close_connection(ConnectionId id) override;
   void set_send_mode(ConnectionId id, SendMode mode) override;
   void send_frame(ConnectionId id, Buffer frame) override;
@@ -60,6 +61,7 @@ class EventLoop final : public Transport {
   void handle_events();
   size_t serve_connection(ConnectionId id, uint32_t events);
   void flush_connections();
+  void close_stalled_connections();
 
   Poller poller_;
   TimerQueue timers_;
@@ -78,6 +80,7 @@ class EventLoop final : public Transport {
   std::vector<ConnectionId> unflushed_connections_;
   std::span<const epoll_event> unhandled_events_;
   bool has_all_ready_events_ = false;  // `unhandled_events_` names every connection that is ready.
+  Timer stall_timer_{*this, [this] { close_stalled_connections(); }};
 };
 
 /// Runs a loop on a new thread. The destructor stops the loop and joins the thread.

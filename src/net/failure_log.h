@@ -21,7 +21,7 @@ class FailureLog {
       line_count_ = 0;
     }
     if (++line_count_ > kMaxLinesPerInterval) return;
-    write_log("{}{}", line, line_count_ == kMaxLinesPerInterval ? " (further failures are rate-limited)" : "");
+    write_warning("{}{}", line, line_count_ == kMaxLinesPerInterval ? " (further failures are rate-limited)" : "");
   }
 
  private:

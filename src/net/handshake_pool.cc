@@ -16,12 +16,15 @@ uint64_t HandshakePool::add_handshake(Handshake handshake, Callback callback) {
   return token;
 }
 
-bool HandshakePool::cancel_if_unconnected(uint64_t token) {
+void HandshakePool::cancel_handshake(uint64_t token) {
+  if (entries_.contains(token)) take_entry(token);
+}
+
+bool HandshakePool::is_connected(uint64_t token) {
   const auto entry = entries_.find(token);
-  if (entry == entries_.end() || entry->second.handshake.get_channel().socket.get_peer_address().port != 0)
-    return false;
-  take_entry(token);
-  return true;
+  if (entry == entries_.end()) return false;
+  const Socket& socket = entry->second.handshake.get_channel().socket;
+  return socket.get_peer_address().port != 0 && !socket.get_delivery_state().is_retransmitting;
 }
 
 void HandshakePool::handle_event(uint64_t token) {

@@ -22,10 +22,13 @@ class HandshakePool {
 
   /// Returns the handshake's token.
   uint64_t add_handshake(Handshake handshake, Callback callback);
-  /// Returns true, and drops the handshake without its callback, if its TCP connection is not yet established.
-  bool cancel_if_unconnected(uint64_t token);
-  /// Ignores a token that names no handshake.
+  // These accept a token that names no handshake.
+  /// Drops the handshake without its callback.
+  void cancel_handshake(uint64_t token);
+  /// Returns whether its TCP connection is established and is not retransmitting.
+  bool is_connected(uint64_t token);
   void handle_event(uint64_t token);
+
   void expire_handshakes(TimePoint now, Duration timeout = kTimeout);
 
   [[nodiscard]] TimePoint get_next_deadline() const;

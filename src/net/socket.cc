@@ -1,7 +1,9 @@
 #include "net/socket.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -16,7 +18,7 @@
 namespace chainps {
 namespace {
 
-// These only reclaim the connections of dead machines. Failure detection has its own, much shorter timeouts.
+// These only reclaim the idle connections of dead machines. Failure detection has its own, much shorter timeouts.
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kUserTimeoutMilliseconds = 60'000;
@@ -51,8 +53,9 @@ Socket Socket::create_for(const SocketAddress& address) {
 
 Socket Socket::listen_on(const HostPort& address) {
   int error = 0;
-  for (const SocketAddress& candidate : resolve_address(address)) {
+  for (const SocketAddress& candidate : resolve_listen_address(address)) {
     Socket result = create_for(candidate);
+    result.set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);  // Overrides net.ipv6.bindv6only.
     if (result.is_open() && result.set_option(SOL_SOCKET, SO_REUSEADDR, 1) &&
         bind(result.descriptor_, candidate.get(), candidate.size) == 0 && listen(result.descriptor_, INT_MAX) == 0) {
       return result;
@@ -138,6 +141,20 @@ void Socket::send_queued(SendQueue& queue) {
     }
   }
   queue.consume_bytes(queue.get_byte_count());
+}
+
+DeliveryState Socket::get_delivery_state() const {
+  int output_bytes = 0;
+  ioctl(descriptor_, SIOCOUTQ, &output_bytes);
+  if (output_bytes == 0) return {};
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
+  // A peer that merely does not read answers the probes of its full window, though at a limited rate.
+  return {.has_unacknowledged_bytes = true,
+          .is_retransmitting = info.tcpi_retransmits > 0 || info.tcpi_probes > 1,
+          .acknowledgement_age = info.tcpi_last_ack_recv * 1ms,
+          .round_trip = info.tcpi_rtt * 1us};
 }
 
 HostPort Socket::get_local_address() const {

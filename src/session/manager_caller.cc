@@ -40,7 +40,10 @@ ManagerCaller::ManagerCaller(Transport& transport, const std::vector<std::string
       preferred_index_(transport.generate_random() >> 1),
       timer_(transport, [this] { handle_timer(); }) {
   CHAINPS_CHECK(!addresses.empty());
-  for (const std::string& address : addresses) managers_.push_back({address});
+  for (const std::string& address : addresses) {
+    managers_.push_back({address});
+    transport.prefetch_address({address});
+  }
 }
 
 ManagerCaller::~ManagerCaller() { close_connections(); }

@@ -61,6 +61,7 @@ void RouteTable::adopt_map(const ClusterMap& map) {
   if (has_split) range_index_ = std::make_shared<RangeIndex>(map);
   routes_ = std::move(routes);
   map_ = map;
+  prefetch_server_addresses(transport_, map);
 }
 
 RouteTable::EntryPoint RouteTable::select_entry_point(Route& route, bool needs_gateway) {

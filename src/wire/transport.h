@@ -69,6 +69,8 @@ class Transport {
 
   /// Starts to connect. Frames may be sent at once; they are queued until the connection is open.
   virtual ConnectionId open_connection(const Endpoint& endpoint, ConnectionHandler& handler) = 0;
+  /// Resolves the name of `endpoint` in the background, so that a later connection to it does not depend on DNS.
+  virtual void prefetch_address(const Endpoint& /*endpoint*/) {}
   /// Writes what the socket accepts of the queued frames, then closes.
   virtual void close_connection(ConnectionId connection) = 0;
   virtual void set_send_mode(ConnectionId connection, SendMode mode) = 0;
@@ -87,6 +89,13 @@ class Transport {
   /// May be called from the timer's own callback.
   virtual void destroy_timer(TimerId timer) = 0;
 };
+
+/// Any server of `map` may become a peer in a failover.
+inline void prefetch_server_addresses(Transport& transport, const ClusterMap& map) {
+  for (const ServerRecord& server : map.servers) {
+    if (server.is_available()) transport.prefetch_address(make_endpoint(server.info));
+  }
+}
 
 /// A one-shot timer that can be armed repeatedly.
 ///

@@ -45,10 +45,11 @@ class NamespaceCluster(Cluster):
     def stop(self):
         self.kill_nodes(*self.processes)
 
-    def configure_nodes(self, *init_arguments, servers=3, spares=0, ranges=12, **server_options):
+    def configure_nodes(self, *init_arguments, servers=3, spares=0, ranges=12, manager_suffix="", **server_options):
         """Runs `chainps init` and creates the hosts. A test may then change `node_commands` before `start_nodes`."""
         self.workload_keys = {"servers": servers, "spare_servers": spares, "ranges": ranges}
-        layout = ["--managers", ",".join(self.managers), "--servers", servers, "--ranges", ranges]
+        managers = ",".join(name + manager_suffix for name in self.managers)
+        layout = ["--managers", managers, "--servers", servers, "--ranges", ranges]
         run_chainps("init", "--output", self.source_file.parent, *layout, *init_arguments)
         self._copy_configuration(self.hosts["client"])
         for name in self.managers:

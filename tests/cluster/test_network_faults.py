@@ -1,5 +1,8 @@
 """Training through the faults of separate machines."""
 
+import fcntl
+import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -28,6 +31,45 @@ def test_failed_head_is_replaced_without_a_lost_push(namespace_cluster, fault):
         cluster.wait_for_status(lambda status: status["healthy"] and head_id not in status["ranges"][0]["members"])
         wait_for_steps(steps)
     assert (check_counts(cluster) >= steps).all()
+
+
+@pytest.mark.parametrize("is_total", [False, True])
+def test_partition_leaves_no_connection_waiting_for_tcp_backoff(namespace_cluster, is_total):
+    cluster = namespace_cluster
+    cluster.start()
+    names = list(cluster.hosts) if is_total else ["client"]
+
+    def list_backed_off_timeouts_ms():
+        command = ["ss", "-Htni", "state", "established", "( dport = 7100 or dport = 7110 or sport = 7110 )"]
+        text = "".join(cluster.hosts[name].run_command(*command) for name in names)
+        return [float(timeout) for timeout in re.findall(r"rto:([\d.]+) backoff:", text)]
+
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        cluster.network.cut_links(names, cluster.hosts)
+        wait_until(list_backed_off_timeouts_ms)
+        while timeouts_ms := list_backed_off_timeouts_ms():
+            assert max(timeouts_ms) < 2000
+        cluster.network.heal_links()
+        wait_for_steps(steps)
+    assert (check_counts(cluster) >= steps).all()
+
+
+def test_failovers_continue_while_nobody_reads_the_logs(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes(servers=5)
+    read_descriptor, write_descriptor = os.pipe()
+    with os.fdopen(read_descriptor), os.fdopen(write_descriptor, "wb", buffering=0) as pipe:
+        pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        cluster.start_nodes(*cluster.node_commands, stdout=pipe, stderr=pipe)
+        cluster.wait_until_ready()
+        with run_workers(cluster) as steps:
+            wait_for_steps(steps)
+            for names in (["server-0", "manager-0"], ["server-1"]):
+                cluster.kill_nodes(*names)
+                wait_for_steps(steps)
+                cluster.wait_for_status(lambda status: status["healthy"])
+        assert (check_counts(cluster) >= steps).all()
 
 
 PAUSED_CLUSTER_SCRIPT = """

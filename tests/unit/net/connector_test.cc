@@ -33,7 +33,9 @@ TEST_F(ConnectorTest, RepeatsAnUnansweredSynOnNewSockets) {
     sockets.merge(list_open_sockets());
     return !client.close_reasons.empty();
   });
-  EXPECT_EQ(sockets.size() - initial_socket_count, 4);
+  // One every 200 ms until the timeout of 5 s, or fewer if this thread is delayed.
+  EXPECT_GE(sockets.size() - initial_socket_count, 10);
+  EXPECT_LE(sockets.size() - initial_socket_count, 25);
   EXPECT_EQ(client.close_reasons, std::vector{CloseReason::kBroken});
 }
 
