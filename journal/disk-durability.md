@@ -8,7 +8,7 @@ Separately, a joiner's log was limited by memory, so a slow copy could stall its
 | Question | Rejected | Chosen |
 |---|---|---|
 | When to sync | Before each forward: three syncs in series | Forward at once, and send the synced index after it. The syncs overlap, for one small message per sync. |
-| Which file is current | The highest epoch on disk: a server may never have adopted the last epoch in which it took part | The map decides. It keeps crashed members as standbys, and a directory id links a new process to an old one. Recovery is then the existing rebuild. |
+| Which file is current | The highest epoch on disk: a server may never have adopted the last epoch in which it took part | The map names the candidates, and [their files are compared](old-disks.md). It keeps crashed members as standbys, and a directory id links a new process to an old one. Recovery is then the existing rebuild. |
 | Torn end or corruption | Stop at the first bad record: one flipped bit silently drops acknowledged pushes | A marker after each sync, which the reader also searches for behind a bad record |
 | A rebuild's memory | Merge all joiner logs, then apply: a spilled log does not fit | Log the tail's APPLY messages too, and replay epoch by epoch |
 | A split | Stall until both parts have snapshots | Each part continues the file of the whole |

@@ -58,7 +58,10 @@ void Joiner::record_frame(const Buffer& frame) {
 
 void Joiner::finish_copy() {
   server_.attach_store(*log_, config_.arc);
-  if (ReplicaStore* store = log_->get_store()) store->set_observer([this] { handle_store_sync(); });
+  if (ReplicaStore* store = log_->get_store()) {
+    store->record_epoch(config_.epoch);
+    store->set_observer([this] { handle_store_sync(); });
+  }
   handle_store_sync();
 }
 

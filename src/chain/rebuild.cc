@@ -4,13 +4,14 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "ring/accepted_loss.h"
 
 namespace chainps {
 namespace {
 
 [[nodiscard]] ReplicaPhase report_failure(const ServerContext& server, const RangeConfig& config,
                                           std::string_view reason) {
-  write_log("cannot rebuild range {}: {}", to_underlying(config.id), reason);
+  write_warning("cannot rebuild range {}: {}", to_underlying(config.id), reason);
   server.report_timer.fire_within(0s);
   return ReplicaPhase::kRebuildFailed;
 }
@@ -53,7 +54,7 @@ RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& con
   plan_steps();
   if (phase_ != ReplicaPhase::kCopying) return;
   if (!standby_) {
-    loader_.emplace(server, config, config.rebuild->standby,
+    loader_.emplace(server, config, config.rebuild->standby, ReplicaLoader::Mode::kLoad,
                     std::bind_front(&RebuildTarget::handle_loaded_standby, this));
     return;
   }
@@ -62,28 +63,36 @@ RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& con
 }
 
 void RebuildTarget::plan_steps() {
-  const std::vector<ServerId>& sources = config_.rebuild->sources;
-  Epoch first_epoch = config_.find_standby(config_.rebuild->standby)->eviction_epoch;
+  const Rebuild& rebuild = *config_.rebuild;
+  first_epoch_ = config_.find_standby(rebuild.standby)->eviction_epoch;
+  // Files may be older than the eviction. Their epoch is known only once they are loaded.
+  Epoch first_epoch = standby_ ? first_epoch_ : config_.standbys.front().eviction_epoch;
   for (const auto& [epoch, joiners] : config_.joiner_history) {
     if (epoch < first_epoch) continue;
-    const auto source =
-        std::ranges::find_first_of(sources, joiners, std::bind_front(&ClusterMap::holds_data, &server_.map));
-    if (source == sources.end()) {
-      phase_ = ReplicaPhase::kSourceCrashed;
-      return;
+    for (const ServerId source : rebuild.sources) {
+      // Crash verdicts do not matter here, because they may be withdrawn within the epoch.
+      const auto has_log = [&](ServerId joiner) {
+        return server_.map.find_server(source)->info.has_data_of(server_.map.find_server(joiner)->info);
+      };
+      if (std::ranges::none_of(joiners, has_log)) continue;
+      auto link = source == server_.id ? nullptr : server_.acquire_link(config_, source, LinkDirection::kDownstream);
+      steps_.push_back({first_epoch, epoch, source, std::move(link)});
     }
-    auto link = *source == server_.id ? nullptr : server_.acquire_link(config_, *source, LinkDirection::kDownstream);
-    steps_.push_back({std::exchange(first_epoch, epoch + 1), epoch, *source, std::move(link)});
+    first_epoch = epoch + 1;
   }
+  // The manager chose no source that it did not need. This may be a later map of the epoch, in which one was removed.
+  const auto has_step = [this](ServerId source) { return std::ranges::count(steps_, source, &Step::source) > 0; };
+  if (!std::ranges::all_of(rebuild.sources, has_step)) phase_ = ReplicaPhase::kSourceCrashed;
 }
 
-void RebuildTarget::handle_loaded_standby(const Status& status, std::unique_ptr<RangeLog> log) {
-  if (!status.is_ok()) {
-    phase_ = report_failure(server_, config_, status.message);
+void RebuildTarget::handle_loaded_standby(ReplicaLoader::Result result) {
+  if (!result.status.is_ok()) {
+    phase_ = report_failure(server_, config_, result.status.message);
     return;
   }
   record_probe("replica_loaded");
-  standby_ = std::move(log);
+  standby_ = std::move(result.log);
+  if (result.position.epoch != 0) first_epoch_ = result.position.epoch;
   start_step();
 }
 
@@ -94,7 +103,13 @@ void RebuildTarget::start_step() {
   }
   if (ReplicaStore* store = standby_->get_store()) store->start_snapshot();
   server_.attach_store(*standby_, config_.arc);
+  if (ReplicaStore* store = standby_->get_store()) store->record_epoch(config_.epoch);
   server_.report_timer.fire_within(0s);
+}
+
+void RebuildTarget::finish_step() {
+  finished_links_.push_back(steps_.front().link);
+  steps_.pop_front();
 }
 
 void RebuildTarget::request_batch(bool is_first) {
@@ -108,8 +123,7 @@ void RebuildTarget::request_batch(bool is_first) {
 }
 
 bool RebuildTarget::is_reading_from(const Link& link) const {
-  // kSourceCrashed is final, even if the last batch is in flight: a manager may have declared the range lost.
-  return get_phase() == ReplicaPhase::kCopying && standby_ && !steps_.empty() && steps_.front().link.get() == &link;
+  return phase_ == ReplicaPhase::kCopying && standby_ && !steps_.empty() && steps_.front().link.get() == &link;
 }
 
 void RebuildTarget::handle_link_open(Link& link) {
@@ -125,13 +139,17 @@ void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>
   const Step& step = steps_.front();
   const bool is_contiguous = std::ranges::all_of(frames, [&](const Buffer& frame) {
     const Epoch epoch = get_header<ChainHeader>(frame).epoch;
-    return epoch < step.first_epoch || epoch > step.last_epoch || replay_frame(frame);
+    return epoch < std::max(step.first_epoch, first_epoch_) || epoch > step.last_epoch || replay_frame(frame);
   });
-  if (!status.is_ok() || !is_contiguous) {
+  if (!is_contiguous && is_loss_accepted(server_.map, config_)) {
+    write_warning("range {} loses the entries after index {}, as an operator has accepted", to_underlying(config_.id),
+                  standby_->get_last_index());
+    while (!steps_.empty()) finish_step();
+    start_step();
+  } else if (!status.is_ok() || !is_contiguous) {
     phase_ = report_failure(server_, config_, is_contiguous ? status.message : "the joiner logs skip log entries");
   } else if (frames.empty() || get_header<ChainHeader>(frames.back()).epoch > step.last_epoch) {
-    finished_links_.push_back(step.link);
-    steps_.pop_front();
+    finish_step();
     start_step();
   } else {
     request_batch(/*is_first=*/false);
@@ -140,9 +158,13 @@ void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>
 
 bool RebuildTarget::replay_frame(const Buffer& frame) {
   const LogIndex index = get_header<ChainHeader>(frame).index;
+  // A second joiner's log of the same epochs may be from an old disk, and end before the entry was superseded.
+  const bool is_superseded =
+      index > standby_->get_applied_index() && index <= standby_->get_last_index() &&
+      get_header<RequestHeader>(standby_->get_entry(index)).epoch > get_header<ChainHeader>(frame).epoch;
   if (get_frame_type(frame) == FrameType::kStreamApply) {
     standby_->apply_entries(index, [](const Buffer&, const Outcome&) {});
-  } else if (!standby_->try_append(frame) && !is_bug_seeded("rebuild_keeps_stale_entry")) {
+  } else if (!standby_->try_append(frame) && !is_superseded && !is_bug_seeded("rebuild_keeps_stale_entry")) {
     standby_->replace_entry(frame);
   }
   return index <= standby_->get_last_index();

@@ -34,9 +34,9 @@ class RebuildSource final : public Role {
   ReplicaPhase phase_ = ReplicaPhase::kIdle;
 };
 
-/// Replays one joiner's log of each epoch since a standby's eviction on the standby, in epoch order, so that at each
-/// index the entry received in the latest epoch wins. It applies only what a tail had applied. That bounds its memory,
-/// and leaves a valid standby if the rebuild is abandoned.
+/// Replays the sources' joiner logs of each epoch that a standby may lack on that standby. At each index, the entry
+/// received in the latest epoch wins. It applies only what a tail had applied. That bounds its memory, and leaves a
+/// valid standby if the rebuild is abandoned.
 class RebuildTarget final : public Role {
  public:
   /// The standby is `own_standby`, unless the rebuild names a crashed server whose files this one has inherited.
@@ -59,9 +59,10 @@ class RebuildTarget final : public Role {
   };
 
   void plan_steps();
-  void handle_loaded_standby(const Status& status, std::unique_ptr<RangeLog> log);
+  void handle_loaded_standby(ReplicaLoader::Result result);
   [[nodiscard]] bool is_reading_from(const Link& link) const;
   void start_step();
+  void finish_step();
   void request_batch(bool is_first);
   void handle_batch(const Status& status, const std::vector<Buffer>& frames);
   /// Returns false if entries before `frame` are missing.
@@ -72,6 +73,7 @@ class RebuildTarget final : public Role {
   const JoinerLog& joiner_log_;
   std::unique_ptr<RangeLog> loaded_standby_;
   std::unique_ptr<RangeLog>& standby_;
+  Epoch first_epoch_ = 0;  // The standby holds every entry that was acknowledged before this epoch.
   std::optional<ReplicaLoader> loader_;
   std::vector<std::shared_ptr<Link>> finished_links_;  // A source would report a released link as broken.
   std::deque<Step> steps_;                             // The unfinished ones.

@@ -71,6 +71,7 @@ void Replica::start_epoch(const RangeConfig& config) {
 
 std::unique_ptr<Role> Replica::create_role() {
   if (config_.has_member(server_.id)) {
+    if (ReplicaStore* store = standby_->get_store()) store->record_epoch(config_.epoch);
     auto member = std::make_unique<Member>(server_, config_, std::move(standby_));
     if (member->is_head()) head_ = member.get();
     return member;
@@ -98,6 +99,7 @@ ReplicaReport Replica::build_report() const {
   ReplicaReport report{config_.id, config_.epoch, role_ ? role_->get_phase() : ReplicaPhase::kIdle};
   if (const RangeLog* log = get_log()) {
     report.applied_index = log->get_applied_index();
+    report.last_index = log->get_last_index();
     report.row_count = log->get_state().tables.get_row_count();
     report.state_bytes = log->get_state().tables.get_state_bytes();
   }

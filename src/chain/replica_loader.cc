@@ -6,10 +6,12 @@
 
 namespace chainps {
 
-ReplicaLoader::ReplicaLoader(const ServerContext& server, const RangeConfig& config, ServerId writer, Callback callback)
+ReplicaLoader::ReplicaLoader(const ServerContext& server, const RangeConfig& config, ServerId writer, Mode mode,
+                             Callback callback)
     : server_(server),
       range_(config.id),
       arc_(config.arc),
+      mode_(mode),
       callback_(std::move(callback)),
       files_(server.directory.list_inherited_files(config.arc)) {
   std::erase_if(files_, [&](const DataFileName& name) { return name.server != writer; });
@@ -19,13 +21,14 @@ ReplicaLoader::ReplicaLoader(const ServerContext& server, const RangeConfig& con
 
 void ReplicaLoader::open_previous_snapshot() {
   log_.reset();
+  position_ = {};
   while (file_index_ > 0) {
     if (files_[--file_index_].kind != DataFileKind::kSnapshot) continue;
     log_arc_ = files_[file_index_].arc;
     open_file();
     return;
   }
-  callback_({StatusCode::kDataLoss, "the data directory has no complete snapshot of it"}, nullptr);
+  callback_({.status = {StatusCode::kDataLoss, "the data directory has no complete snapshot of it"}});
 }
 
 void ReplicaLoader::open_next_continuation() {
@@ -37,7 +40,7 @@ void ReplicaLoader::open_next_continuation() {
     return;
   }
   restrict_log(arc_);
-  callback_({}, std::move(log_));
+  callback_({.position = position_, .log = std::move(log_)});
 }
 
 void ReplicaLoader::open_file() {
@@ -48,14 +51,11 @@ void ReplicaLoader::open_file() {
 void ReplicaLoader::read_frames() { reader_->read_frames(std::bind_front(&ReplicaLoader::handle_frames, this)); }
 
 void ReplicaLoader::handle_frames(const Status& status, const std::vector<Buffer>& frames) {
-  const bool is_contiguous = std::ranges::all_of(frames, [this](const Buffer& frame) {
-    if (get_frame_type(frame) == FrameType::kStreamEnd) is_snapshot_complete_ = true;
-    return load_stream_message(frame, server_.memory, log_);
-  });
+  const bool is_contiguous = std::ranges::all_of(frames, std::bind_front(&ReplicaLoader::handle_frame, this));
   if (!status.is_ok() || !is_contiguous) {
     log_.reset();
     const std::string path = server_.directory.get_path(files_[file_index_]);
-    callback_(is_contiguous ? status : make_status(StatusCode::kDataLoss, "{} skips log entries", path), nullptr);
+    callback_({is_contiguous ? status : make_status(StatusCode::kDataLoss, "{} skips log entries", path)});
   } else if (!frames.empty()) {
     read_frames();
   } else if (is_snapshot_complete_) {
@@ -66,8 +66,19 @@ void ReplicaLoader::handle_frames(const Status& status, const std::vector<Buffer
   }
 }
 
+bool ReplicaLoader::handle_frame(const Buffer& frame) {
+  const auto& header = get_header<ChainHeader>(frame);
+  const FrameType type = header.frame.type;
+  if (type == FrameType::kStreamEnd) is_snapshot_complete_ = true;
+  if (type == FrameType::kStreamApply) position_.epoch = std::max(position_.epoch, header.epoch);
+  if (type == FrameType::kStreamBegin || type == FrameType::kRequest) {
+    position_.last_index = std::max(position_.last_index, header.index);
+  }
+  return mode_ == Mode::kFindPosition || load_stream_message(frame, server_.memory, log_);
+}
+
 void ReplicaLoader::restrict_log(const Arc& arc) {
-  if (std::exchange(log_arc_, arc) != arc) log_ = std::make_unique<RangeLog>(*log_, range_, arc);
+  if (std::exchange(log_arc_, arc) != arc && log_) log_ = std::make_unique<RangeLog>(*log_, range_, arc);
 }
 
 }  // namespace chainps

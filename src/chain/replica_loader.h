@@ -12,11 +12,21 @@ namespace chainps {
 /// snapshot, then its continuations.
 class ReplicaLoader {
  public:
-  /// The log is null after an error.
-  using Callback = std::function<void(const Status&, std::unique_ptr<RangeLog>)>;
+  enum class Mode : uint8_t {
+    kLoad,
+    kFindPosition,  // Verifies the checksums, but allocates no rows.
+  };
+
+  struct Result {
+    Status status;
+    LogPosition position;           // Its epoch is 0 if the files name none, like those of format version 1.
+    std::unique_ptr<RangeLog> log;  // Null after an error, and with kFindPosition.
+  };
+
+  using Callback = std::function<void(Result)>;
 
   /// `callback` is called once, perhaps from this constructor.
-  ReplicaLoader(const ServerContext& server, const RangeConfig& config, ServerId writer, Callback callback);
+  ReplicaLoader(const ServerContext& server, const RangeConfig& config, ServerId writer, Mode mode, Callback callback);
 
  private:
   void open_previous_snapshot();
@@ -24,17 +34,21 @@ class ReplicaLoader {
   void open_file();
   void read_frames();
   void handle_frames(const Status& status, const std::vector<Buffer>& frames);
+  /// Returns false if entries before `frame` are missing.
+  bool handle_frame(const Buffer& frame);
   void restrict_log(const Arc& arc);
 
   const ServerContext& server_;
   RangeId range_;
   Arc arc_;
+  Mode mode_;
   Callback callback_;
   std::vector<DataFileName> files_;
   size_t file_index_ = 0;
   std::optional<LogReader> reader_;
   std::unique_ptr<RangeLog> log_;
   Arc log_arc_;
+  LogPosition position_;
   bool is_snapshot_complete_ = false;
 };
 

@@ -1,18 +1,19 @@
 #include "chain/replica_store.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "chain/server_context.h"
 #include "chain/stream_messages.h"
 
 namespace chainps {
 namespace {
-/// A file spans epochs, and its name identifies the range.
+/// A file's name identifies the range, and only its kStreamApply messages carry an epoch.
 constexpr ChainMessageBuilder kStoredMessages;
 }  // namespace
 
 ReplicaStore::ReplicaStore(const ServerContext& server, const Arc& arc, RangeLog& log, const ReplicaStore* whole)
-    : server_(server), arc_(arc), log_(log) {
-  if (whole == nullptr || !whole->get_durable_index()) {
+    : server_(server), arc_(arc), log_(log), epoch_(whole != nullptr ? whole->epoch_ : 0) {
+  if (whole == nullptr || !whole->get_synced_index()) {
     start_snapshot();
     return;
   }
@@ -25,6 +26,10 @@ ReplicaStore::ReplicaStore(const ServerContext& server, const Arc& arc, RangeLog
 }
 
 std::optional<LogIndex> ReplicaStore::get_durable_index() const {
+  return synced_epoch_ == epoch_ ? get_synced_index() : std::nullopt;
+}
+
+std::optional<LogIndex> ReplicaStore::get_synced_index() const {
   const bool is_current_valid = current_ && current_->get_synced_bytes() >= snapshot_bytes_;
   return is_current_valid ? std::max(retired_index_, current_->get_synced_index()) : retired_index_;
 }
@@ -38,6 +43,19 @@ void ReplicaStore::append_entry(const Buffer& entry) {
   record_applied_index();
   append_frame(entry);
   if (current_) current_->request_sync(log_.get_last_index());
+}
+
+void ReplicaStore::record_epoch(Epoch epoch) {
+  CHAINPS_CHECK(epoch >= epoch_);
+  epoch_ = epoch;
+  append_frame(build_apply_message());
+  if (!current_) return;
+  epoch_bytes_ = current_->get_byte_count();
+  current_->request_sync(log_.get_last_index());
+}
+
+Buffer ReplicaStore::build_apply_message() const {
+  return ChainMessageBuilder{.epoch = epoch_}.build_message(FrameType::kStreamApply, log_.get_applied_index());
 }
 
 void ReplicaStore::append_frame(const Buffer& frame) {
@@ -54,7 +72,7 @@ void ReplicaStore::append_retained_entries(LogWriter& writer) const {
 
 void ReplicaStore::record_applied_index() {
   if (std::exchange(recorded_applied_index_, log_.get_applied_index()) == log_.get_applied_index()) return;
-  append_frame(kStoredMessages.build_message(FrameType::kStreamApply, recorded_applied_index_));
+  append_frame(build_apply_message());
 }
 
 void ReplicaStore::suspend_writes() {
@@ -69,6 +87,7 @@ void ReplicaStore::start_snapshot() {
   scan_ = {};
   compensated_bytes_ = log_.get_state().tables.get_created_bytes();
   for (Buffer& frame : build_snapshot_messages(kStoredMessages, log_)) next_->append_frame(std::move(frame));
+  next_->append_frame(build_apply_message());
   append_retained_entries(*next_);
 }
 
@@ -88,6 +107,7 @@ void ReplicaStore::handle_current_sync() {
     if (!next_) start_snapshot();
   } else if (current_->get_synced_bytes() >= snapshot_bytes_) {
     if (snapshot_bytes_ > 0) retired_files_.clear();
+    if (current_->get_synced_bytes() >= epoch_bytes_) synced_epoch_ = epoch_;
     compact_if_due();
     if (observer_) observer_();
   }
@@ -97,7 +117,7 @@ void ReplicaStore::continue_snapshot() {
   record_applied_index();
   TableSet& tables = log_.get_state().tables;
   if (tables.separate_rows(server_.limits.separation_step_bytes)) {
-    next_->append_frame(kStoredMessages.build_message(FrameType::kStreamApply, recorded_applied_index_));
+    next_->append_frame(build_apply_message());
     next_->request_sync(log_.get_last_index());
     return;
   }
@@ -116,14 +136,14 @@ void ReplicaStore::continue_snapshot() {
     writer.append_frame(kStoredMessages.build_message(FrameType::kStreamEnd, 0));
     retire_current_file();
     current_ = std::move(next_);
-    snapshot_bytes_ = writer.get_byte_count();
+    epoch_bytes_ = snapshot_bytes_ = writer.get_byte_count();
     compaction_token_.reset();
   }
   writer.request_sync(log_.get_last_index());
 }
 
 void ReplicaStore::retire_current_file() {
-  retired_index_ = get_durable_index();
+  retired_index_ = get_synced_index();
   if (current_) retired_files_.push_back(current_->get_file());
   current_.reset();
 }

@@ -16,7 +16,7 @@ struct ServerContext;
 ///
 /// The current file holds a snapshot, written like a copy stream while entries keep arriving, and every later entry.
 /// Once it has doubled, or a write has failed, a new snapshot replaces it. At every instant, the newest file whose
-/// snapshot is complete holds all entries up to get_durable_index().
+/// snapshot is complete holds all entries up to get_durable_index(), and the replica's epoch.
 class ReplicaStore {
  public:
   /// Starts a snapshot of `log`. If `log` is a part of a split, `whole` is the store whose files it continues.
@@ -24,16 +24,22 @@ class ReplicaStore {
 
   /// Call it with each entry that the log has appended.
   void append_entry(const Buffer& entry);
+  /// States that the log holds every entry acknowledged before `epoch`, and is a prefix of the log of `epoch`.
+  /// A rebuild ranks files by this epoch first, because a longer log of an earlier epoch may end in dropped entries.
+  void record_epoch(Epoch epoch);
   /// Keeps the files as they are until start_snapshot(), so that a rebuild may replace entries of the log.
   void suspend_writes();
   void start_snapshot();
 
-  /// Returns nullopt until the first snapshot is durable.
+  /// Returns nullopt until the first snapshot and the recorded epoch are durable. So a member acknowledges nothing in
+  /// an epoch that its files do not name.
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const;
   /// `observer`, which may be empty, is called when the durable index may have advanced.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
 
  private:
+  [[nodiscard]] std::optional<LogIndex> get_synced_index() const;
+  [[nodiscard]] Buffer build_apply_message() const;
   std::unique_ptr<LogWriter> create_writer(DataFileKind kind);
   void append_frame(const Buffer& frame);
   void append_retained_entries(LogWriter& writer) const;
@@ -50,12 +56,15 @@ class ReplicaStore {
   RangeLog& log_;
   std::function<void()> observer_;
   LogIndex recorded_applied_index_ = 0;
+  Epoch epoch_ = 0;
+  Epoch synced_epoch_ = 0;
 
   std::vector<DataFile> retired_files_;  // Needed until a later snapshot is durable.
   std::optional<LogIndex> retired_index_;
 
   std::unique_ptr<LogWriter> current_;
   uint64_t snapshot_bytes_ = 0;  // The offset at which the snapshot of `current_` ends. 0 for a continuation.
+  uint64_t epoch_bytes_ = 0;     // The offset in `current_` at which the record of `epoch_` ends.
 
   std::unique_ptr<LogWriter> next_;  // Its snapshot is incomplete.
   RowScan scan_;

@@ -22,7 +22,8 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
       map_frame_(encode_message(MapUpdate{map_})),
       is_map_inherited_(map_.version > 0),
       registry_(options_.inherited_configuration.registry),
-      directory_(file_system, options_.data_directory, transport, map_, options_.info.id),
+      file_system_(file_system, transport),
+      directory_(file_system_, options_.data_directory, transport, map_, options_.info.id),
       configuration_file_(directory_, options_.thread_index, std::bind_front(&ServerNode::handle_stored_map, this)),
       links_(transport, *this, options_.info.id, options_.thread_index),
       clients_(transport, options_.limits.client_queue_bytes),
@@ -158,6 +159,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   auto update = decode_message<MapUpdate>(frame);
   if (!update || (update->map.version <= map_.version && !replaces_cluster(update->map))) return;
   if (const Status status = validate_map(update->map); !status.is_ok()) {
+    map_error_ = status.message;
     if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
       write_log("refused cluster map version {}: {}", update->map.version, status.message);
     }
@@ -169,9 +171,11 @@ void ServerNode::adopt_map(const Buffer& frame) {
   prefetch_server_addresses(transport_, map_);
   map_frame_ = frame.compact();
   is_map_inherited_ = false;
+  map_error_.clear();
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
   links_.broadcast_frame(map_frame_);
   replicas_.adopt_map();
+  file_survey_.adopt_map();
   for (const ConnectionId subscriber : std::exchange(map_subscribers_, {}))
     transport_.send_frame(subscriber, map_frame_);
   // The clients have closed their ends, but a partition may have hidden that. Later replies must not be sent there.
@@ -190,6 +194,7 @@ void ServerNode::handle_tick() {
   const Duration pause = now - std::exchange(last_tick_time_, now) - kHeartbeatInterval;
   tick_timer_.fire_within(kHeartbeatInterval);
   links_.handle_tick(std::max<Duration>(pause, 0s));
+  file_system_.handle_tick();
   replicas_.handle_tick();
   directory_.remove_released_files();
   if (context_.is_durable() && !is_map_inherited_) configuration_file_.store_changes(map_, registry_);
@@ -214,7 +219,10 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .links = links_.build_reports(),
           .registry = registry_.get_version(),
           .write_error = directory_.get_write_error(),
-          .is_map_inherited = is_map_inherited_};
+          .is_map_inherited = is_map_inherited_,
+          .stored_replicas = file_survey_.get_reports(),
+          .disk_delay = file_system_.get_delay(),
+          .map_error = map_error_};
 }
 
 }  // namespace chainps

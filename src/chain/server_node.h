@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "chain/configuration_file.h"
+#include "chain/file_survey.h"
 #include "chain/manager_connections.h"
 #include "chain/replica_set.h"
+#include "chain/timed_file_system.h"
 
 namespace chainps {
 
@@ -56,7 +58,9 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   bool is_map_inherited_;  // An earlier process adopted `map_`, perhaps in a cluster that has been replaced since.
   std::set<ConnectionId> map_subscribers_;  // Clients that wait for the next map.
   MapVersion refused_map_version_ = 0;
+  std::string map_error_;
   Registry registry_;
+  TimedFileSystem file_system_;
   DataDirectory directory_;
   ConfigurationFile configuration_file_;
   LinkSet links_;
@@ -67,6 +71,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   TimePoint last_sweep_time_;
   ServerContext context_;
   ReplicaSet replicas_{context_};
+  FileSurvey file_survey_{context_};
 };
 
 }  // namespace chainps

@@ -30,15 +30,34 @@ std::string describe_rebuild(const RangeConfig& range, const ServerView& target)
   return fmt::format("rebuilding on the standby {}", target.info.name);
 }
 
-/// Returns why `range` cannot serve, or an empty string.
-std::string describe_stall(const ClusterMap& map, const RangeConfig& range, const ServerViews& servers,
-                           Duration failure_timeout, TimePoint now) {
-  if (range.is_lost) return "lost: every complete replica crashed";
-  if (map.durability == Durability::kDisk && range.rebuild && !is_rebuild_running(map, range)) {
+/// `range` is kept on disks, and has neither an available member nor a running rebuild.
+std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, const StoredReplicas& stored_replicas) {
+  for (const ServerId member : range.members) range.standbys.push_back({member, range.epoch + 1});
+  const RebuildPlan plan = plan_rebuild(map, range, stored_replicas);
+  if (plan.is_reading_files) return "the servers are reading their files of it";
+  if (plan.rebuild) return "its files are ready; waiting for the managers to start the rebuild";
+  if (plan.missing_servers.empty()) {
     return "waiting for a server with readable files of it; see the servers' logs, or restore a checkpoint";
   }
+  // A name would mean the process that has replaced the missing one.
+  std::string ids;
+  for (const ServerId server : plan.missing_servers) ids += fmt::format(" {:016x}", to_underlying(server));
+  return fmt::format(
+      "the files that returned may be old; waiting for those of {}. If they are gone: chainps remove "
+      "--accept-data-loss{}",
+      map.format_names(plan.missing_servers), ids);
+}
+
+/// Returns why `range` cannot serve, or an empty string.
+std::string describe_stall(const ClusterMap& map, const RangeConfig& range, const ServerViews& servers,
+                           const StoredReplicas& stored_replicas, Duration failure_timeout, TimePoint now) {
+  const auto is_available = [&](ServerId server) { return map.is_available(server); };
+  if (range.is_lost) return "lost: every complete replica crashed";
+  if (map.durability == Durability::kDisk && std::ranges::none_of(range.members, is_available) &&
+      !is_rebuild_running(map, range)) {
+    return describe_wait_for_files(map, range, stored_replicas);
+  }
   if (range.rebuild) return describe_rebuild(range, servers.at(range.rebuild->target));
-  const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
   std::vector<ServerId> failed = range.list_participants();
   std::erase_if(failed, [&](ServerId server) {
     return is_available(server) && servers.at(server).is_heard_within(failure_timeout, now);
@@ -65,8 +84,9 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
       response.servers.push_back(describe_server(server, settings.failure_timeout, now));
     }
   }
+  const StoredReplicas stored_replicas = collect_stored_replicas(servers);
   for (const RangeConfig& range : map.ranges) {
-    std::string reason = describe_stall(map, range, servers, settings.failure_timeout, now);
+    std::string reason = describe_stall(map, range, servers, stored_replicas, settings.failure_timeout, now);
     if (!reason.empty() || range.members.size() < map.replica_count || !range.joiners.empty())
       response.is_healthy = false;
     if (!reason.empty()) response.stalled_ranges.push_back({range.id, std::move(reason)});

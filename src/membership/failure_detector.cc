@@ -219,7 +219,8 @@ void FailureDetector::collect_reports(const ServerView& server, TimePoint now, P
 Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint now) const {
   Observations observations{
       .share_limits = compute_share_limits(map, servers_),
-      .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_};
+      .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_,
+      .stored_replicas = collect_stored_replicas(servers_)};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   for (const auto& [id, server] : servers_) {

@@ -50,6 +50,8 @@ void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) 
   const Standby* standby = next.find_standby(standby_server);
   CHAINPS_CHECK(next.members.empty() && next.joiners.empty());
   CHAINPS_CHECK(standby != nullptr && map.holds_data(target, standby_server));
+  // With disk durability, the members' files may show instead that an epoch acknowledged nothing.
+  if (map.durability == Durability::kDisk) return;
   for (const auto& [epoch, joiners] : next.joiner_history) {
     const auto source = std::ranges::find_first_of(sources, joiners, std::bind_front(&ClusterMap::holds_data, &map));
     CHAINPS_CHECK(epoch < standby->eviction_epoch || source != sources.end());

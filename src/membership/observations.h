@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "membership/stored_replicas.h"
 #include "wire/control_messages.h"
 
 namespace chainps {
@@ -41,6 +42,7 @@ struct Observations {
   std::vector<ServerId> false_crashes;   // Alive, although the map lists them as crashed.
   std::set<ServerId> recent_crashes;     // Their verdicts are too new to report a range lost.
   std::set<ServerId> full_log_servers;   // They cannot extend their joiner logs.
+  StoredReplicas stored_replicas;
 
   bool operator==(const Observations&) const = default;
 };

@@ -152,7 +152,7 @@ class RangePlanner {
     next.members.clear();
     next.joiners.clear();
     record_standbys(next);
-    next.rebuild = plan_rebuild(map_, next);
+    next.rebuild = plan_rebuild(map_, next, observations_.stored_replicas).rebuild;
     if (!next.rebuild) return std::nullopt;
     record_probe("manager_plans_rebuild");
     return RangeDecision{std::move(next), EpochCause::kNoReachableMember};

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/containers.h"
+#include "base/test_hooks.h"
+#include "ring/accepted_loss.h"
 
 namespace chainps {
 namespace {
@@ -14,49 +17,161 @@ std::vector<RebuildInput> list_inputs(const Rebuild& rebuild) {
   return inputs;
 }
 
+/// What has become of the replica or the joiner log of a former participant.
+enum class CopyState : uint8_t {
+  kCurrent,  // In the process that wrote it, or in files that were written only once, as it stopped.
+  kInFiles,  // Another process has its data directory, which may be an old one.
+  kUnread,   // That process has not reported the position of the files yet.
+  kAbsent,   // It may return.
+  kGone,     // It is missing or unreadable, or its server was removed.
+};
+
+struct Copy {
+  ServerId writer{};
+  CopyState state{};
+  ServerId holder{};
+  LogPosition position;  // Only of a replica.
+
+  [[nodiscard]] bool is_readable() const { return state == CopyState::kCurrent || state == CopyState::kInFiles; }
+};
+
+bool has_state(const std::vector<Copy>& copies, CopyState state) {
+  return find_element(copies, state, &Copy::state) != nullptr;
+}
+
+/// Each of `copies` received every entry that was acknowledged in some epoch. Returns whether the readable ones have
+/// them all even if one data directory is old or empty. A single disk suffices only if no other can ever be read: then
+/// one of those was the faulty one.
+bool has_quorum(const std::vector<Copy>& copies) {
+  std::set<ServerId> holders;
+  for (const Copy& copy : copies) {
+    if (copy.is_readable()) holders.insert(copy.holder);
+  }
+  if (holders.size() != 1 || is_bug_seeded("one_disk_decides")) return !holders.empty();
+  return has_state(copies, CopyState::kCurrent) || !has_state(copies, CopyState::kAbsent);
+}
+
+/// Whether a process with a new data directory has taken the name or the address of the crashed server `server`.
+bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
+  const auto is_same_machine = [&](const ServerInfo& other) {
+    return other.name == server.name || other.address == server.address;
+  };
+  return std::ranges::any_of(map.servers, [&](const ServerRecord& successor) {
+    // Otherwise two servers have merely exchanged their addresses.
+    const auto wrote_its_disk = [&](const ServerRecord& other) {
+      return other.info.disk_id == successor.info.disk_id && !is_same_machine(other.info);
+    };
+    return successor.is_available() && is_same_machine(successor.info) &&
+           std::ranges::none_of(map.servers, wrote_its_disk);
+  });
+}
+
+/// Invariant: a rebuild has every acknowledged entry. The most advanced replica has all from before its epoch, even if
+/// its disk is old. For that epoch and each later one, a quorum of the copies is read, so one of them is current:
+/// either a replica, which is then no more advanced, or a joiner log, which is replayed.
 class RebuildPlanner {
  public:
-  RebuildPlanner(const ClusterMap& map, const RangeConfig& range, bool assumes_return)
-      : map_(map), range_(range), assumes_return_(assumes_return) {}
+  /// Without `stored_replicas`, it assumes that every unreachable server returns, and that all files are current.
+  RebuildPlanner(const ClusterMap& map, const RangeConfig& range, const StoredReplicas* stored_replicas)
+      : map_(map), range_(range), stored_replicas_(stored_replicas) {}
 
-  [[nodiscard]] std::optional<Rebuild> plan_any_standby() const {
-    for (const Standby& standby : std::views::reverse(range_.standbys)) {
-      if (auto rebuild = plan_standby(standby)) return rebuild;
+  [[nodiscard]] RebuildPlan make_plan() const {
+    const std::vector<Copy> replicas = list_replicas(0);
+    if (has_state(replicas, CopyState::kUnread)) return {.is_reading_files = true};
+    const Copy* base = select_base(replicas);
+    if (base == nullptr) return {};
+
+    // A standby in memory has every entry up to its eviction. Files may end anywhere within their epoch.
+    const Epoch first_epoch = base->position.epoch + (base->state == CopyState::kCurrent ? 1 : 0);
+    // Before the first eviction, the range had all its members, and joiners kept no logs.
+    if (first_epoch < range_.standbys.front().eviction_epoch && !has_quorum(replicas)) return wait_for_quorum(replicas);
+    Rebuild rebuild{.target = base->holder, .standby = base->writer};
+    for (const auto& [epoch, joiners] : range_.joiner_history) {
+      if (epoch < first_epoch) continue;
+      std::vector<Copy> copies;
+      for (const ServerId joiner : joiners) copies.push_back(find_copy(joiner, std::nullopt));
+      add_sources(rebuild.sources, copies);
+      std::ranges::copy(list_replicas(epoch), std::back_inserter(copies));
+      const bool is_waived = is_loss_accepted(map_, range_) && !has_state(copies, CopyState::kAbsent);
+      if (!has_quorum(copies) && !is_waived) return wait_for_quorum(copies);
     }
-    return std::nullopt;
+    return {std::move(rebuild)};
   }
 
  private:
-  /// It needs the log of one joiner of each serving epoch since the eviction.
-  [[nodiscard]] std::optional<Rebuild> plan_standby(const Standby& standby) const {
-    const auto target = find_holder(standby.server, standby.server);
-    if (!target) return std::nullopt;
-    Rebuild rebuild{.target = *target, .standby = standby.server};
-    for (const auto& [epoch, joiners] : range_.joiner_history) {
-      if (epoch < standby.eviction_epoch) continue;
-      std::vector<ServerId> holders;
-      for (const ServerId joiner : joiners) {
-        if (const auto holder = find_holder(joiner, std::nullopt)) holders.push_back(*holder);
-      }
-      if (holders.empty()) return std::nullopt;
-      if (std::ranges::find_first_of(holders, rebuild.sources) == holders.end()) rebuild.sources.push_back(holders[0]);
+  /// Returns the most advanced of the readable replicas, or null.
+  static const Copy* select_base(const std::vector<Copy>& replicas) {
+    const Copy* base = nullptr;
+    for (const Copy& replica : replicas) {
+      if (!replica.is_readable()) continue;
+      if (base == nullptr || replica.position >= base->position || is_bug_seeded("files_not_compared")) base = &replica;
     }
-    return rebuild;
+    return base;
   }
 
-  /// Returns a server that can supply the replica of `standby` or, without one, the joiner log of `server`.
-  [[nodiscard]] std::optional<ServerId> find_holder(ServerId server, std::optional<ServerId> standby) const {
-    for (const ServerRecord& record : map_.servers) {
-      if (!map_.holds_data(record.info.id, server)) continue;
-      const bool has_failed = contains_value(range_.failed_inputs, RebuildInput{record.info.id, standby});
-      if (!has_failed && (assumes_return_ || record.is_available())) return record.info.id;
+  /// Of the joiner logs of one epoch, one that is current suffices. Otherwise all are replayed.
+  static void add_sources(std::vector<ServerId>& sources, std::vector<Copy> logs) {
+    const auto is_source = [&](const Copy& log) { return contains_value(sources, log.holder); };
+    if (has_state(logs, CopyState::kCurrent)) {
+      std::erase_if(logs, [](const Copy& log) { return log.state != CopyState::kCurrent; });
+      logs.resize(std::ranges::any_of(logs, is_source) ? 0 : 1);
     }
-    return std::nullopt;
+    for (const Copy& log : logs) {
+      if (log.is_readable() && !is_source(log)) sources.push_back(log.holder);
+    }
+  }
+
+  [[nodiscard]] RebuildPlan wait_for_quorum(const std::vector<Copy>& copies) const {
+    // If no copy is left, only an operator can end the wait, by removing the servers whose data is gone.
+    const bool may_return = has_state(copies, CopyState::kAbsent);
+    RebuildPlan plan;
+    for (const Copy& copy : copies) {
+      const bool is_missing = may_return ? copy.state == CopyState::kAbsent : !map_.is_removed(copy.writer);
+      if (is_missing && !contains_value(plan.missing_servers, copy.writer)) plan.missing_servers.push_back(copy.writer);
+    }
+    return plan;
+  }
+
+  /// Returns the replicas of the standbys that were members in `epoch` or later.
+  [[nodiscard]] std::vector<Copy> list_replicas(Epoch epoch) const {
+    std::vector<Copy> replicas;
+    for (const Standby& standby : range_.standbys) {
+      if (standby.eviction_epoch > epoch) replicas.push_back(find_replica(standby));
+    }
+    return replicas;
+  }
+
+  [[nodiscard]] Copy find_replica(const Standby& standby) const {
+    Copy replica = find_copy(standby.server, standby.server);
+    replica.position = {standby.eviction_epoch - 1, UINT64_MAX};
+    if (replica.state != CopyState::kInFiles) return replica;
+    const auto report = stored_replicas_->find({range_.id, replica.writer, replica.holder});
+    if (report == stored_replicas_->end()) return {replica.writer, CopyState::kUnread};
+    const std::optional<LogPosition>& position = report->second;
+    if (!position) return {replica.writer, CopyState::kGone};
+    replica.position = {position->epoch != 0 ? position->epoch : replica.position.epoch, position->last_index};
+    return replica;
+  }
+
+  /// Returns the replica of `standby` or, without one, the joiner log of `writer`.
+  [[nodiscard]] Copy find_copy(ServerId writer, std::optional<ServerId> standby) const {
+    const ServerInfo& info = map_.find_server(writer)->info;
+    const bool had_disk = info.disk_id != DiskId{};
+    for (const ServerRecord& record : std::views::reverse(map_.servers)) {
+      const ServerId holder = record.info.id;
+      if (!map_.holds_data(holder, writer)) continue;
+      if (contains_value(range_.failed_inputs, RebuildInput{holder, standby})) return {writer, CopyState::kGone};
+      if (stored_replicas_ == nullptr) return {writer, CopyState::kCurrent, holder};
+      if (!record.is_available()) return {writer, CopyState::kAbsent};
+      return {writer, holder == writer || !had_disk ? CopyState::kCurrent : CopyState::kInFiles, holder};
+    }
+    const bool is_gone = map_.is_removed(writer) || !had_disk || has_returned_empty(map_, info);
+    return {writer, is_gone ? CopyState::kGone : CopyState::kAbsent};
   }
 
   const ClusterMap& map_;
   const RangeConfig& range_;
-  bool assumes_return_;
+  const StoredReplicas* stored_replicas_;
 };
 
 }  // namespace
@@ -78,12 +193,12 @@ bool is_rebuild_running(const ClusterMap& map, const RangeConfig& range) {
          });
 }
 
-std::optional<Rebuild> plan_rebuild(const ClusterMap& map, const RangeConfig& range) {
-  return RebuildPlanner(map, range, /*assumes_return=*/false).plan_any_standby();
+RebuildPlan plan_rebuild(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas) {
+  return RebuildPlanner(map, range, &stored_replicas).make_plan();
 }
 
 bool may_be_rebuilt(const ClusterMap& map, const RangeConfig& range) {
-  return RebuildPlanner(map, range, /*assumes_return=*/true).plan_any_standby().has_value();
+  return RebuildPlanner(map, range, nullptr).make_plan().rebuild.has_value();
 }
 
 }  // namespace chainps

@@ -5,8 +5,16 @@
 #include "membership/observations.h"
 
 // Which standby and joiner logs can rebuild a range that has no reachable member. With durability = "disk", the data
-// of a crashed server counts too, once another process has started on its data directory.
+// of a crashed server counts too, once another process has started on its data directory. But a disk does not prove
+// that it is current, so files are used only once enough others have been compared with them.
 namespace chainps {
+
+/// A rebuild, or what it waits for. It is empty while no replica is readable.
+struct RebuildPlan {
+  std::optional<Rebuild> rebuild;
+  bool is_reading_files = false;
+  std::vector<ServerId> missing_servers;  // Their data must return, or an operator must remove them.
+};
 
 /// Returns `range` with the failures that the servers of its rebuild have reported, and without those of dead servers.
 RangeConfig record_rebuild_failures(const ClusterMap& map, RangeConfig range, const PhaseReports& reports);
@@ -14,8 +22,8 @@ RangeConfig record_rebuild_failures(const ClusterMap& map, RangeConfig range, co
 /// Whether `range` has a rebuild whose servers are all available and have reported no failure.
 bool is_rebuild_running(const ClusterMap& map, const RangeConfig& range);
 
-/// Returns a rebuild by available servers. It prefers the latest standby, which needs the fewest entries.
-std::optional<Rebuild> plan_rebuild(const ClusterMap& map, const RangeConfig& range);
+/// Plans a rebuild by available servers, on the most advanced replica. The last members of `range` are its standbys.
+RebuildPlan plan_rebuild(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas);
 
 /// Whether a rebuild would be possible if every unreachable server returned.
 bool may_be_rebuilt(const ClusterMap& map, const RangeConfig& range);

@@ -139,8 +139,7 @@ bool ClusterMap::is_stable(const RangeConfig& range) const {
 
 bool ClusterMap::holds_data(ServerId holder, ServerId server) const {
   if (has_crashed(holder)) return false;
-  return holder == server || (durability == Durability::kDisk && has_crashed(server) &&
-                              find_server(holder)->info.disk_id == find_server(server)->info.disk_id);
+  return holder == server || (has_crashed(server) && find_server(holder)->info.has_data_of(find_server(server)->info));
 }
 
 std::string ClusterMap::format_names(const std::vector<ServerId>& ids) const {

@@ -40,6 +40,11 @@ struct ServerInfo {
   bool starts_as_spare = false;
   DiskId disk_id{};  // 0 unless the durability is kDisk.
 
+  /// Whether this process is `other`, or has the same data directory.
+  [[nodiscard]] bool has_data_of(const ServerInfo& other) const {
+    return id == other.id || (disk_id != DiskId{} && disk_id == other.disk_id);
+  }
+
   bool operator==(const ServerInfo&) const = default;
 };
 

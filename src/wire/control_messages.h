@@ -86,6 +86,24 @@ struct ReplicaReport {
   LogIndex applied_index = 0;
   uint64_t row_count = 0;
   uint64_t state_bytes = 0;  // Values plus optimizer state. A joiner reports what it has copied.
+  LogIndex last_index = 0;
+};
+
+/// Orders the replicas of a range: the greater position has every acknowledged entry that the other has.
+struct LogPosition {
+  Epoch epoch = 0;  // The latest in which the replica was complete.
+  LogIndex last_index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+/// The replica that the crashed server `writer` left in the reporter's data directory.
+struct StoredReplicaReport {
+  RangeId range{};
+  ServerId writer{};
+  std::optional<LogPosition> position;  // nullopt if the files are missing or unreadable.
+
+  bool operator==(const StoredReplicaReport&) const = default;
 };
 
 /// The health of the link to one chain neighbour. Time in which the reporter itself was paused does not count.
@@ -116,6 +134,9 @@ struct ServerHeartbeat {
   RegistryVersion registry;                 // Of the copy that thread 0 keeps.
   std::string write_error;                  // Not empty if a write to the data directory has just failed.
   bool is_map_inherited = false;            // The map and the registry are those that an earlier process stored.
+  std::vector<StoredReplicaReport> stored_replicas;
+  Duration disk_delay{};  // The longest that a pending or recent operation on the data directory has taken.
+  std::string map_error;  // Not empty if the thread has refused the latest map that it received.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

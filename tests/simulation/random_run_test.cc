@@ -18,6 +18,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "commit_spans_entries",
                             "compaction",
                             "duplicate_fragment",
+                            "empty_disk",
                             "entry_from_successor",
                             "fenced_worker",
                             "head_retry",
@@ -28,6 +29,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "manager_writes_map_back",
                             "merged_entry_applied",
                             "merged_entry_refused",
+                            "old_disk",
                             "owner_number_replaced",
                             "planned_move",
                             "previewed_row",
@@ -74,8 +76,9 @@ INSTANTIATE_TEST_SUITE_P(Protocol, SeededBug,
                                          "rebuild_keeps_stale_entry", "recovery_drops_staged_push", "partial_resolve",
                                          "sole_participant", "final_crash_verdict", "forget_crashed_standby",
                                          "refusal_confirms_crash", "no_sync", "only_tail_syncs",
-                                         "no_stored_configuration", "no_preview", "fused_read_skips_push",
-                                         "lose_update", "double_update", "cut_from_first_range", "restore_beyond_cut"),
+                                         "no_stored_configuration", "one_disk_decides", "files_not_compared",
+                                         "no_preview", "fused_read_skips_push", "lose_update", "double_update",
+                                         "cut_from_first_range", "restore_beyond_cut"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

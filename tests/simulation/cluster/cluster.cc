@@ -116,8 +116,10 @@ SimulatedServer& Cluster::start_server(Host& host, const std::string& address, b
   if (options_.failure_domain_count > 0) {
     info.failure_domain = fmt::format("rack{}", random.draw_integer(1, options_.failure_domain_count));
   }
-  if (options_.durability == Durability::kDisk) info.disk_id = DiskId{hash_string(host.address)};
-  SimulatedServer& server = servers_.emplace_back(network_, host, data_disks_[host.address], checkpoint_disk,
+  VirtualDisk& disk = data_disks_[host.address];
+  if (options_.durability == Durability::kDisk) info.disk_id = DiskId{hash_string(host.address) + disk.format_count};
+  disk.users.push_back(info.id);
+  SimulatedServer& server = servers_.emplace_back(network_, host, disk, checkpoint_disk,
                                                   ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
   servers_by_id_[info.id] = current_servers_[host.address] = &server;
   return server;

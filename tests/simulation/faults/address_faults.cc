@@ -53,6 +53,8 @@ void crash_after_false_verdict(FaultContext& context) {
 
 /// Another machine starts under the host name of a server that may be silent. Usually the name then leads to it.
 void reuse_address(FaultContext& context) {
+  if (!context.replaced_disk_users.empty()) return;
+  context.has_abandoned_disk = true;
   context.cluster.permit_false_verdicts();
   SimulatedServer& server = context.draw_server();
   if (context.random.draw_boolean(70)) context.schedule_undo(context.silence_server(server));

@@ -38,6 +38,9 @@ class FaultContext {
   Cluster& cluster;
   Random& random;
   std::vector<VirtualStore::Records> store_snapshots{{}};
+  std::map<std::string, std::vector<VirtualDisk::Image>> disk_images;  // By host.
+  std::vector<ServerId> replaced_disk_users;                           // Of the latest disk that returned old or empty.
+  bool has_abandoned_disk = false;  // A server was removed, or replaced by another machine.
 
  private:
   const Host* focus_host_ = nullptr;

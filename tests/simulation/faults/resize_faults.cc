@@ -28,7 +28,8 @@ void drain_server(FaultContext& context) {
 
 void remove_server(FaultContext& context) {
   const std::vector<SimulatedServer*> servers = context.cluster.list_stopped_servers();
-  if (servers.empty()) return;
+  if (servers.empty() || !context.replaced_disk_users.empty()) return;
+  context.has_abandoned_disk = true;
   request_server_action(context.simulation, ServerAction::kRemove, *context.random.draw_element(servers));
 }
 

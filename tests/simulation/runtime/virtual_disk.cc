@@ -7,6 +7,20 @@
 
 namespace chainps::simulation {
 
+VirtualDisk::Image VirtualDisk::take_image() const {
+  Image image{.format_count = format_count};
+  for (const auto& [path, file] : files) {
+    if (file->is_name_synced) (image.files[path] = *file).content.resize(file->synced_bytes);
+  }
+  return image;
+}
+
+void VirtualDisk::restore_image(const Image& image) {
+  format_count = image.format_count ? *image.format_count : ++max_format_count;
+  files.clear();
+  for (const auto& [path, file] : image.files) files[path] = std::make_shared<File>(file);
+}
+
 void VirtualDisk::lose_power(Random& random) {
   std::erase_if(files, [&](const auto& entry) { return !entry.second->is_name_synced && random.draw_boolean(); });
   for (const auto& [path, file] : files) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,11 +18,23 @@ struct VirtualDisk {
     bool is_name_synced = false;
   };
 
+  /// What a snapshot of the block device holds: the synced bytes of each file, by path.
+  struct Image {
+    std::map<std::string, File> files;
+    std::optional<uint32_t> format_count;
+  };
+
+  [[nodiscard]] Image take_image() const;
+  /// A default `image` formats the disk. Crash the processes that use the disk first.
+  void restore_image(const Image& image);
   /// Drops, truncates or corrupts what was not synced. Crash the processes that use the disk first.
   void lose_power(Random& random);
   [[nodiscard]] size_t count_used_bytes() const;
 
   std::map<std::string, std::shared_ptr<File>> files;  // By path.
+  uint32_t format_count = 0;                           // Determines the disk id.
+  uint32_t max_format_count = 0;
+  std::vector<ServerId> users;  // Every server process that has started on it.
   size_t capacity_bytes = SIZE_MAX;
   Duration min_latency = 50us;
   Duration max_latency = 2ms;

@@ -150,8 +150,11 @@ TEST(DiskDurability, WaitsAndKeepsTheFilesWhileAllAreCorrupt) {
     wait_for_idle_disks(scenario);
     cycle_power(scenario, toggle_corruption);
     scenario.scheduler.run_for(5s);
-    EXPECT_TRUE(scenario.get_range().members.empty());
-    EXPECT_EQ(scenario.get_range().failed_inputs.size(), 3);
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      EXPECT_EQ(server->find_role(scenario.get_range()), nullptr);
+    }
+    const StatusResponse status = scenario.cluster.get_manager(0).node.get_status();
+    EXPECT_TRUE(status.stalled_ranges.at(0).reason.starts_with("waiting for a server with readable files"));
     cycle_power(scenario, toggle_corruption);
   });
 }

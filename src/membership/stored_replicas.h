@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "membership/server_view.h"
+
+namespace chainps {
+
+/// The replica of `range` that the crashed server `writer` left in the data directory that `holder` has now.
+struct StoredReplicaKey {
+  RangeId range{};
+  ServerId writer{};
+  ServerId holder{};
+
+  auto operator<=>(const StoredReplicaKey&) const = default;
+};
+
+/// The position is nullopt if the files are missing or unreadable.
+using StoredReplicas = std::map<StoredReplicaKey, std::optional<LogPosition>>;
+
+inline StoredReplicas collect_stored_replicas(const ServerViews& servers) {
+  StoredReplicas replicas;
+  for (const auto& [id, server] : servers) {
+    for (const ThreadView& thread : server.threads) {
+      for (const StoredReplicaReport& report : thread.heartbeat.stored_replicas) {
+        replicas[{report.range, report.writer, id}] = report.position;
+      }
+    }
+  }
+  return replicas;
+}
+
+}  // namespace chainps

@@ -1,0 +1,59 @@
+"""durability = "disk", with data directories that return old, empty or not at all."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import chainps
+
+IDS = np.arange(200)
+SERVERS = ["server-0", "server-1", "server-2"]
+
+
+def increment_rows(cluster, timeout=30):
+    """Adds 1 to every row, and returns the distinct values of the rows."""
+    with chainps.connect(cluster.file, "trainer", timeout=timeout) as client:
+        table = client.create_table("counts", 1, chainps.SGD(lr=1))
+        table.push(IDS, -np.ones((len(IDS), 1)))
+        return set(table.pull(IDS)[:, 0])
+
+
+def kill_servers_with_one_old_directory(cluster, backup_directory):
+    """Afterwards every row is 2, except in the directory of server-2, where it is 1."""
+    cluster.start("--durability", "disk", ranges=3)
+    increment_rows(cluster)
+    data_directory = cluster.data_directory / "servers/server-2"
+    shutil.copytree(data_directory, backup_directory, ignore=shutil.ignore_patterns("configuration-*.*"))
+    assert increment_rows(cluster) == {2}
+    cluster.control_nodes("kill", *SERVERS)
+    shutil.rmtree(data_directory)
+    shutil.move(backup_directory, data_directory)
+
+
+def wait_for_suggested_removal(cluster):
+    """Returns the ids of the servers whose files the ranges wait for."""
+    command = "chainps remove --accept-data-loss"
+    status = cluster.wait_for_status(
+        lambda status: all(command in (entry["stall_reason"] or "") for entry in status["ranges"])
+    )
+    return {server for entry in status["ranges"] for server in entry["stall_reason"].split(command)[1].split()}
+
+
+def test_old_directory_serves_nothing_until_a_second_one_returns(cluster, tmp_path):
+    kill_servers_with_one_old_directory(cluster, tmp_path / "backup")
+    shutil.rmtree(cluster.data_directory / "servers/server-0")
+    cluster.control_nodes("restart", "server-0", "server-2")
+    wait_for_suggested_removal(cluster)
+    with pytest.raises(chainps.TimeoutError):
+        increment_rows(cluster, timeout=0.5)
+    cluster.control_nodes("restart", "server-1")
+    assert increment_rows(cluster) == {3}
+
+
+def test_operator_can_accept_the_rows_of_an_old_directory(cluster, tmp_path):
+    kill_servers_with_one_old_directory(cluster, tmp_path / "backup")
+    shutil.rmtree(cluster.data_directory / "servers/server-0")
+    cluster.control_nodes("restart", "server-0", "server-2")
+    cluster.run_command("remove", "--accept-data-loss", *wait_for_suggested_removal(cluster))
+    assert increment_rows(cluster) == {2}

@@ -1,0 +1,140 @@
+#include "base/containers.h"
+#include "cluster/power.h"
+#include "scenarios/scenario.h"
+#include "workload/operations.h"
+
+// Data directories that return old or empty.
+namespace chainps::simulation {
+namespace {
+
+SimulationOptions make_old_disk_options(uint32_t server_count) {
+  return {.cluster = {.server_count = server_count, .range_count = 1, .durability = Durability::kDisk},
+          .workload = {.operation_mask = kPushAndPullMask}};
+}
+
+void push_one_row(Scenario& scenario) {
+  scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+}
+
+/// Cuts all power after a push that the disk of `server` then lacks.
+void cut_power_with_old_disk(Scenario& scenario, SimulatedServer& server) {
+  const VirtualDisk::Image image = server.data_disk.take_image();
+  push_one_row(scenario);
+  cut_power(scenario.cluster, scenario.scheduler.get_random());
+  server.data_disk.restore_image(image);
+}
+
+void restore_power_except(Scenario& scenario, const std::vector<const SimulatedServer*>& absent_servers) {
+  for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
+    if (!contains_value(absent_servers, server)) scenario.cluster.restart_server(*server);
+  }
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+}
+
+/// Expects that range 0 stays out of service, and returns the reason that status gives.
+std::string wait_for_stall_reason(Scenario& scenario) {
+  scenario.scheduler.run_for(10s);
+  for (const ServerId member : scenario.get_range().members)
+    EXPECT_FALSE(scenario.cluster.get_server(member).is_alive());
+  return scenario.cluster.get_manager(0).node.get_status().stalled_ranges.at(0).reason;
+}
+
+TEST(OldDisk, LosesNothingAtAnyChainPosition) {
+  for (const ChainPosition position : {kHead, kMiddle, kTail}) {
+    run_scenario(make_old_disk_options(3),
+                 [&](Scenario& scenario) { cut_power_with_old_disk(scenario, scenario.get_member(position)); });
+  }
+}
+
+TEST(OldDisk, WaitsForASecondDiskEvenIfTheThirdIsEmpty) {
+  for (const bool is_middle_empty : {false, true}) {
+    run_scenario(make_old_disk_options(6), [&](Scenario& scenario) {
+      SimulatedServer& head = scenario.get_member(kHead);
+      SimulatedServer& middle = scenario.get_member(kMiddle);
+      cut_power_with_old_disk(scenario, scenario.get_member(kTail));
+      if (is_middle_empty) middle.data_disk.restore_image({});
+      restore_power_except(scenario, {&head, is_middle_empty ? nullptr : &middle});
+      const std::string head_id = fmt::format("{:016x}", to_underlying(head.info.id));
+      EXPECT_NE(wait_for_stall_reason(scenario).find(head_id), std::string::npos);
+      scenario.cluster.restart_server(head);
+      scenario.wait_for_repair();
+    });
+  }
+}
+
+TEST(OldDisk, ALongerLogOfAnEarlierEpochIsNotTheMostAdvanced) {
+  SimulationOptions options = make_old_disk_options(4);
+  options.workload.worker_count = 0;
+  run_scenario(options, [](Scenario& scenario) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    Worker& worker = scenario.open_worker("first");
+    const RuleId rule = scenario.hold_frames(head, scenario.get_member(kMiddle));
+    for (int count = 0; count < 40; ++count) worker.pull({scenario.create_row()});
+    scenario.scheduler.run_for(50ms);
+    worker.crash();
+    const LogIndex old_last_index = head.find_role(scenario.get_range())->get_log()->get_last_index();
+    const VirtualDisk::Image image = head.data_disk.take_image();
+    head.pause();
+    scenario.wait_for_eviction(head);
+    scenario.wait_for_repair();
+    scenario.network.remove_rule(rule);
+    head.resume();
+    scenario.wait_until("the return of the head", [&] { return scenario.get_range().has_member(head.info.id); });
+    push_one_row(scenario);
+    scenario.wait_for_repair();
+    ASSERT_LT(head.find_role(scenario.get_range())->get_log()->get_last_index(), old_last_index);
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    head.data_disk.restore_image(image);
+  });
+}
+
+TEST(OldDisk, TheJoinerLogsCompleteTheFilesOfASoleMember) {
+  SimulationOptions options = make_old_disk_options(5);
+  options.cluster.limits = {.copy_window_bytes = 1, .snapshot_step_bytes = 1};
+  options.workload.initial_row_count = 1000;
+  run_scenario(options, [](Scenario& scenario) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    Worker& worker = scenario.open_worker("writer");
+    scenario.get_member(kMiddle).crash();
+    scenario.get_member(kTail).crash();
+    scenario.wait_until("two joiners", [&] { return scenario.get_range().joiners.size() == 2; });
+    const VirtualDisk::Image image = head.data_disk.take_image();
+    scenario.wait_for_success(worker.push({scenario.create_row()}));
+    ASSERT_EQ(scenario.get_range().members.size(), 1);
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    head.data_disk.restore_image(image);
+  });
+}
+
+TEST(EmptyDisk, OfTheLastServerToStopBlocksNothing) {
+  run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
+    const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+    for (SimulatedServer* server : servers) {
+      server->crash();
+      scenario.train_for(200ms);
+    }
+    servers.back()->data_disk.restore_image({});
+  });
+}
+
+TEST(EmptyDisk, OneDiskSufficesOnceAnOperatorHasRemovedTheOthers) {
+  run_scenario(make_old_disk_options(6), [](Scenario& scenario) {
+    const std::vector<const SimulatedServer*> absent_servers = {&scenario.get_member(kHead),
+                                                                &scenario.get_member(kTail)};
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    restore_power_except(scenario, absent_servers);
+    for (const bool accepts_data_loss : {false, true}) {
+      for (const SimulatedServer* server : absent_servers) {
+        EXPECT_NE(wait_for_stall_reason(scenario).find("--accept-data-loss"), std::string::npos);
+        const ServerActionRequest request{0, ServerAction::kRemove, {server->info.id}, accepts_data_loss};
+        for (const std::string& address : scenario.cluster.get_manager_addresses()) {
+          scenario.raw_client.send_to_manager(address, encode_message(request));
+        }
+      }
+    }
+    scenario.wait_for_repair();
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation
