@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from harness import create_etcd_context, fetch_page, get_error, list_pids, read_cluster_file, run_chainps, wait_until
 
-HELLO_SIZE = 96
+HELLO_SIZE = 104
 PROOF_SIZE = 32
 
 
