@@ -124,6 +124,8 @@ def compare_wrapped_tower(client, rank, name):
     # With disjoint ids, the norm of the concatenated pushes is that of their sum.
     for step, ids in enumerate(torch.randint(ID_COUNT // RANK_COUNT, (5, 3, 4)) * RANK_COUNT + rank):
         assert_close(*(train_step(*run, ids, rank, step) for run in runs))
+        for model in (remote, local.module):
+            model.items.weight.data.mul_(0.9)
     distributed.barrier()
     client.sync()
     with torch.no_grad():
@@ -134,6 +136,31 @@ def compare_wrapped_tower(client, rank, name):
 def test_wrapped_tower_matches_torch_and_keeps_its_replicas_identical(run_ranks, name):
     first_outputs, second_outputs = run_ranks(compare_wrapped_tower, name)
     assert first_outputs == second_outputs
+
+
+def compare_wrapper_options(client, rank, name, options, is_compiled):
+    results = []
+    for model in build_models(client, name, chainps.SGD(0.1), nn.BatchNorm1d(DIM), nn.Linear(DIM, 1)):
+        wrapper = DistributedDataParallel(model, **options)
+        wrapper = torch.compile(wrapper, backend="aot_eager") if is_compiled else wrapper
+        optimizers = [torch.optim.SGD(model.parameters(), 0.1)]
+        optimizers += [Optimizer(model)] if isinstance(model.items, Embedding) else []
+        torch.manual_seed(rank)
+        for ids in torch.randint(ID_COUNT, (4, 8)):
+            wrapper(ids)["scores"].square().mean().backward()
+            for optimizer in optimizers:
+                optimizer.step()
+                optimizer.zero_grad(set_to_none=False)
+        results.append(wrapper.eval()(ALL_IDS))
+    assert_close(*results)
+
+
+@pytest.mark.parametrize(
+    ("options", "is_compiled"),
+    [({"static_graph": True}, False), ({"gradient_as_bucket_view": True}, False), ({}, True)],
+)
+def test_wrapper_options_match_torch(run_ranks, name, options, is_compiled):
+    run_ranks(compare_wrapper_options, name, options, is_compiled)
 
 
 def train_uneven_inputs(client, rank, name):

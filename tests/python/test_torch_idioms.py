@@ -113,6 +113,7 @@ def test_gradient_scaler_unscales_once(client, trainers, order, unscaled_count):
         for optimizer in trainer.optimizers[:unscaled_count]:
             scaler.unscale_(optimizer)
         if unscaled_count:
+            trainer.weight.grad = trainer.weight.grad * (ALL_IDS % 2)[:, None]
             nn.utils.clip_grad_norm_(trainer.model.parameters(), 0.5)
         for optimizer in order(trainer.optimizers):
             scaler.step(optimizer)
@@ -122,6 +123,20 @@ def test_gradient_scaler_unscales_once(client, trainers, order, unscaled_count):
 
     assert_same_training(trainers, train_batch)
     assert client.last_step == len(BATCHES)
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+def test_gradient_scaler_with_a_fused_local_optimizer(client, name, set_to_none):
+    embedding = Embedding(None, DIM, client=client, name=name, initializer=chainps.Zeros())
+    bias, scaler = nn.Parameter(torch.zeros(1)), torch.amp.GradScaler("cpu")
+    optimizers = [torch.optim.Adam([embedding.weight, bias], fused=True), Optimizer(embedding, lr=1)]
+    for factor in (1, 1e38, 1):
+        scaler.scale((embedding([1]) + bias).sum() * factor).backward()
+        for optimizer in optimizers:
+            scaler.step(optimizer)
+            optimizer.zero_grad(set_to_none)
+        scaler.update()
+    assert embedding([1]).eq(-2).all()
 
 
 def list_gradients(trainer):
@@ -206,7 +221,22 @@ def halve_parameter_vector(trainer):
     nn.utils.vector_to_parameters(vector / 2, trainer.model.parameters())
 
 
+def swap_values_and_restore(trainer):
+    for parameter in trainer.model.parameters():
+        backup, parameter.data = parameter.data, torch.ones(parameter.shape)
+        trainer.model(ALL_IDS)
+        parameter.data = backup
+
+
+def swap_weight_and_restore(trainer):
+    backup, trainer.model[0].weight = trainer.weight, nn.Parameter(torch.ones(ID_COUNT, DIM))
+    assert trainer.model[0](ALL_IDS).eq(1).all()
+    trainer.model[0].weight = backup
+
+
 WRITES = {
+    "swap_values": swap_values_and_restore,
+    "swap_weight": swap_weight_and_restore,
     "normal": initialize_matrices(nn.init.normal_, std=0.1),
     "xavier": initialize_matrices(nn.init.xavier_uniform_),
     "kaiming": initialize_matrices(nn.init.kaiming_normal_, a=3),
@@ -354,6 +384,22 @@ def test_huge_table_trains_and_refuses_its_whole_weight(client, name, id_count):
 def test_substituted_weight_is_refused(client, name, substitute_weight):
     with pytest.raises(chainps.UnsupportedOperationError, match="transform the"):
         substitute_weight(Embedding(ID_COUNT, DIM, client=client, name=name))(ALL_IDS)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_tracing_and_max_norm_are_refused(client, name):
+    embedding = Embedding(ID_COUNT, DIM, client=client, name=name)
+    with pytest.raises(chainps.UnsupportedOperationError, match="from_pretrained"):
+        torch.jit.trace(embedding, ALL_IDS)
+    with pytest.raises(ValueError, match="max_norm"):
+        embedding.max_norm = 1
+
+
+def test_collection_with_tied_weights(client, name):
+    collection = EmbeddingCollection({key: Embedding(ID_COUNT, DIM, client=client, name=name + key) for key in "ab"})
+    collection["b"].weight = collection["a"].weight
+    inputs = {"a": BATCHES[0], "b": BATCHES[2]}
+    assert_close(collection(inputs), {key: collection["a"](ids) for key, ids in inputs.items()})
 
 
 def test_construction_on_the_meta_device(client, name):

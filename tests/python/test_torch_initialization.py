@@ -76,6 +76,11 @@ def test_initialization_after_a_forward_pass_cannot_erase_training(client, name)
     assert read_values(model).eq(8).all()
 
 
+def test_layer_that_is_called_directly_sees_the_trained_values(client, name):
+    increment_values(build_model(client, name, 7))
+    assert build_model(client, name, 7)[1].module(torch.ones(1)) == 8
+
+
 def test_larger_pretrained_matrix_adds_rows(client, name):
     Embedding.from_pretrained(torch.ones(3, 1), client=client, name=name)
     embedding = Embedding.from_pretrained(torch.full((6, 1), 2, dtype=torch.bfloat16), client=client, name=name)

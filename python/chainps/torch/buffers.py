@@ -5,12 +5,12 @@ import torch
 
 from chainps.table import Rows
 
-_MAX_VALUE = 2.0**63  # Servers refuse a value whose square overflows float32.
+_MAX_VALUE = torch.finfo(torch.float32).max
 _WORDS_PER_INTEGER = 4
 
 
 def encode_buffer(buffer: torch.Tensor) -> Rows:
-    """Returns a new array. Huge values saturate. An integer becomes four 16-bit words, which float32 holds exactly."""
+    """Returns a new array. Infinities saturate. An integer becomes four 16-bit words, which float32 holds exactly."""
     buffer = buffer.detach().cpu()
     if buffer.is_complex():
         buffer = torch.view_as_real(buffer)

@@ -16,6 +16,7 @@ from chainps.errors import InvalidArgumentError, NotFoundError, UnsupportedOpera
 from chainps.table import Ids, Rows, Table
 from chainps.torch.buffers import decode_buffer, encode_buffer
 from chainps.torch.gradient import GradientRows
+from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, preserve_optimizer_state
 from chainps.torch.tables import TableSettings
@@ -58,7 +59,7 @@ class _StaleParameter(DenseParameter):
     )
 
     @classmethod
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    @run_eagerly
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         descriptor = function.__self__ if function.__name__ in ("__get__", "__set__") else function
         if getattr(descriptor, "__name__", None) in cls._METADATA:
@@ -102,6 +103,7 @@ class DenseStore:
         self.pull_parameters()
         self.pull_buffers()
         self._client._deferred_writes["dense", name] = self.publish_writes
+        self._hook_handles = [layer.register_forward_pre_hook(_begin_reading) for layer in module.modules()]
 
     def adopt_parameter(self, key: str, parameter: torch.nn.Parameter) -> None:
         """Preserves the identity of `parameter`, which several modules may share."""
@@ -125,8 +127,12 @@ class DenseStore:
 
     def enter_phase(self, phase: Phase) -> None:
         if phase > self._phase:
+            if self._phase == Phase.READING:
+                self.publish_buffers()  # Those that a direct call of a layer has changed.
             self.publish_writes()
             self._phase = phase
+        while self._hook_handles:
+            self._hook_handles.pop().remove()
 
     def select_parameters(self) -> dict[Table, NDArray[np.int64] | None]:
         return {parameter.table: self.ids[parameter.table] for parameter in self.parameters.values()}
@@ -295,6 +301,14 @@ class DenseStore:
 
 def _list_empty(tables: Mapping[str, Table]) -> list[str]:
     return [key for key, table in tables.items() if table.count_rows() == 0]
+
+
+@run_eagerly
+def _begin_reading(layer: torch.nn.Module, _: Any) -> None:
+    """Ends the initialization if the program calls a layer directly, which must not see discarded initial writes."""
+    for store in {parameter.store for parameter in layer.parameters() if isinstance(parameter, DenseParameter)}:
+        store.pull_parameters()
+        store.enter_phase(Phase.READING)
 
 
 def _adopt_replacement(module: torch.nn.Module, name: str, parameter: torch.nn.Parameter) -> None:

@@ -80,9 +80,15 @@ class _GradientExchange:
         for key, parameter in self._wrapped_parameters.items():
             if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
                 _set_average_gradient(parameter, gradients, len(reports))
+                self._enter_lockstep(parameter)
         for key, parameter in other_parameters.items():
             if norms := [report.norms[key] for report in reports if key in report.norms]:
                 _set_global_norms(parameter, norms, len(reports))
+                self._enter_lockstep(parameter)
+
+    def _enter_lockstep(self, parameter: ServerParameter) -> None:
+        parameter.enter_phase(Phase.TRAINING)
+        parameter.share_writes(self._wrapper.process_group)
 
     def _gather_reports(self, report: _Report) -> list[_Report]:
         reports = [report] * self._wrapper.process_group.size()
@@ -109,6 +115,8 @@ def _iterate_tensors(value: Any) -> Iterator[torch.Tensor]:
     elif isinstance(value, list | tuple):
         for element in value:
             yield from _iterate_tensors(element)
+    else:
+        yield from (field for field in getattr(value, "__dict__", {}).values() if isinstance(field, torch.Tensor))
 
 
 def _compute_norms(values: torch.Tensor) -> list[float]:
@@ -129,8 +137,8 @@ def _set_average_gradient(parameter: ServerParameter, gradients: list[_Gradient]
         for term in terms:
             average += ServerGradient(term, parameter.shape).materialize()
     rows.values = average.to(rows.values)
+    rows.is_averaged = True
     parameter.grad = ServerGradient(rows, parameter.shape)
-    parameter.enter_phase(Phase.TRAINING)
 
 
 def _set_global_norms(parameter: ServerParameter, norms_by_rank: list[list[float]], rank_count: int) -> None:

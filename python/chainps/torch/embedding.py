@@ -23,7 +23,7 @@ from chainps.torch.gradient import find_distinct_ids
 from chainps.torch.load_policy import get_recorded_steps, is_keeping_rows
 from chainps.torch.matrix import TableMatrix
 from chainps.torch.module import Selection, ServerModule, run_eagerly
-from chainps.torch.parameter import Phase, ServerParameter
+from chainps.torch.parameter import Phase
 from chainps.torch.tables import TableSettings
 from chainps.torch.weight import TableWeight
 from chainps.torch.weight_state import WeightState
@@ -62,8 +62,7 @@ class _EmbeddingBase(ServerModule):
         create: bool = True,
     ) -> None:
         super().__init__(client)
-        if max_norm is not None:
-            raise InvalidArgumentError(f"max_norm must be None, because a pull cannot modify rows, got {max_norm}")
+        self.max_norm = max_norm
         if num_embeddings is not None:
             num_embeddings = convert_integer("num_embeddings", num_embeddings, minimum=1, maximum=2**63)
         embedding_dim = convert_integer("embedding_dim", embedding_dim, minimum=1, maximum=_native.MAX_DIM)
@@ -73,7 +72,7 @@ class _EmbeddingBase(ServerModule):
         self.embedding_dim = embedding_dim
         self.padding_idx = None if padding_idx is None else _convert_padding_id(padding_idx, num_embeddings)
         self.scale_grad_by_freq = scale_grad_by_freq
-        self.max_norm, self.norm_type, self.sparse = max_norm, norm_type, sparse
+        self.norm_type, self.sparse = norm_type, sparse
         # With `_weight` no row of this module comes from the initializer, so any existing one is accepted.
         required_initializer = initializer if _weight is None else None
         settings = TableSettings(client, optimizer, required_initializer, initializer or Normal(), create)
@@ -106,6 +105,15 @@ class _EmbeddingBase(ServerModule):
         self.client._run_deferred_write(self._state)
         return self._get_weight().table
 
+    @property
+    def max_norm(self) -> float | None:
+        return None
+
+    @max_norm.setter
+    def max_norm(self, max_norm: float | None) -> None:
+        if max_norm is not None:
+            raise InvalidArgumentError(f"max_norm must be None, because a pull cannot modify rows, got {max_norm}")
+
     def reset_parameters(self) -> None:
         """Returns the rows to the values of the table's initializer."""
         self.weight.matrix.reset_rows()
@@ -113,7 +121,8 @@ class _EmbeddingBase(ServerModule):
     def register_parameter(self, name: str, param: torch.nn.Parameter | None) -> None:
         """`module.weight = parameter` writes its values to the table, and ties it to the modules that share it."""
         if name == "weight" and "weight" in self._parameters:
-            self._adopt_weight(param)
+            self.weight.transfer_table(param)
+            self._prefetches.clear()
         super().register_parameter(name, param)
 
     def __delattr__(self, name: str) -> None:
@@ -125,20 +134,6 @@ class _EmbeddingBase(ServerModule):
 
     def extra_repr(self) -> str:
         return f"{self.num_embeddings}, {self.embedding_dim}, name={self.weight.table.name!r}"
-
-    def _adopt_weight(self, parameter: torch.nn.Parameter | None) -> None:
-        weight = self.weight
-        if not isinstance(parameter, TableWeight):
-            weight.matrix.check_size(len(weight))
-        if parameter is None or parameter.shape != weight.shape:
-            shape = None if parameter is None else tuple(parameter.shape)
-            raise InvalidArgumentError(f"weight must have shape {tuple(weight.shape)}, got {shape}")
-        if not isinstance(parameter, TableWeight):
-            if isinstance(parameter, ServerParameter):
-                raise InvalidArgumentError(f"weight is already stored in the tensor {parameter.table.name!r}")
-            weight.data = parameter
-            TableWeight.convert_in_place(parameter, weight.matrix)
-        self._prefetches.clear()
 
     def _apply(self, fn: Callable[[torch.Tensor], torch.Tensor], recurse: bool = True) -> Self:
         """Implements `to()` and its relatives without transferring the rows."""

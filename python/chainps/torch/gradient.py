@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from torch.utils._pytree import tree_map_only
 
 from chainps.errors import UnsupportedOperationError
+from chainps.torch.module import run_eagerly
 from chainps.torch.virtual_tensor import (
     MAX_MATERIALIZED_ELEMENT_COUNT,
     Operator,
@@ -25,6 +26,7 @@ aten = torch.ops.aten
 
 NORM_ORDERS = (1, 2, math.inf)
 NO_IDS = np.empty(0, np.int64)
+_LOGICAL_REDUCTIONS = (aten.all, aten.any, aten._is_any_true)
 
 
 @dataclasses.dataclass(slots=True)
@@ -38,6 +40,7 @@ class GradientRows:
     is_cleared: bool = False
     is_unscaled: bool = False
     is_pushed: bool = False
+    is_averaged: bool = False  # Whether all ranks hold this gradient, so that only one may push it.
     # If each of several ranks pushes its own gradient: their number, and the results of reductions over all of them, by
     # norm order, "sum" or "max". Clipping by a rank's own norm would make the replicas of the local layers diverge.
     rank_count: int = 1
@@ -65,7 +68,7 @@ class ServerGradient(VirtualTensor):
         gradient.rows = rows
         return gradient
 
-    def __repr__(self, *, tensor_contents: Any = None) -> str:
+    def __repr__(self) -> str:  # type: ignore[override]
         return f"ServerGradient(ids={self.rows.ids}, values={self.rows.values})"
 
     def materialize(self) -> torch.Tensor:
@@ -81,6 +84,7 @@ class ServerGradient(VirtualTensor):
         return rows.values.new_full(self.shape, rows.fill_value).index_copy_(0, indices, rows.values)
 
     @classmethod
+    @run_eagerly
     def __torch_dispatch__(  # type: ignore[override]
         cls, operator: Operator, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
@@ -198,7 +202,7 @@ def _reduce(operator: Operator, gradient: ServerGradient, *args: Any, **kwargs: 
     options = dict(zip((argument.name for argument in operator._schema.arguments[1:]), args, strict=False)) | kwargs
     if options.get("dim") not in (None, []) or options.get("keepdim") or "other" in options:
         return NotImplemented
-    if rows.fill_value and kind not in (aten.all, aten.any):
+    if rows.fill_value and kind not in _LOGICAL_REDUCTIONS:
         return NotImplemented
     if rows.global_reductions is not None:
         key = options.get("ord", 2) if kind is aten.linalg_vector_norm else kind.__name__
@@ -307,13 +311,14 @@ _HANDLERS: dict[Any, Callable[..., Any]] = {
     aten.add_: _add,
     aten.mean: _compute_mean,
     **dict.fromkeys(
-        [aten.linalg_vector_norm, aten.sum, aten.max, aten.min, aten.amax, aten.amin, aten.any, aten.all], _reduce
+        [aten.linalg_vector_norm, aten.sum, aten.max, aten.min, aten.amax, aten.amin, *_LOGICAL_REDUCTIONS], _reduce
     ),
 }
 
-# The operators of clipping with foreach=True.
+# The operators of clipping and zero_grad() with foreach=True.
 _FOREACH_FUNCTIONS: dict[Any, Callable[..., Any]] = {
     aten._foreach_norm: torch.linalg.vector_norm,
+    aten._foreach_zero_: torch.Tensor.zero_,
     aten._foreach_mul_: torch.Tensor.mul_,
     aten._foreach_div_: torch.Tensor.div_,
     aten._foreach_clamp_min_: torch.Tensor.clamp_min_,

@@ -60,10 +60,16 @@ def _finish_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
     if optimizer not in _hidden_gradients:
         return
     _restore_gradients(optimizer)
+    # GradScaler leaves it to a fused optimizer to skip an overflow and to unscale.
+    if getattr(optimizer, "found_inf", False):
+        return
+    scale = getattr(optimizer, "grad_scale", None)
     for parameter in list_server_parameters(optimizer):
         rows = parameter.get_gradient_rows()
         if rows is None or rows.is_pushed or rows.is_cleared:
             continue
+        if scale is not None:
+            rows.unscale(1 / float(scale))
         if parameter.skipped_gradient is None:
             parameter.skipping_optimizer_id = id(optimizer)
         elif parameter.skipping_optimizer_id == id(optimizer):

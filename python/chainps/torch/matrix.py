@@ -2,11 +2,14 @@
 
 import contextlib
 import functools
+import weakref
 from collections.abc import Callable, Iterator
+from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch import distributed
 
 from chainps.client import Client
 from chainps.errors import UnsupportedOperationError
@@ -40,6 +43,8 @@ class TableMatrix:
         self.shape = (row_count if row_count and self.is_bounded else 1, table.dim)
         self.phase = Phase.INITIALIZING
         self.write_count = 0
+        self.writer_group: distributed.ProcessGroup | None = None  # The ranks that all make the same writes.
+        self.views: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # Tensors, by id().
         self._padding_id: int | None = None
         self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
         self._draft: Rows | None = None
@@ -171,6 +176,21 @@ class TableMatrix:
     @functools.cached_property
     def _auxiliary_table(self) -> Table:
         return get_auxiliary_client(self.table.client).get_table(self.table.name)
+
+
+class ReplacedMatrix(TableMatrix):
+    """A local copy of the rows, for tensors that referred to them before the weight was replaced."""
+
+    def __init__(self, matrix: TableMatrix) -> None:
+        super().__init__(matrix.table, matrix.row_count)
+        self._rows = matrix.read_rows(range(matrix.shape[0]))
+
+    def read_rows(self, ids: range) -> Rows:
+        return self._rows[ids.start : ids.stop]
+
+    @contextlib.contextmanager
+    def edit_rows(self, ids: range) -> Iterator[Rows]:
+        yield self.read_rows(ids)
 
 
 def _test_stored(table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:

@@ -3,7 +3,7 @@
 import collections
 import dataclasses
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, TypeVar, cast
+from typing import Any, NoReturn, TypeVar, cast
 
 import numpy as np
 import torch
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from chainps._arguments import check_type, convert_ids
 from chainps.client import Client
-from chainps.errors import InvalidArgumentError
+from chainps.errors import ArgumentTypeError, InvalidArgumentError
 from chainps.future import Future
 from chainps.table import Ids, Rows, Table
 
@@ -49,6 +49,12 @@ class ServerModule(torch.nn.Module):
         self.client = check_type("client", client, Client, "the result of chainps.connect()")
         self._prefetches: collections.deque[_Prefetch] = collections.deque(maxlen=_MAX_PREFETCH_DEPTH)
         self._forward_count = 0
+
+    def __reduce_ex__(self, protocol: Any) -> NoReturn:
+        raise ArgumentTypeError(
+            f"a chainps.torch.{type(self).__name__} cannot be pickled or copied, because its parameters are on the "
+            "servers; copy its state_dict(), or construct a module with the same name in each process"
+        )
 
     def prefetch(self, input: Ids = None) -> None:
         """Calls `chainps.torch.prefetch` for this module alone."""
@@ -94,11 +100,18 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
         return
     inputs = {module: None if input is None else convert_ids(input) for module, input in inputs.items()}
     selections = {module: module._select_rows(input) for module, input in inputs.items()}
-    ids = {table: ids for selection in selections.values() for table, ids in selection.ids.items()}
-    future = get_common_client(ids).pull_async(ids)
+    ids: dict[Table, NDArray[np.int64] | None] = {}
+    remaining_inputs = {}
     for module, selection in selections.items():
+        if ids.keys().isdisjoint(selection.ids):
+            ids |= selection.ids
+        else:  # Modules with tied weights share a table, and a pull has one array of ids per table.
+            remaining_inputs[module] = inputs[module]
+    future = get_common_client(ids).pull_async(ids)
+    for module in selections.keys() - remaining_inputs.keys():
         key = module._make_key(inputs[module])
-        module._prefetches.append(_Prefetch(key, selection, future, module._forward_count))
+        module._prefetches.append(_Prefetch(key, selections[module], future, module._forward_count))
+    prefetch(remaining_inputs)
 
 
 def get_common_client(tables: Iterable[Table]) -> Client:

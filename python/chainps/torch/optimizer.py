@@ -8,7 +8,7 @@ from typing import Any
 import torch
 from torch import distributed
 
-from chainps.errors import InvalidArgumentError
+from chainps.errors import ArgumentTypeError, InvalidArgumentError
 from chainps.table import Ids, Table
 from chainps.torch.dense_store import DenseParameter
 from chainps.torch.gradient import GradientRows
@@ -30,12 +30,16 @@ class Optimizer(torch.optim.Optimizer):
         params: A module, parameters or parameter groups. Local parameters are ignored.
         lr: The learning rate of groups that set none. By default, each table's own: tables with different rates then
             form different groups.
+        options: Those of `torch.optim`, such as `weight_decay`. They must be zero, because a push cannot carry them.
     """
 
     # GradScaler then calls step() after an overflow too, and sets the attributes `found_inf` and `grad_scale`.
     _step_supports_amp_scaling = True
 
-    def __init__(self, params: torch.nn.Module | Iterable[Any], lr: float | None = None) -> None:
+    def __init__(self, params: torch.nn.Module | Iterable[Any], lr: float | None = None, **options: Any) -> None:
+        if unknown_keys := options.keys() - _UNSUPPORTED_OPTIONS:
+            raise ArgumentTypeError(f"Optimizer got the unexpected keyword arguments {sorted(unknown_keys)}")
+        _check_options(options)
         super().__init__(params.parameters() if isinstance(params, torch.nn.Module) else params, {"lr": lr})
         if not self.param_groups:
             raise InvalidArgumentError("params contains no parameter of a chainps.torch module")
@@ -81,7 +85,7 @@ class Optimizer(torch.optim.Optimizer):
         """Calls `Client.push` once, even without gradients or after an overflow, so `last_step` counts the calls."""
         with torch.enable_grad():
             loss = None if closure is None else closure()
-        parameters = []
+        parameters, averaged_parameters = [], []
         updates: dict[Table, tuple[Ids, torch.Tensor]] = {}
         learning_rates = {}
         has_overflow = bool(getattr(self, "found_inf", False))
@@ -92,11 +96,13 @@ class Optimizer(torch.optim.Optimizer):
                     continue
                 parameters.append(parameter)
                 parameter.enter_phase(Phase.TRAINING)
-                if not parameter.is_written_by_other_rank():
+                if rows.is_averaged:
+                    averaged_parameters.append(parameter)
+                if not (rows.is_averaged and parameter.is_written_by_other_rank()):
                     ids, values = parameter.prepare_push(rows)
                     updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
                     learning_rates[parameter.table] = group["lr"]
-        with self._order_ranks(parameters):
+        with self._order_ranks(averaged_parameters):
             self.client.push(updates, step, lr=learning_rates, timeout=timeout)
             for parameter in list_server_parameters(self):
                 parameter.skipped_gradient = None
@@ -127,17 +133,16 @@ class Optimizer(torch.optim.Optimizer):
 
     @contextlib.contextmanager
     def _order_ranks(self, parameters: list[ServerParameter]) -> Iterator[None]:
-        """Makes the push of parameters that DistributedDataParallel wraps a synchronous step of all ranks."""
-        wrapped_parameters = [parameter for parameter in parameters if parameter.process_group is not None]
-        groups = list(dict.fromkeys(parameter.process_group for parameter in wrapped_parameters))
-        is_writer = not all(parameter.is_written_by_other_rank() for parameter in wrapped_parameters)
+        """Makes the push of gradients that DistributedDataParallel has averaged a synchronous step of all ranks."""
+        groups = list(dict.fromkeys(parameter.process_group for parameter in parameters))
+        is_writer = not all(parameter.is_written_by_other_rank() for parameter in parameters)
         if not is_writer:
             _wait_for_ranks(groups)  # This rank's last_step must not count a step before rank 0 has applied it.
         yield
         if is_writer:
             self.client.flush()
             _wait_for_ranks(groups)
-        if stores := {parameter.store for parameter in wrapped_parameters if isinstance(parameter, DenseParameter)}:
+        if stores := {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
             for store in stores:
                 store.pull_parameters()
             _wait_for_ranks(groups)  # A write after the step must start from the same values on all ranks.

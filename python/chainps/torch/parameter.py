@@ -1,5 +1,6 @@
 """What the parameters of embeddings and of `Dense` have in common."""
 
+import dataclasses
 import enum
 import itertools
 import weakref
@@ -50,6 +51,18 @@ class ServerParameter(torch.nn.Parameter):
         self.requires_grad_().register_post_accumulate_grad_hook(_finish_accumulation)
         self.requires_grad_(requires_grad)
 
+    def __setattr__(self, name: str, value: Any) -> None:
+        """A tensor that replaces a gradient before its push, as in `p.grad = p.grad * mask`, inherits its history."""
+        if name == "grad" and type(value) is torch.Tensor and not value.requires_grad:
+            previous = self.grad
+            if isinstance(previous, ServerGradient) and not previous.rows.is_pushed and not previous.rows.is_cleared:
+                reductions = previous.rows.global_reductions and {}
+                rows = dataclasses.replace(
+                    previous.rows, ids=None, values=value.to_dense(), global_reductions=reductions
+                )
+                value = ServerGradient(rows, value.shape)
+        super().__setattr__(name, value)
+
     def get_gradient_rows(self) -> GradientRows | None:
         """Returns the contents of `grad`, which becomes a `ServerGradient` if it is an ordinary tensor."""
         gradient = self.grad
@@ -67,6 +80,9 @@ class ServerParameter(torch.nn.Parameter):
     def enter_phase(self, phase: Phase) -> None:
         """Advances to `phase`, unless it has passed."""
         raise NotImplementedError
+
+    def share_writes(self, group: "distributed.ProcessGroup") -> None:
+        """Declares that all ranks of `group` train this parameter in lockstep, and so make the same writes."""
 
     def make_zero_gradient(self) -> GradientRows:
         raise NotImplementedError

@@ -31,8 +31,10 @@ class VirtualTensor(torch.Tensor):
     def data(self, values: torch.Tensor) -> None:
         if values.shape != self.shape:
             raise InvalidArgumentError(f"data must have shape {tuple(self.shape)}, got {tuple(values.shape)}")
-        if values is not self:
-            self.detach().copy_(values.detach())
+        self._replace_data(values.detach())
+
+    def _replace_data(self, values: torch.Tensor) -> None:
+        self.detach().copy_(values)
 
     def numpy(self, *, force: bool = False) -> Any:
         array = self.materialize().numpy(force=force)
@@ -44,6 +46,9 @@ class VirtualTensor(torch.Tensor):
 
     def share_memory_(self) -> torch.Tensor:
         return self
+
+    def __format__(self, format_spec: str) -> str:
+        return format(self.item() if self.dim() == 0 else repr(self), format_spec)
 
     def __deepcopy__(self, memo: dict[int, object]) -> torch.Tensor:
         return self.materialize().clone()

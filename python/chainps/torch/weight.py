@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Iterator
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import numpy as np
 import torch
@@ -10,9 +10,11 @@ from numpy.typing import NDArray
 from torch import distributed
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, find_distinct_ids
-from chainps.torch.matrix import TableMatrix
+from chainps.torch.matrix import ReplacedMatrix, TableMatrix
+from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors
 
@@ -32,7 +34,6 @@ class WeightView(VirtualTensor):
     """A strided view of a table's matrix. An operator transfers only the rows that its arguments span."""
 
     matrix: TableMatrix
-    process_group: "distributed.ProcessGroup | None" = None
 
     def __new__(cls, matrix: TableMatrix, layout: torch.Tensor, device: torch.device) -> Self:
         """`layout` is a meta tensor with the view's shape, strides, offset and dtype."""
@@ -42,7 +43,7 @@ class WeightView(VirtualTensor):
         view.matrix = matrix
         return view
 
-    def __repr__(self, *, tensor_contents: Any = None) -> str:
+    def __repr__(self) -> str:  # type: ignore[override]
         return f"{type(self).__name__}({self.matrix.table.name!r}, size={tuple(self.shape)}, dtype={self.dtype})"
 
     def __getitem__(self, index: Any) -> torch.Tensor:
@@ -57,6 +58,7 @@ class WeightView(VirtualTensor):
         return self.detach().clone()
 
     @classmethod
+    @run_eagerly
     def __torch_dispatch__(  # type: ignore[override]
         cls, operator: Operator, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
@@ -78,7 +80,7 @@ class WeightView(VirtualTensor):
 
     def _make_view(self, layout: torch.Tensor) -> "WeightView":
         view = WeightView(self.matrix, layout, self.device)
-        view.process_group = self.process_group
+        self.matrix.views[id(view)] = view
         return view
 
     def _get_id_range(self) -> range:
@@ -98,19 +100,45 @@ class TableWeight(WeightView, ServerParameter):
         return weight
 
     @classmethod
-    def convert_in_place(cls, parameter: torch.nn.Parameter, matrix: TableMatrix) -> None:
-        """Preserves the identity of `parameter`, which other modules may share."""
-        torch.utils.swap_tensors(parameter, cls._allocate(matrix, parameter, parameter.requires_grad))
-        assert isinstance(parameter, cls)
-        parameter.register(matrix.table)
-
-    @classmethod
     def _allocate(cls, matrix: TableMatrix, template: torch.Tensor, requires_grad: bool) -> "TableWeight":
         # The meta device exists to save memory, which a weight does not use. to_empty() then keeps the rows.
         device = torch.device("cpu") if template.is_meta else template.device
         weight = cls(matrix, torch.empty(matrix.shape, dtype=template.dtype, device="meta"), device)
         weight.requires_grad = requires_grad
         return weight
+
+    def transfer_table(self, parameter: torch.nn.Parameter | None) -> None:
+        """Writes `parameter` to the table, and makes it the table's weight in place, since modules may share it."""
+        if not isinstance(parameter, TableWeight):
+            self.matrix.check_size(len(self))
+        if parameter is None or parameter.shape != self.shape:
+            shape = None if parameter is None else tuple(parameter.shape)
+            raise InvalidArgumentError(f"weight must have shape {tuple(self.shape)}, got {shape}")
+        if isinstance(parameter, TableWeight):
+            if not isinstance(parameter.matrix, ReplacedMatrix):
+                return  # The module shares the table of `parameter` instead.
+        elif isinstance(parameter, ServerParameter):
+            raise InvalidArgumentError(f"weight is already stored in the tensor {parameter.table.name!r}")
+        matrix, old_matrix = self.matrix, ReplacedMatrix(self.matrix)
+        self.data = parameter
+        if isinstance(parameter, TableWeight):
+            parameter.matrix, parameter.table = matrix, matrix.table
+        else:
+            torch.utils.swap_tensors(parameter, self._allocate(matrix, parameter, parameter.requires_grad))
+            cast(TableWeight, parameter).register(matrix.table)
+        self.matrix = old_matrix
+
+    def _replace_data(self, values: torch.Tensor) -> None:
+        """Existing views keep the old values, so that `backup = p.data; p.data = other; p.data = backup` restores."""
+        matrix = self.matrix
+        if isinstance(values, WeightView) and values.matrix is matrix and values.is_contiguous():
+            return  # As in `p.data -= update`.
+        if views := list(matrix.views.values()):
+            old_matrix = ReplacedMatrix(matrix)
+            for view in views:
+                view.matrix = old_matrix
+            matrix.views.clear()
+        super()._replace_data(values)
 
     def convert_to(self, template: torch.Tensor) -> None:
         """Adopts the dtype and device of `template`. The servers keep float32."""
@@ -121,6 +149,11 @@ class TableWeight(WeightView, ServerParameter):
 
     def attach_rows(self, ids: NDArray[np.int64], rows: Rows, padding_index: int | None = None) -> torch.Tensor:
         """Returns the pulled `rows` of distinct `ids` as a tensor whose gradient flows to this weight."""
+        if torch._C._is_tracing():
+            raise UnsupportedOperationError(
+                f"a trace would record this batch's rows of {self.table.name!r} as constants; trace a model with "
+                "torch.nn.Embedding.from_pretrained(module.weight.detach().clone()) instead"
+            )
         self.matrix.enter_phase(Phase.READING)
         return _AttachRows.apply(self, ids, rows, padding_index)  # type: ignore[no-any-return, no-untyped-call]
 
@@ -135,11 +168,16 @@ class TableWeight(WeightView, ServerParameter):
     def enter_phase(self, phase: Phase) -> None:
         self.matrix.enter_phase(phase)
 
+    def share_writes(self, group: "distributed.ProcessGroup") -> None:
+        self.matrix.writer_group = group
+
     def make_zero_gradient(self) -> GradientRows:
         values = torch.empty(0, self.table.dim, dtype=self.dtype, device=self.device)
         return GradientRows(NO_IDS, values, self.matrix.is_bounded)
 
     def prepare_push(self, rows: GradientRows) -> tuple[Ids, torch.Tensor]:
+        if isinstance(self.matrix, ReplacedMatrix):
+            raise UnsupportedOperationError(f"a replaced weight of {self.table.name!r} has a gradient; use the new one")
         if rows.ids is not None:
             return rows.ids, rows.values
         ids = rows.values.any(1).nonzero().flatten()
@@ -197,7 +235,10 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
 @contextlib.contextmanager
 def _edit_rows(view: WeightView, ids: range) -> Iterator[torch.Tensor]:
     # Under DistributedDataParallel every rank makes the same write, which must be applied once.
-    group = view.process_group if view.matrix.phase == Phase.TRAINING else None
+    group = view.matrix.writer_group
+    if group is not None:
+        view.matrix.table.client.flush()
+        distributed.barrier(group)  # The rows include every rank's pushes.
     if group is not None and group.rank() != 0:
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
