@@ -137,6 +137,12 @@ void PushPipeline::handle_recovery(const Status& status) {
         kPreemptionBackoff.draw_delay(router_.get_transport(), recovery_.get_attempt_count()));
   }
   if (!status.is_ok()) return handle_state_(status);
+  // Only a session that has started afresh has a commit that this process never sent. Its pushes may have been applied.
+  if (is_open_ && recovery_.get_commit().sequence > last_sequence_) {
+    return handle_state_(
+        {StatusCode::kSuperseded,
+         "'chainps forget-workers' has deleted the session, so the outcome of its pending pushes is unknown"});
+  }
 
   router_.set_commit(recovery_.get_commit());
   last_sequence_ = recovery_.get_commit().sequence;

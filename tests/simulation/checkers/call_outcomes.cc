@@ -19,7 +19,8 @@ bool is_status_justified(const History& history, const Call& call, bool was_loss
     case StatusCode::kOk:
       return call.fused_push == nullptr;
     case StatusCode::kSuperseded:
-      return may_be_superseded(history, call) || history.had_expired_session;
+      return may_be_superseded(history, call) ||
+             (call.worker->name.empty() ? history.had_expired_session : history.had_forgotten_worker);
     case StatusCode::kResourceExhausted:
       return call.kind == CallKind::kPush && history.had_full_server;
     case StatusCode::kDataLoss:
