@@ -2,15 +2,25 @@
 
 #include <cmath>
 
+#include "ring/placement.h"
+#include "store/memory_source.h"
+
 namespace chainps {
 namespace {
 
 /// Leaves memory for the rows that pushes create.
 constexpr double kMaxPlannedMemoryFraction = 0.95;
+/// Slightly less than a joiner accepts, because the memory of a share is an estimate.
+constexpr double kMaxReplacementMemoryFraction = 1 + 0.8 * kCopyMemoryMargin;
 /// Limits are rounded, so that the observations of a growing cluster rarely change.
 constexpr double kShareResolution = 1.0 / 4096;
 /// A server that holds and splits every range needs this share.
 constexpr double kMaxNeededShare = 2;
+
+int compute_max_copy_count(const ClusterMap& map) {
+  const size_t replicas_per_server = map.ranges.size() * map.replica_count / std::max<size_t>(map.ring.size(), 1);
+  return std::max(kMaxCopiesPerServer, static_cast<int>(replicas_per_server) / kMaxCopyRoundCount);
+}
 
 }  // namespace
 
@@ -38,9 +48,21 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
   return limits;
 }
 
-MoveBudget::MoveBudget(const ClusterMap& map, const ShareLimits& limits) : limits_(limits) {
+MoveBudget::MoveBudget(const ClusterMap& map, const ShareLimits& limits)
+    : limits_(limits), max_copy_count_(compute_max_copy_count(map)) {
   for (const ServerRecord& record : map.servers) usages_.try_emplace(record.info.id);
   for (const RangeConfig& range : map.ranges) add_range(range);
+  if (!limits.empty()) compute_ring_shares(map);
+}
+
+void MoveBudget::compute_ring_shares(const ClusterMap& map) {
+  ClusterMap complete_map = map;
+  for (ServerRecord& record : complete_map.servers) record.state = ServerState::kServing;
+  for (const RangeConfig& range : map.ranges) {
+    for (const ServerId server : get_target_chain(complete_map, range)) {
+      usages_[server].ring_share += range.arc.get_share();
+    }
+  }
 }
 
 bool MoveBudget::has_memory_for(ServerId server, double added_share) const {
@@ -48,9 +70,17 @@ bool MoveBudget::has_memory_for(ServerId server, double added_share) const {
   return limit == limits_.end() || get_share(server) + added_share <= limit->second;
 }
 
+bool MoveBudget::has_memory_for_replica(ServerId server, const RangeConfig& range) const {
+  if (has_memory_for(server, range.arc.get_share())) return true;
+  const Usage& usage = usages_.at(server);
+  constexpr double kRoundingTolerance = 1e-9;
+  return usage.share + range.arc.get_share() <= usage.ring_share + kRoundingTolerance &&
+         usage.ring_share <= limits_.at(server) * kMaxReplacementMemoryFraction / kMaxPlannedMemoryFraction;
+}
+
 bool MoveBudget::can_add_joiner(const RangeConfig& range, ServerId joiner) const {
-  return usages_.at(range.members.back()).sent_copy_count + std::ssize(range.joiners) < kMaxCopiesPerServer &&
-         usages_.at(joiner).received_copy_count < kMaxCopiesPerServer && has_memory_for(joiner, range.arc.get_share());
+  return usages_.at(range.members.back()).sent_copy_count + std::ssize(range.joiners) < max_copy_count_ &&
+         usages_.at(joiner).received_copy_count < max_copy_count_ && has_memory_for_replica(joiner, range);
 }
 
 void MoveBudget::update_usage(const RangeConfig& range, int sign) {

@@ -9,11 +9,14 @@ namespace chainps {
 
 /// A planned copy starts only while its source sends, and its joiner receives, fewer copies than this.
 inline constexpr int kMaxCopiesPerServer = 2;
+/// With many small ranges, a server may instead copy this fraction of its replicas at once. Each round of copies stores
+/// and distributes the whole map, so their number must not grow with the number of ranges.
+inline constexpr int kMaxCopyRoundCount = 24;
 
 /// Rows are hashed evenly, so the memory that a range needs is proportional to its share of the ring.
 ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& servers);
 
-/// Limits the copies and the memory of planned moves. Repairs count against it, but never wait for it.
+/// Limits the copies and the memory of planned moves. Repairs count against both, but wait only for memory.
 class MoveBudget {
  public:
   MoveBudget(const ClusterMap& map, const ShareLimits& limits);
@@ -24,6 +27,9 @@ class MoveBudget {
   /// Returns the share of the ring of which `server` is a member or a joiner.
   [[nodiscard]] double get_share(ServerId server) const { return usages_.at(server).share; }
   [[nodiscard]] bool has_memory_for(ServerId server, double added_share) const;
+  /// Unlike has_memory_for(), it lets a server take its own share of the ring even if that reaches its memory limit.
+  /// That makes it no fuller than the server that it replaces.
+  [[nodiscard]] bool has_memory_for_replica(ServerId server, const RangeConfig& range) const;
   /// Whether `server` is the head, the tail and the copy source of some range.
   [[nodiscard]] bool is_sole_member(ServerId server) const { return usages_.at(server).sole_member_count > 0; }
   /// `range` must not be counted in the budget.
@@ -32,14 +38,17 @@ class MoveBudget {
  private:
   struct Usage {
     double share = 0;
+    double ring_share = 0;  // Its share once every server of the ring serves. Computed only if there are limits.
     int sent_copy_count = 0;
     int received_copy_count = 0;
     int sole_member_count = 0;
   };
 
+  void compute_ring_shares(const ClusterMap& map);
   void update_usage(const RangeConfig& range, int sign);
 
   const ShareLimits& limits_;
+  int max_copy_count_;
   std::map<ServerId, Usage> usages_;
 };
 

@@ -80,6 +80,8 @@ class ResizeTest : public testing::Test {
   [[nodiscard]] double get_even_share() const { return 3.0 / static_cast<double>(map.ring.size()); }
 
   void check_planned_map() const {
+    const auto max_copy_count = std::max<ptrdiff_t>(
+        kMaxCopiesPerServer, 3 * std::ssize(map.ranges) / std::ssize(map.ring) / kMaxCopyRoundCount);
     std::map<ServerId, int> sent_counts;
     std::map<ServerId, int> received_counts;
     for (const RangeConfig& range : map.ranges) {
@@ -87,7 +89,7 @@ class ResizeTest : public testing::Test {
       for (const ServerId member : range.members) domains.insert(map.find_server(member)->info.failure_domain);
       EXPECT_EQ(domains.size(), 3);
       for (const ServerId joiner : range.joiners) {
-        EXPECT_LE(std::max(++sent_counts[range.members.back()], ++received_counts[joiner]), kMaxCopiesPerServer);
+        EXPECT_LE(std::max(++sent_counts[range.members.back()], ++received_counts[joiner]), max_copy_count);
       }
     }
     for (const auto& [server, limit] : limits) EXPECT_LE(MoveBudget(map, limits).get_share(server), limit);
@@ -148,6 +150,14 @@ TEST_F(ResizeTest, DrainIsRefusedWithoutEnoughServersOrMemory) {
     EXPECT_THAT(apply_action(action, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
     EXPECT_THAT(apply_action(action, make_ids({7})), HasSubstr("no server with id"));
   }
+}
+
+TEST_F(ResizeTest, ADrainNeedsFewMapsHoweverManyRangesThereAre) {
+  start_cluster(4, 1024);
+  EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
+  finish_copies();
+  EXPECT_EQ(map.count_held_ranges(ServerId{1}), 0);
+  EXPECT_LE(map.version, 2 * kMaxCopyRoundCount);
 }
 
 TEST_F(ResizeTest, GrowthAndSplitsWaitForMemory) {
