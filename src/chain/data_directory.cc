@@ -10,7 +10,7 @@
 namespace chainps {
 namespace {
 
-constexpr std::array<std::string_view, 3> kFileExtensions = {"snapshot", "continuation", "joiner-log"};
+constexpr std::array<std::string_view, 4> kFileExtensions = {"snapshot", "continuation", "joiner-log", "stopped"};
 constexpr Duration kWriteErrorLifetime = 500ms;
 
 }  // namespace
@@ -39,6 +39,15 @@ std::string DataFileName::format_text() const {
                      to_underlying(server), arc.first, arc.last, kFileExtensions.at(to_underlying(kind)));
 }
 
+std::vector<ServerId> DataDirectoryOptions::list_stopped_servers() const {
+  std::vector<ServerId> servers;
+  for (const std::string& text : file_names) {
+    const auto name = DataFileName::parse_text(text);
+    if (name && name->kind == DataFileKind::kStopMarker) servers.push_back(name->server);
+  }
+  return servers;
+}
+
 DataDirectory::DataDirectory(FileSystem& file_system, const DataDirectoryOptions& options, const Transport& transport,
                              const ClusterMap& map, ServerId server)
     : file_system_(file_system), transport_(transport), map_(map), server_(server), path_(options.path) {
@@ -46,6 +55,12 @@ DataDirectory::DataDirectory(FileSystem& file_system, const DataDirectoryOptions
     if (const auto name = DataFileName::parse_text(text)) inherited_files_.push_back(*name);
   }
   std::ranges::sort(inherited_files_);
+  update_stop_markers();
+}
+
+void DataDirectory::update_stop_markers() {
+  stop_markers_ = inherited_files_;
+  std::erase_if(stop_markers_, [](const DataFileName& name) { return name.kind != DataFileKind::kStopMarker; });
 }
 
 DataFile DataDirectory::allocate_file(const Arc& arc, DataFileKind kind) {
@@ -58,13 +73,19 @@ std::string DataDirectory::get_path(const DataFileName& name) const { return pat
 std::vector<DataFileName> DataDirectory::list_inherited_files(const Arc& arc) const {
   std::vector<DataFileName> names;
   std::ranges::copy_if(inherited_files_, std::back_inserter(names), [&](const DataFileName& name) {
-    return name.cluster == map_.cluster_id && name.arc.contains(arc);
+    return name.cluster == map_.cluster_id && name.arc.contains(arc) &&
+           (map_.durability == Durability::kDisk ||
+            find_element(stop_markers_, name.server, &DataFileName::server) != nullptr);
   });
   return names;
 }
 
 bool DataDirectory::has_inherited_files(ClusterId cluster) const {
   return find_element(inherited_files_, cluster, &DataFileName::cluster) != nullptr;
+}
+
+bool DataDirectory::has_stop_marker(ClusterId cluster) const {
+  return find_element(stop_markers_, cluster, &DataFileName::cluster) != nullptr;
 }
 
 void DataDirectory::remove_released_files() {
@@ -86,6 +107,7 @@ void DataDirectory::remove_obsolete_inherited_files() {
     if (is_obsolete) file_system_.remove_file(get_path(name));
     return is_obsolete;
   });
+  update_stop_markers();
 }
 
 void DataDirectory::record_write_error(const Status& status) {

@@ -15,6 +15,7 @@ enum class DataFileKind : uint8_t {
   kSnapshot,      // A copy stream of a replica, and the entries after it.
   kContinuation,  // The sorted entries of one part of a split range. They continue the file of the whole.
   kJoinerLog,
+  kStopMarker,  // Empty. Its server has stopped, and its other files hold all that it had. See OrderlyStop.
 };
 
 /// The name of a file in a server's data directory.
@@ -38,6 +39,9 @@ using DataFile = std::shared_ptr<const std::string>;
 struct DataDirectoryOptions {
   std::string path;
   std::vector<std::string> file_names;  // The entries of the directory when the process started.
+
+  /// Returns the earlier processes that have left a stop marker.
+  [[nodiscard]] std::vector<ServerId> list_stopped_servers() const;
 };
 
 /// One server thread's view of the data directory. It names the files and removes those that nothing needs.
@@ -52,9 +56,13 @@ class DataDirectory {
   DataFile allocate_file(const Arc& arc, DataFileKind kind);
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] std::string get_path(const DataFileName& name) const;
-  /// Returns this cluster's inherited files whose arcs contain `arc`, oldest first.
+  /// Returns this cluster's inherited files whose arcs contain `arc`, oldest first. With durability = "memory", a
+  /// process that crashed has left only a part of its data, so its files are not among them.
   [[nodiscard]] std::vector<DataFileName> list_inherited_files(const Arc& arc) const;
   [[nodiscard]] bool has_inherited_files(ClusterId cluster) const;
+  /// Whether an inherited stop marker remains, so that the next process would start from the stored map.
+  [[nodiscard]] bool has_stop_marker() const { return !stop_markers_.empty(); }
+  [[nodiscard]] bool has_stop_marker(ClusterId cluster) const;
 
   void remove_released_files();
   /// Removes the inherited files of the servers that their ranges no longer name. Another cluster's files stay.
@@ -65,12 +73,15 @@ class DataDirectory {
   [[nodiscard]] std::string get_write_error() const;
 
  private:
+  void update_stop_markers();
+
   FileSystem& file_system_;
   const Transport& transport_;
   const ClusterMap& map_;
   ServerId server_;
   std::string path_;
   std::vector<DataFileName> inherited_files_;
+  std::vector<DataFileName> stop_markers_;  // Those among `inherited_files_`.
   std::vector<DataFile> own_files_;
   uint64_t last_number_ = 0;
   std::string write_error_;

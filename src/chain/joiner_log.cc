@@ -7,11 +7,16 @@
 
 namespace chainps {
 
+std::vector<Buffer> JoinerLog::Segment::copy_frames() const {
+  return split_frames(Buffer::copy_from({storage.get(), used_bytes}));
+}
+
 bool JoinerLog::try_append_to_memory(const Buffer& frame) {
   if (!files_.empty() || server_.is_durable() ||
       server_.joiner_log_bytes + frame.size() > server_.limits.joiner_log_bytes) {
     return false;
   }
+  if (segments_.empty()) first_map_version_ = server_.map.version;
   if (segments_.empty() || segments_.back().used_bytes + frame.size() > Buffer::kBlockBytes) {
     segments_.push_back({server_.memory.allocate_log_segment(std::max(frame.size(), Buffer::kBlockBytes))});
   }
@@ -62,8 +67,7 @@ void JoinerLogReader::read_next_part() {
     const Part part = parts_.empty() ? Part{} : parts_.front();
     if (!parts_.empty()) parts_.pop_front();
     if (part.path.empty()) {
-      std::exchange(callback_, {})(
-          {}, split_frames(Buffer::copy_from({part.segment.storage.get(), part.segment.used_bytes})));
+      std::exchange(callback_, {})({}, part.segment.copy_frames());
       return;
     }
     record_probe("joiner_log_file_read");

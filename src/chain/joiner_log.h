@@ -27,6 +27,14 @@ class JoinerLog {
   /// Releases the segments and files that hold only frames received before `epoch`.
   void discard_before(Epoch epoch);
 
+  // The part in memory.
+  [[nodiscard]] size_t get_segment_count() const { return segments_.size(); }
+  [[nodiscard]] std::vector<Buffer> copy_frames(size_t segment_index) const {
+    return segments_[segment_index].copy_frames();
+  }
+  /// The server's map when that part began.
+  [[nodiscard]] MapVersion get_first_map_version() const { return first_map_version_; }
+
  private:
   friend class JoinerLogReader;
 
@@ -34,6 +42,8 @@ class JoinerLog {
     std::shared_ptr<std::byte[]> storage;
     size_t used_bytes = 0;
     Epoch last_epoch = 0;
+
+    [[nodiscard]] std::vector<Buffer> copy_frames() const;
   };
 
   struct EpochFile {
@@ -44,6 +54,7 @@ class JoinerLog {
 
   const ServerContext& server_;
   std::deque<Segment> segments_;
+  MapVersion first_map_version_ = 0;
   std::vector<EpochFile> files_;
 };
 

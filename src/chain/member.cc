@@ -218,7 +218,7 @@ void Member::propagate_entries() {
 
 LogIndex Member::get_durable_index() const {
   // A recovery from an older map could choose a replica that lacks the entries of this epoch.
-  if (server_.is_durable() && server_.stored_map_version < map_version_) return 0;
+  if (server_.has_replica_files() && server_.stored_map_version < map_version_) return 0;
   const LogIndex index = log_->get_durable_index().value_or(0);
   if (is_head() || !server_.is_durable() || is_bug_seeded("only_tail_syncs")) return index;
   return std::min(index, upstream_durable_index_);

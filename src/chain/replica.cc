@@ -43,6 +43,15 @@ void Replica::leave_chain() {
   head_->refuse_retained_entries();
 }
 
+void Replica::stop_serving() {
+  leave_chain();
+  head_ = nullptr;
+  // A joiner or a rebuild target that has caught up may be a member in a map that it has not seen.
+  if (auto log = role_ ? role_->release_log() : nullptr) standby_ = std::move(log);
+  if (standby_ && standby_->get_store() != nullptr) standby_->get_store()->set_observer({});
+  role_.reset();
+}
+
 bool Replica::separate_rows() {
   RangeLog* log = get_log();
   return log != nullptr && log->get_state().tables.separate_rows(server_.limits.separation_step_bytes);

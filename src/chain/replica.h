@@ -26,6 +26,8 @@ class Replica {
   std::unique_ptr<Replica> split_off(const RangeConfig& part);
   /// A head answers RETRY to all that it has not completed, so that the clients look for the new head at once.
   void leave_chain();
+  /// Ends the role for good. get_log() then returns the most advanced complete replica, or null.
+  void stop_serving();
   /// Takes one step of separating the rows after a split. Returns whether work remains.
   bool separate_rows();
   /// Returns the sessions whose fragments have waited since the previous call. Returns none unless this server has been
@@ -36,6 +38,8 @@ class Replica {
   [[nodiscard]] Role* get_role() const { return role_.get(); }
   /// Returns null unless this server is the head.
   [[nodiscard]] Member* get_head() const { return head_; }
+  [[nodiscard]] RangeLog* get_log() const { return role_ ? role_->get_log() : standby_.get(); }
+  [[nodiscard]] const JoinerLog& get_joiner_log() const { return joiner_log_; }
   [[nodiscard]] ReplicaReport build_report() const;
 
  private:
@@ -43,7 +47,6 @@ class Replica {
   void end_role(bool keeps_log);
   void start_epoch(const RangeConfig& config);
   std::unique_ptr<Role> create_role();
-  [[nodiscard]] RangeLog* get_log() const { return role_ ? role_->get_log() : standby_.get(); }
 
   const ServerContext& server_;
   RangeConfig config_;

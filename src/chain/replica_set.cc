@@ -37,6 +37,12 @@ void ReplicaSet::adopt_map() {
   separation_timer_.fire_within(0s);
 }
 
+std::vector<std::unique_ptr<Replica>> ReplicaSet::release_replicas() {
+  std::vector<std::unique_ptr<Replica>> replicas;
+  for (auto& [id, replica] : std::exchange(replicas_, {})) replicas.push_back(std::move(replica));
+  return replicas;
+}
+
 std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const RangeConfig& config) const {
   if (const auto found = previous.find(config.id);
       found != previous.end() && found->second && found->second->get_config().arc == config.arc) {

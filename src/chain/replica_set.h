@@ -18,6 +18,8 @@ class ReplicaSet {
 
   /// Follows the server's map.
   void adopt_map();
+  /// Leaves the set empty.
+  std::vector<std::unique_ptr<Replica>> release_replicas();
 
   /// `request` holds at least a RequestHeader.
   void route_request(Buffer request);

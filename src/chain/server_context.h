@@ -36,6 +36,8 @@ struct ServerContext {
   std::shared_ptr<void> compaction_token = std::make_shared<char>();
 
   [[nodiscard]] bool is_durable() const { return map.durability == Durability::kDisk; }
+  /// Whether the data directory has files that an older map would take for current.
+  [[nodiscard]] bool has_replica_files() const { return is_durable() || directory.has_stop_marker(map.cluster_id); }
 
   /// With durability = "disk", starts to keep the complete replica `log` on disk, unless it is kept already.
   void attach_store(RangeLog& log, const Arc& arc, const ReplicaStore* whole = nullptr) const {

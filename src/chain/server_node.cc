@@ -56,7 +56,16 @@ void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
   clients_.remove_connection(connection);
 }
 
+OrderlyStop& ServerNode::begin_stop() {
+  if (stop_) return *stop_;
+  stop_.emplace(context_, replicas_.release_replicas(), is_map_inherited_ ? 0 : map_.version);
+  clients_.close_connections();
+  tick_timer_.fire_within(0s);
+  return *stop_;
+}
+
 Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
+  if (stop_) return {StatusCode::kUnavailable, "the server is stopping"};
   if (const auto hello = decode_message<LinkHello>(frame)) {
     if (links_.accept_link(connection, *hello)) return {};
     return {StatusCode::kUnavailable, "the link is stale, or is meant for another server incarnation"};
@@ -98,7 +107,9 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
 }
 
 void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& frame) {
-  if (const auto request = decode_message<MapRequest>(frame)) {
+  if (decode_message<StopRequest>(frame)) {
+    options_.on_stop_request();
+  } else if (const auto request = decode_message<MapRequest>(frame)) {
     answer_map_request(connection, *request);
   } else if (const auto hint = decode_message<PrefaultHint>(frame)) {
     context_.memory.set_prefault_hint(hint->total_bytes);
@@ -156,6 +167,7 @@ Status ServerNode::validate_map(const ClusterMap& map) const {
 }
 
 void ServerNode::adopt_map(const Buffer& frame) {
+  if (stop_) return;  // A new role could acknowledge an entry that the saved files lack.
   auto update = decode_message<MapUpdate>(frame);
   if (!update || (update->map.version <= map_.version && !replaces_cluster(update->map))) return;
   if (const Status status = validate_map(update->map); !status.is_ok()) {
@@ -189,6 +201,8 @@ void ServerNode::handle_stored_map(MapVersion version) {
   tick_timer_.fire_within(0s);  // Resumes the members that wait for it.
 }
 
+bool ServerNode::stores_configuration() const { return context_.is_durable() || stop_ || directory_.has_stop_marker(); }
+
 void ServerNode::handle_tick() {
   const TimePoint now = transport_.get_time();
   const Duration pause = now - std::exchange(last_tick_time_, now) - kHeartbeatInterval;
@@ -197,7 +211,9 @@ void ServerNode::handle_tick() {
   file_system_.handle_tick();
   replicas_.handle_tick();
   directory_.remove_released_files();
-  if (context_.is_durable() && !is_map_inherited_) configuration_file_.store_changes(map_, registry_);
+  if (stores_configuration() && !is_map_inherited_) configuration_file_.store_changes(map_, registry_);
+
+  if (stop_) return managers_.send_heartbeat(encode_message(stop_->build_notice()));
 
   ServerHeartbeat heartbeat = build_heartbeat();
   if (now - last_sweep_time_ >= kSweepInterval) {

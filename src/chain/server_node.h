@@ -7,6 +7,7 @@
 #include "chain/configuration_file.h"
 #include "chain/file_survey.h"
 #include "chain/manager_connections.h"
+#include "chain/orderly_stop.h"
 #include "chain/replica_set.h"
 #include "chain/timed_file_system.h"
 
@@ -19,6 +20,7 @@ struct ServerNodeOptions {
   ServerLimits limits;
   DataDirectoryOptions data_directory;
   StoredConfiguration inherited_configuration;
+  std::function<void()> on_stop_request = [] {};
 };
 
 /// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,
@@ -30,6 +32,10 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   void handle_frame(ConnectionId connection, Buffer frame) override;
   void handle_close(ConnectionId connection, CloseReason reason) override;
   [[nodiscard]] size_t get_max_frame_bytes() const override { return kMaxRequestBytes; }
+
+  /// The first call makes the thread stop for good: it ends its roles, and adopts no further map.
+  OrderlyStop& begin_stop();
+  [[nodiscard]] bool is_stopping() const { return stop_.has_value(); }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
@@ -49,6 +55,8 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   [[nodiscard]] Status validate_map(const ClusterMap& map) const;
   void adopt_map(const Buffer& frame);
   void handle_stored_map(MapVersion version);
+  /// Whether the next process on the data directory would start from the stored configuration.
+  [[nodiscard]] bool stores_configuration() const;
   void handle_tick();
 
   Transport& transport_;
@@ -71,6 +79,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   TimePoint last_sweep_time_;
   ServerContext context_;
   ReplicaSet replicas_{context_};
+  std::optional<OrderlyStop> stop_;
   FileSurvey file_survey_{context_};
 };
 

@@ -11,6 +11,7 @@ void add_local_commands(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_stop_command(CLI::App& app);
 void add_resize_commands(CLI::App& app);
 void add_rolling_restart_command(CLI::App& local_group);
 void add_verify_command(CLI::App& app);

@@ -22,28 +22,31 @@ uint64_t count_bytes_in_running_copies(const StatusResponse& status) {
 
 }  // namespace
 
-void wait_for_moves(const ClusterFile& cluster, Duration timeout, std::string_view goal,
+void wait_for_moves(const ClusterFile& cluster, DrainTimeouts timeouts, std::string_view goal,
                     const std::function<bool(const StatusResponse&)>& is_done) {
   std::pair<MapVersion, uint64_t> last_progress;
   for (TimePoint progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kMovePollInterval)) {
-    const StatusResponse status = fetch_status(cluster, timeout);
+    const StatusResponse status = fetch_status(cluster, timeouts.manager_call);
     if (is_done(status)) return;
     const TimePoint now = std::chrono::steady_clock::now();
     const std::pair progress(status.map.version, count_bytes_in_running_copies(status));
     if (std::exchange(last_progress, progress) != progress) progress_time = now;
-    if (now - progress_time >= timeout) {
+    if (now - progress_time >= timeouts.progress) {
       throw_error(StatusCode::kTimeout, "no progress for {} s while waiting for {}; see 'chainps status'",
-                  to_seconds(timeout), goal);
+                  to_seconds(timeouts.progress), goal);
     }
   }
 }
 
-void drain_servers(const ClusterFile& cluster, const ServerActionRequest& request, Duration timeout) {
-  call_manager<ServerActionResponse>(cluster, request, timeout);
-  wait_for_moves(cluster, timeout, "the drain", [&](const StatusResponse& status) {
+void drain_servers(const ClusterFile& cluster, const ServerActionRequest& request, DrainTimeouts timeouts,
+                   const std::function<void(const ClusterMap&)>& check_map) {
+  call_manager<ServerActionResponse>(cluster, request, timeouts.manager_call);
+  wait_for_moves(cluster, timeouts, "the drain", [&](const StatusResponse& status) {
     const auto is_drained = [&](ServerId server) { return status.map.count_held_ranges(server) == 0; };
     if (status.store_status.is_ok() && std::ranges::all_of(request.servers, is_drained)) return true;
-    call_manager<ServerActionResponse>(cluster, request, timeout);  // Other servers may have failed meanwhile.
+    check_map(status.map);
+    // Other servers may have failed meanwhile.
+    call_manager<ServerActionResponse>(cluster, request, timeouts.manager_call);
     return false;
   });
 }

@@ -5,14 +5,22 @@
 #include "net/cluster_file.h"
 #include "wire/admin_messages.h"
 
-// Both functions throw kTimeout once neither the map nor a copy has advanced for `timeout`.
 namespace chainps {
 
+/// The functions below throw kTimeout after either.
+struct DrainTimeouts {
+  Duration manager_call{};
+  Duration progress = manager_call;  // In which neither the map nor a copy has advanced.
+};
+
 /// Polls the cluster's status until `is_done` accepts it. `goal` completes the error message "waiting for ...".
-void wait_for_moves(const ClusterFile& cluster, Duration timeout, std::string_view goal,
+void wait_for_moves(const ClusterFile& cluster, DrainTimeouts timeouts, std::string_view goal,
                     const std::function<bool(const StatusResponse&)>& is_done);
 
 /// Returns when the servers of `request` hold nothing. Throws if the drain is refused, or becomes impossible.
-void drain_servers(const ClusterFile& cluster, const ServerActionRequest& request, Duration timeout);
+/// `check_map` is called with each map that is polled until then, and may throw to end the wait.
+void drain_servers(
+    const ClusterFile& cluster, const ServerActionRequest& request, DrainTimeouts timeouts,
+    const std::function<void(const ClusterMap&)>& check_map = [](const ClusterMap&) {});
 
 }  // namespace chainps

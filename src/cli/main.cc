@@ -53,6 +53,7 @@ int run_command_line(int argc, char** argv) {
   add_init_command(app);
   add_node_commands(app);
   add_status_command(app);
+  add_stop_command(app);
   add_resize_commands(app);
   add_verify_command(app);
   add_checkpoint_commands(app);

@@ -1,13 +1,13 @@
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <memory>
 #include <optional>
 
 #include "base/error.h"
-#include "base/log.h"
 #include "cli/commands.h"
-#include "cli/drain.h"
 #include "cli/options.h"
+#include "cli/server_stop.h"
 #include "cli/termination.h"
 #include "launcher/etcd.h"
 #include "launcher/etcd_member.h"
@@ -19,15 +19,6 @@
 namespace chainps {
 namespace {
 
-void drain_before_exit(const ClusterFile& cluster, ServerId server) {
-  write_log("draining before the exit; a second signal exits at once");
-  try {
-    drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server}}, ClusterArguments{}.timeout);
-  } catch (const Error& error) {
-    write_log("exiting without a complete drain: {}", error.get_status().message);
-  }
-}
-
 /// Makes `command` run a server until a termination signal. Returns the options for the caller to bind.
 ServerOptions& configure_server_command(CLI::App& command) {
   const auto cluster_file = std::make_shared<std::string>();
@@ -36,10 +27,9 @@ ServerOptions& configure_server_command(CLI::App& command) {
   command.callback([cluster_file, options] {
     options->cluster = ClusterFile::read(*cluster_file);
     const TerminationSignals signals;
-    const ServerProcess process(*options);
-    if (signals.wait_for_signal() != SIGTERM) return;
-    signals.unblock_signals();
-    drain_before_exit(options->cluster, process.get_id());
+    options->on_stop_request = [] { kill(getpid(), SIGINT); };
+    ServerProcess process(*options);
+    stop_server_on_signal(process, options->cluster, signals);
   });
   return *options;
 }

@@ -42,7 +42,7 @@ void run_server_action(ServerAction action, const ServerArguments& arguments, co
     call_manager<ServerActionResponse>(cluster, request, target.timeout);
     fmt::print("Removed {}.\n", map.format_names(request.servers));
   } else {
-    drain_servers(cluster, request, target.timeout);
+    drain_servers(cluster, request, {target.timeout});
     fmt::print("Drained and safe to stop: {}.\n", map.format_names(request.servers));
   }
 }

@@ -32,7 +32,7 @@ bool is_etcd_serving(ClusterFile cluster, const LocalNode& node) {
 ClusterMap wait_for_node(ClusterFile cluster, const LocalNode& node) {
   if (node.role == NodeRole::kManager) cluster.managers = {node.address};
   ClusterMap map;
-  wait_for_moves(cluster, kRestartTimeout, node.name + " and a settled cluster", [&](const StatusResponse& status) {
+  wait_for_moves(cluster, {kRestartTimeout}, node.name + " and a settled cluster", [&](const StatusResponse& status) {
     map = status.map;
     if (node.role == NodeRole::kServer && find_server_process(map, node) == nullptr) return false;
     if (node.role == NodeRole::kEtcd && !is_etcd_serving(cluster, node)) return false;
@@ -50,7 +50,8 @@ void restart_all_nodes(const std::string& data_directory) {
     if (const ServerRecord* server = find_server_process(map, node)) {
       // A new process would rejoin the ring, which an operator has made this one leave.
       if (server->is_drain_requested || has_crashed(server->state)) continue;
-      drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server->info.id}}, kRestartTimeout);
+      drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server->info.id}},
+                    {kRestartTimeout});
     }
     wait_for_node(cluster, local_cluster.restart_node(node.name));
     fmt::print("Restarted {}.\n", node.name);

@@ -23,8 +23,11 @@ class TerminationSignals {
     return signal_number;
   }
 
-  /// Lets the next signal end the process at once.
-  void unblock_signals() const { pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr); }
+  /// Consumes a signal if one has arrived, and does not wait.
+  [[nodiscard]] bool try_take_signal() const {
+    const timespec no_timeout{};
+    return sigtimedwait(&signals_, nullptr, &no_timeout) > 0;
+  }
 
  private:
   static bool is_ignored(int signal_number) {

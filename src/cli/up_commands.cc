@@ -27,6 +27,8 @@ struct DownArguments {
 };
 
 LocalCluster start_cluster(const UpArguments& arguments) {
+  // Once resumed servers serve again, their memory has the only current copy of the model.
+  if (LocalCluster::exists(arguments.data_directory)) std::ignore = TerminationSignals();
   LocalCluster cluster = LocalCluster::start(arguments.data_directory, arguments.options);
   const TerminationSignals signals;  // From here on, a signal must lead to the final checkpoint.
   fmt::print("The cluster is serving. Cluster file: {}\nStop it with {}.\n", cluster.get_cluster_file_path().string(),

@@ -6,10 +6,12 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "chain/data_directory.h"
 #include "launcher/etcd.h"
 #include "launcher/readiness.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"
+#include "os/polling.h"
 
 namespace chainps {
 namespace {
@@ -53,10 +55,29 @@ void check_unused(const fs::path& data_directory) {
   }
 }
 
+/// Whether `node` is a server that was asked to stop, and has saved its replicas.
+bool has_stop_marker(const fs::path& data_directory, const LocalNode& node) {
+  DataDirectoryOptions directory;
+  std::error_code error;  // A missing directory has no entries.
+  for (const auto& entry : fs::directory_iterator(data_directory / kServersDirectoryName / node.name, error))
+    directory.file_names.push_back(entry.path().filename());
+  return !directory.list_stopped_servers().empty();
+}
+
+bool is_running_server(const LocalNode& node) { return node.role == NodeRole::kServer && is_running(node.process); }
+
+/// Returns when the servers among `nodes` have saved their replicas and exited.
+void stop_servers(std::vector<LocalNode> nodes) {
+  std::erase_if(nodes, std::not_fn(is_running_server));
+  for (const LocalNode& node : nodes) send_signal(node.process, SIGINT);
+  for (const LocalNode& node : nodes) wait_for_exit(node.process);
+}
+
 /// Whether the only current copy of the model is in the files of etcd and of the servers.
 bool is_resumable(const fs::path& data_directory, const ClusterRecord& record) {
-  return record.options.durability == Durability::kDisk && !record.nodes.empty() &&
-         LocalModel(data_directory).is_serving();
+  const bool has_files = record.options.durability == Durability::kDisk ||
+                         std::ranges::any_of(record.nodes, std::bind_front(has_stop_marker, data_directory));
+  return has_files && !record.nodes.empty() && LocalModel(data_directory).is_serving();
 }
 
 void remove_node_data(const fs::path& data_directory) {
@@ -98,7 +119,14 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   const std::optional<CheckpointDirectory> checkpoint = is_resumed ? std::nullopt : cluster.start_nodes(options);
   cluster.is_owner_ = true;
   const ClusterFile cluster_file = ClusterFile::read(cluster.get_cluster_file_path());
-  wait_until_serving(cluster_file, cluster.list_nodes());
+  try {
+    wait_until_serving(cluster_file, cluster.list_nodes());
+  } catch (const Error& error) {
+    if (!is_resumed) throw;
+    stop_servers(cluster.list_nodes());  // Ranges that have begun to serve have outdated their files.
+    if (error.get_code() != StatusCode::kDataLoss) throw;
+    throw Error(StatusCode::kDataLoss, LocalModel(cluster.data_directory_).describe_loss());
+  }
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
   if (!options.is_temporary && !is_resumed)
     LocalModel(cluster.data_directory_).mark_serving(checkpoint, options.durability);
@@ -221,16 +249,19 @@ LocalNode LocalCluster::add_server(bool is_spare) {
 std::optional<fs::path> LocalCluster::save_model(const fs::path& output_directory) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_record(data_directory_);
-  const auto is_running_server = [](const LocalNode& node) {
-    return node.role == NodeRole::kServer && is_running(node.process);
-  };
+  const auto have_servers_exited = [&] { return std::ranges::none_of(record.nodes, is_running_server); };
   LocalModel model(data_directory_);
-  if (!model.is_serving() || std::ranges::none_of(record.nodes, is_running_server)) return std::nullopt;
+  if (!model.is_serving() || have_servers_exited()) return std::nullopt;
   try {
     restart_required_nodes(record);
-    return model.save_model(output_directory);
+    // A scheduler signals every process of a job, and the servers then save their replicas by themselves.
+    std::stop_source cancellation;
+    const std::jthread server_monitor = start_polling_thread("watching the servers", [&](const std::stop_token&) {
+      if (have_servers_exited()) cancellation.request_stop();
+    });
+    return model.save_model(output_directory, cancellation.get_token());
   } catch (const Error& error) {
-    if (error.get_code() == StatusCode::kDataLoss) return std::nullopt;
+    if (error.get_code() == StatusCode::kDataLoss || have_servers_exited()) return std::nullopt;
     throw_error(error.get_code(),
                 "the final checkpoint failed, so the cluster keeps running: {}. Try again, or pass "
                 "--output or --discard to 'chainps down'",
@@ -242,7 +273,8 @@ void LocalCluster::restart_required_nodes(ClusterRecord& record) const {
   for (LocalNode& node : record.nodes) {
     if (is_running(node.process)) {
       send_signal(node.process, SIGCONT);
-    } else if (node.role != NodeRole::kServer || record.options.durability == Durability::kDisk) {
+    } else if (node.role != NodeRole::kServer || record.options.durability == Durability::kDisk ||
+               has_stop_marker(data_directory_, node)) {
       spawn_node(node, !is_owner_);
       record.write(data_directory_);
     }
@@ -253,7 +285,7 @@ std::optional<std::string> LocalCluster::describe_unsaved_model() const {
   const LocalModel model(data_directory_);
   if (!model.is_serving()) return std::nullopt;
   if (!is_resumable(data_directory_, read_record(data_directory_))) return model.describe_loss();
-  return "no server ran to take a final checkpoint; the next 'chainps up' recovers the model from their files";
+  return "there is no final checkpoint; the next 'chainps up' recovers the model from the servers' files";
 }
 
 void LocalCluster::discard_model() {

@@ -53,7 +53,8 @@ void LocalModel::mark_serving(const std::optional<CheckpointDirectory>& restored
                 durability});
 }
 
-std::filesystem::path LocalModel::save_model(const std::filesystem::path& output_directory) {
+std::filesystem::path LocalModel::save_model(const std::filesystem::path& output_directory,
+                                             const std::stop_token& stop_token) {
   const ClusterFile cluster = ClusterFile::read(data_directory_ / kClusterFileName);
   // A relative path stays valid when the data directory is moved.
   const std::filesystem::path checkpoint =
@@ -63,7 +64,7 @@ std::filesystem::path LocalModel::save_model(const std::filesystem::path& output
   const ModelRecord saved{.state = ModelState::kSaved, .checkpoint = checkpoint, .durability = record_.durability};
   // The servers refuse workers for good after a final checkpoint, so a full or read-only disk must fail before it.
   const StagedFile record_file(data_directory_ / kModelFileName, format_model_record(saved));
-  save_checkpoint(cluster, directory, CheckpointKind::kFinal);
+  save_checkpoint(cluster, directory, CheckpointKind::kFinal, kCheckpointTimeout, stop_token);
   record_file.commit_content();
   record_ = saved;
   return directory;

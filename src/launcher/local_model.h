@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "checkpoint/directory.h"
@@ -33,7 +34,7 @@ class LocalModel {
   [[nodiscard]] Durability get_durability() const { return record_.durability; }
   [[nodiscard]] bool is_serving() const { return record_.state == ModelState::kServing; }
   /// Takes the final checkpoint; an empty `output_directory` selects an automatic one. Returns the directory.
-  std::filesystem::path save_model(const std::filesystem::path& output_directory);
+  std::filesystem::path save_model(const std::filesystem::path& output_directory, const std::stop_token& stop_token);
   /// Call it once the managers have exited. Does nothing unless the model is saved.
   void remove_old_checkpoints() const;
   /// Lets the next cluster start empty. Checkpoints remain.

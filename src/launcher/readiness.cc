@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "client/blocking_calls.h"
 #include "launcher/etcd_membership.h"
@@ -38,6 +39,10 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
     return error.get_status();
   }
   if (!response.store_status.is_ok()) return response.store_status;
+  if (const RangeConfig* range = find_element(response.map.ranges, true, &RangeConfig::is_lost);
+      range != nullptr && std::ranges::count_if(response.map.servers, &ServerRecord::is_available) >= server_count) {
+    throw_error(StatusCode::kDataLoss, "the servers' files lack range {}", to_underlying(range->id));
+  }
   const auto ready_count = std::ranges::count_if(response.servers, [&](const ServerStatus& server) {
     return response.map.find_server(server.info.id) != nullptr && server.map_version >= response.map.version;
   });

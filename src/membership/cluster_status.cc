@@ -14,6 +14,11 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
                       .map_version = heartbeat.map_version,
                       .allocated_bytes = heartbeat.allocated_bytes,
                       .memory_limit_bytes = heartbeat.memory_limit_bytes};
+  if (server.stop.phase != StopPhase::kRunning) {
+    status.stop_phase = server.stop.phase;
+    status.stop_error = server.stop.write_error;
+    status.silence = std::min(status.silence, now - server.stop_notice_time);
+  }
   for (const ThreadView& thread : server.threads) {
     status.replicas.insert(status.replicas.end(), thread.heartbeat.replicas.begin(), thread.heartbeat.replicas.end());
   }
@@ -42,10 +47,10 @@ std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, co
   // A name would mean the process that has replaced the missing one.
   std::string ids;
   for (const ServerId server : plan.missing_servers) ids += fmt::format(" {:016x}", to_underlying(server));
-  return fmt::format(
-      "the files that returned may be old; waiting for those of {}. If they are gone: chainps remove "
-      "--accept-data-loss{}",
-      map.format_names(plan.missing_servers), ids);
+  return fmt::format("{} {}. If they are gone: chainps remove --accept-data-loss{}",
+                     map.durability == Durability::kDisk ? "the files that returned may be old; waiting for those of"
+                                                         : "stopped; start servers on the data directories of",
+                     map.format_names(plan.missing_servers), ids);
 }
 
 /// Returns why `range` cannot serve, or an empty string.
@@ -53,8 +58,10 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
                            const StoredReplicas& stored_replicas, Duration failure_timeout, TimePoint now) {
   const auto is_available = [&](ServerId server) { return map.is_available(server); };
   if (range.is_lost) return "lost: every complete replica crashed";
-  if (map.durability == Durability::kDisk && std::ranges::none_of(range.members, is_available) &&
-      !is_rebuild_running(map, range)) {
+  const bool has_files =
+      map.durability == Durability::kDisk ||
+      std::ranges::any_of(range.list_referenced_servers(), std::bind_front(&ClusterMap::is_stopped, &map));
+  if (has_files && std::ranges::none_of(range.members, is_available) && !is_rebuild_running(map, range)) {
     return describe_wait_for_files(map, range, stored_replicas);
   }
   if (range.rebuild) return describe_rebuild(range, servers.at(range.rebuild->target));

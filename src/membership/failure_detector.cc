@@ -42,6 +42,15 @@ std::optional<ServerFailure> find_write_failure(const ServerView& server) {
   return std::nullopt;
 }
 
+/// A stop is the server's own statement, so it needs no timeout or witness.
+std::optional<ServerFailure> find_stop(const ServerView& server) {
+  if (server.stop.phase == StopPhase::kSaving && server.is_available())
+    return ServerFailure{server.info.id, ServerState::kEvicted, "it is stopping"};
+  if (server.stop.phase == StopPhase::kStopped && server.state && server.state != ServerState::kStopped)
+    return ServerFailure{server.info.id, ServerState::kStopped, "its data directory has all that it held"};
+  return std::nullopt;
+}
+
 Duration compute_quarantine_limit(const ClusterMap& map, const ServerViews& servers) {
   const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
   Duration limit = kMaxQuarantine;
@@ -80,6 +89,8 @@ ServerView& FailureDetector::find_or_add_server(const ServerInfo& info, TimePoin
 bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId connection, TimePoint now) {
   ServerView& server = find_or_add_server(heartbeat.server, now);
   if (heartbeat.thread_index >= server.threads.size()) return false;
+  for (const ServerId predecessor : server.info.stopped_predecessors)
+    record_stop({predecessor, StopPhase::kStopped}, now);
   ThreadView& thread = server.threads[heartbeat.thread_index];
   const bool has_new_report = std::ranges::count_if(heartbeat.replicas, needs_decision) >
                               std::ranges::count_if(thread.heartbeat.replicas, needs_decision);
@@ -95,6 +106,15 @@ bool FailureDetector::record_disconnection(ConnectionId connection) {
     }
   }
   return false;
+}
+
+void FailureDetector::record_stop(const StopNotice& notice, TimePoint now) {
+  const auto view = servers_.find(notice.server);
+  if (view == servers_.end() || notice.phase < view->second.stop.phase) return;
+  ServerView& server = view->second;
+  // The notices of the server's other threads must not hide the error of one.
+  if (notice.phase > server.stop.phase || !notice.write_error.empty()) server.stop = notice;
+  server.stop_notice_time = now;
 }
 
 void FailureDetector::record_suspects(const SuspectList& list, TimePoint now) {
@@ -121,6 +141,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     if (server.state != ServerState::kCrashed) server.verdict_time = now;
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
     if (server.state == ServerState::kRemoved) server.is_removed = true;
+    if (server.state == ServerState::kStopped) server.stop = {id, StopPhase::kStopped};
     if (was_available && !server.is_available()) start_quarantine(server, now);
     if (!was_available && server.is_available()) server.admission_time = now;
   }
@@ -226,6 +247,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);
     if (std::ranges::any_of(server.threads, has_write_error)) observations.full_log_servers.insert(id);
+    if (const auto stop = find_stop(server)) observations.failures.push_back(*stop);
     if (is_current && !server.is_presumed_dead()) {
       if (const auto failure = find_silent_failure(server, now)) observations.failures.push_back(*failure);
       if (const auto failure = find_write_failure(server)) observations.failures.push_back(*failure);

@@ -22,6 +22,7 @@ class FailureDetector {
   bool record_heartbeat(ServerHeartbeat heartbeat, ConnectionId connection, TimePoint now);
   /// Returns true if heartbeats arrived on `connection`.
   bool record_disconnection(ConnectionId connection);
+  void record_stop(const StopNotice& notice, TimePoint now);
   void record_suspects(const SuspectList& list, TimePoint now);
   void record_probe_state(ServerId server, ProbeState state);
   /// Call it with each map that the manager adopts.

@@ -1,7 +1,5 @@
 #include "membership/manager_node.h"
 
-#include <set>
-
 #include "base/error.h"
 #include "membership/cluster_status.h"
 #include "membership/move_budget.h"
@@ -47,8 +45,8 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
 void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
   const auto handler = [&](auto& message) { this->handle_message(connection, message); };
   if (transport_.get_queued_bytes(connection) > kMaxQueuedBytes ||
-      !dispatch_message<ServerHeartbeat, MapUpdate, RegistryUpdate, SuspectList, MapRequest, OpenSessionRequest,
-                        TableRequest, StatusRequest, ServerActionRequest>(frame, handler)) {
+      !dispatch_message<ServerHeartbeat, StopNotice, MapUpdate, RegistryUpdate, SuspectList, MapRequest,
+                        OpenSessionRequest, TableRequest, StatusRequest, ServerActionRequest>(frame, handler)) {
     transport_.close_connection(connection);
     channels_.remove_connection(connection);
   }
@@ -71,6 +69,7 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   }
   channels_.answer_heartbeat(connection, heartbeat);
   if (channels_.is_rejected(connection)) return;
+  if (servers_to_stop_.erase(heartbeat.server.id) > 0) transport_.send_frame(connection, encode_message(StopRequest{}));
   publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version);
   registry_.apply_update({.highest_owner = heartbeat.registry.highest_owner});
   recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
@@ -90,6 +89,11 @@ void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
 
 void ManagerNode::handle_message(ConnectionId /*connection*/, const RegistryUpdate& update) {
   registry_.apply_update(update);
+}
+
+void ManagerNode::handle_message(ConnectionId /*connection*/, const StopNotice& notice) {
+  detector_.record_stop(notice, transport_.get_time());
+  decision_timer_.fire_within(0ms);
 }
 
 void ManagerNode::handle_message(ConnectionId /*connection*/, const SuspectList& list) {
@@ -153,6 +157,10 @@ void ManagerNode::handle_message(ConnectionId connection, const ServerActionRequ
 
 // The caller repeats the request after kUnavailable, so a manager need not remember it.
 Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
+  if (request.action == ServerAction::kStop) {  // It changes no map, so it works without etcd.
+    servers_to_stop_ = {request.servers.begin(), request.servers.end()};
+    return {};
+  }
   if (const Status& status = publisher_.get_store_status(); !status.is_ok())
     return {StatusCode::kUnavailable, status.message};
   if (!can_reconfigure()) return {StatusCode::kUnavailable, "the manager is loading the latest map"};
@@ -293,15 +301,17 @@ bool ManagerNode::hears_listed_server() const {
 
 bool ManagerNode::have_most_disks_returned() const {
   const TimePoint now = transport_.get_time();
-  std::set<DiskId> disks;
+  std::vector<const ServerInfo*> holders;
   for (const auto& [id, server] : detector_.get_servers()) {
     if (server.is_heard_within(settings_.failure_timeout, now) && now - server.last_silent_time >= kStartupPeriod)
-      disks.insert(server.info.disk_id);
+      holders.push_back(&server.info);
   }
   const ClusterMap& map = get_map();
-  const auto has_returned = [&](ServerId server) { return disks.contains(map.find_server(server)->info.disk_id); };
-  return map.durability == Durability::kDisk &&
-         2 * std::ranges::count_if(map.ring, has_returned) > std::ssize(map.ring);
+  const auto has_returned = [&](ServerId server) {
+    const ServerInfo& writer = map.find_server(server)->info;
+    return std::ranges::any_of(holders, [&](const ServerInfo* holder) { return holder->has_data_of(writer); });
+  };
+  return 2 * std::ranges::count_if(map.ring, has_returned) > std::ssize(map.ring);
 }
 
 Status ManagerNode::check_readiness() const {

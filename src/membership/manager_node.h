@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,7 @@ class ManagerNode : public ConnectionHandler {
   void handle_message(ConnectionId connection, ServerHeartbeat& heartbeat);
   void handle_message(ConnectionId connection, MapUpdate& update);
   void handle_message(ConnectionId connection, const RegistryUpdate& update);
+  void handle_message(ConnectionId connection, const StopNotice& notice);
   void handle_message(ConnectionId connection, const SuspectList& list);
   void handle_message(ConnectionId connection, const MapRequest& request);
   void handle_message(ConnectionId connection, const OpenSessionRequest& request);
@@ -87,6 +89,7 @@ class ManagerNode : public ConnectionHandler {
   RecoveryScheduler recoveries_;
   std::map<ServerId, LivenessProbe> probes_;
   std::optional<Observations> settled_observations_;  // These need no change to the current map.
+  std::set<ServerId> servers_to_stop_;                // Each gets a StopRequest in answer to its next heartbeat.
   std::deque<OpenedSession> opened_sessions_;
   std::string checkpoint_directory_;
   TimePoint checkpoint_time_;

@@ -29,13 +29,19 @@ std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& serv
   return decision;
 }
 
+std::string_view get_failure_name(ServerState state) {
+  if (state == ServerState::kStopped) return "stopped";
+  return state == ServerState::kCrashed ? "crashed" : "evicted";
+}
+
 void apply_failure(MapDecision& decision, const ServerFailure& failure) {
   ServerRecord* record = decision.map.find_server(failure.server);
-  if (record == nullptr || record->state == failure.state || has_crashed(record->state)) return;
+  if (record == nullptr || record->state == failure.state) return;
+  const bool corrects_verdict = record->state == ServerState::kCrashed && failure.state == ServerState::kStopped;
+  if (has_crashed(record->state) && !corrects_verdict) return;
   record->state = failure.state;
-  decision.reasons.push_back(fmt::format("server {} {}: {}", record->info.name,
-                                         failure.state == ServerState::kCrashed ? "crashed" : "evicted",
-                                         failure.reason));
+  decision.reasons.push_back(
+      fmt::format("server {} {}: {}", record->info.name, get_failure_name(failure.state), failure.reason));
 }
 
 void withdraw_verdict(MapDecision& decision, ServerId server) {

@@ -12,7 +12,7 @@ namespace chainps {
 
 struct ServerFailure {
   ServerId server{};
-  ServerState state = ServerState::kEvicted;  // kEvicted or kCrashed.
+  ServerState state = ServerState::kEvicted;  // kEvicted, kCrashed or kStopped.
   std::string reason;
 
   bool operator==(const ServerFailure&) const = default;

@@ -87,6 +87,8 @@ class RangePlanner {
   [[nodiscard]] bool has_enough_participants(const RangeConfig& next) const {
     if (next.list_participants().size() >= std::min(2U, map_.replica_count) || is_bug_seeded("sole_participant"))
       return true;
+    // Serving would outdate the files of the stopped servers, and one crash would then lose the range.
+    if (current_.rebuild && map_.is_stopped(current_.rebuild->standby)) return false;
     return map_.durability == Durability::kMemory &&
            1 + current_.crash_count + count_crashed_servers(current_) >= map_.replica_count;
   }
@@ -173,7 +175,7 @@ class RangePlanner {
     };
     if (std::ranges::any_of(next.joiner_history, is_unlogged)) return true;
     const auto has_full_log = [&](ServerId joiner) { return observations_.full_log_servers.contains(joiner); };
-    return map_.has_crashed(standby.server) &&
+    return map_.has_crashed(standby.server) && !map_.is_stopped(standby.server) &&
            (std::ranges::any_of(next.joiners, has_full_log) ||
             next.joiner_history.size() > kMaxHistoryForCrashedStandby || is_bug_seeded("forget_crashed_standby"));
   }
@@ -196,7 +198,7 @@ class RangePlanner {
 
   [[nodiscard]] bool is_lost(const RangeConfig& range) const {
     if (map_.durability == Durability::kDisk) return false;  // A disk may always return, or become readable.
-    const auto has_crashed = [&](ServerId server) { return map_.has_crashed(server); };
+    const auto has_crashed = [&](ServerId server) { return map_.has_crashed(server) && !map_.is_stopped(server); };
     if (!std::ranges::all_of(range.members, has_crashed) || may_be_rebuilt(map_, range)) return false;
     if (range.is_lost && range.epoch == current_.epoch) return true;
     // The end of a copy, or the report of it, may still be in flight.

@@ -165,6 +165,8 @@ class RebuildPlanner {
       if (!record.is_available()) return {writer, CopyState::kAbsent};
       return {writer, holder == writer || !had_disk ? CopyState::kCurrent : CopyState::kInFiles, holder};
     }
+    if (!had_disk && map_.is_stopped(writer))
+      return {writer, stored_replicas_ == nullptr ? CopyState::kCurrent : CopyState::kAbsent, writer};
     const bool is_gone = map_.is_removed(writer) || !had_disk || has_returned_empty(map_, info);
     return {writer, is_gone ? CopyState::kGone : CopyState::kAbsent};
   }

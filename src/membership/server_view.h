@@ -9,6 +9,7 @@
 #include "base/containers.h"
 #include "membership/liveness_probe.h"
 #include "wire/control_messages.h"
+#include "wire/stop_messages.h"
 
 namespace chainps {
 
@@ -49,11 +50,14 @@ struct ServerView {
   // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
   TimePoint quarantine_start;
   Duration quarantine{};
+  StopNotice stop;  // The most advanced.
+  TimePoint stop_notice_time;
 
   [[nodiscard]] bool is_available() const { return state && chainps::is_available(*state); }
   [[nodiscard]] bool has_reported() const { return std::ranges::all_of(threads, &ThreadView::has_reported); }
   [[nodiscard]] bool is_disconnected() const { return std::ranges::all_of(threads, &ThreadView::is_disconnected); }
   [[nodiscard]] bool is_presumed_dead() const {
+    if (stop.phase == StopPhase::kStopped) return true;
     if (!state) return is_removed || is_disconnected();
     return has_crashed(*state) ? !has_outlived_verdict : crash_reason.has_value();
   }
@@ -62,7 +66,7 @@ struct ServerView {
     return now - std::ranges::min_element(threads, {}, &ThreadView::receive_time)->receive_time;
   }
   [[nodiscard]] bool is_heard_within(Duration timeout, TimePoint now) const {
-    return !is_presumed_dead() && has_reported() && get_silence(now) < timeout;
+    return stop.phase == StopPhase::kRunning && !is_presumed_dead() && has_reported() && get_silence(now) < timeout;
   }
   /// Returns its latest report about `range`, which may be of another epoch, or null.
   [[nodiscard]] const ReplicaReport* find_report(const RangeConfig& range) const {

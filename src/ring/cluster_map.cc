@@ -122,6 +122,11 @@ bool ClusterMap::is_removed(ServerId server) const {
   return record != nullptr && record->state == ServerState::kRemoved;
 }
 
+bool ClusterMap::is_stopped(ServerId server) const {
+  const ServerRecord* record = find_server(server);
+  return record != nullptr && record->state == ServerState::kStopped;
+}
+
 bool ClusterMap::share_failure_domain(ServerId first, ServerId second) const {
   const std::string& domain = find_server(first)->info.failure_domain;
   return !domain.empty() && domain == find_server(second)->info.failure_domain;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/containers.h"
 #include "base/ids.h"
 #include "chainps/status.h"
 #include "ring/arc.h"
@@ -39,10 +40,15 @@ struct ServerInfo {
   uint32_t thread_count = 1;
   bool starts_as_spare = false;
   DiskId disk_id{};  // 0 unless the durability is kDisk.
+  /// The earlier processes that saved all their data to its data directory when they stopped.
+  std::vector<ServerId> stopped_predecessors;
+
+  static constexpr std::array kEarlierFieldCounts = {9};
 
   /// Whether this process is `other`, or has the same data directory.
   [[nodiscard]] bool has_data_of(const ServerInfo& other) const {
-    return id == other.id || (disk_id != DiskId{} && disk_id == other.disk_id);
+    return id == other.id || (disk_id != DiskId{} && disk_id == other.disk_id) ||
+           contains_value(stopped_predecessors, other.id);
   }
 
   bool operator==(const ServerInfo&) const = default;
@@ -55,10 +61,11 @@ enum class ServerState : uint32_t {
   kEvicted = 3,  // Unreachable, but possibly alive.
   kCrashed = 4,  // Presumed dead. The verdict is withdrawn if the server is heard again.
   kRemoved = 5,  // An operator has declared it dead. Final.
+  kStopped = 6,  // It has exited after saving its data for the next process on its data directory.
 };
 
 constexpr bool has_crashed(ServerState state) {
-  return state == ServerState::kCrashed || state == ServerState::kRemoved;
+  return state == ServerState::kCrashed || state == ServerState::kRemoved || state == ServerState::kStopped;
 }
 
 constexpr bool is_available(ServerState state) { return state != ServerState::kEvicted && !has_crashed(state); }
@@ -155,6 +162,7 @@ struct ClusterMap {
   /// Unless is_removed() is also true, this is a guess: no safety rule may depend on it, and no data be dropped for it.
   [[nodiscard]] bool has_crashed(ServerId server) const;
   [[nodiscard]] bool is_removed(ServerId server) const;
+  [[nodiscard]] bool is_stopped(ServerId server) const;
   /// An empty failure domain is distinct from all.
   [[nodiscard]] bool share_failure_domain(ServerId first, ServerId second) const;
   /// Returns the number of ranges of which `server` may hold a replica or a joiner log.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -23,19 +24,30 @@ DiskId read_or_create_disk_id(const std::filesystem::path& path) {
   return DiskId{id};
 }
 
+/// A server that is asked to stop must not be the first to learn that it cannot write.
+void create_writable_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (!error && access(path.c_str(), W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
+  if (!error) return;
+  throw_error(StatusCode::kIoError,
+              "cannot write to data directory {:?}, which keeps the replicas while the server is stopped: {}. Choose "
+              "another with --data-dir",
+              path.native(), error.message());
+}
+
 }  // namespace
 
 DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durability durability)
     : options_{.path = path} {
+  create_writable_directory(path);
   if (durability == Durability::kDisk) {
-    std::filesystem::create_directories(path);
     lock_ = open_file(path, O_RDONLY | O_DIRECTORY);
     if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
       throw_errno("cannot lock data directory '{}', which no other server may use", path.string());
     }
     disk_id_ = read_or_create_disk_id(path / "disk-id");
   }
-  if (!std::filesystem::exists(path)) return;
   for (const auto& entry : std::filesystem::directory_iterator(path)) {
     if (lock_ && entry.path().extension() == kTemporaryFileExtension) {
       std::filesystem::remove(entry);
@@ -44,7 +56,7 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
     }
   }
   std::ranges::sort(options_.file_names);
-  if (durability != Durability::kDisk) return;
+  if (durability != Durability::kDisk && options_.list_stopped_servers().empty()) return;
   configuration_ = load_configuration(options_, read_file_bytes);
 }
 

@@ -7,7 +7,8 @@
 
 namespace chainps {
 
-/// A server process's claim on its data directory. With Durability::kMemory, it neither creates nor locks it.
+/// A server process's claim on its data directory. With Durability::kMemory, it takes no lock, because
+/// the names of the data files of two processes differ.
 class DataDirectoryLock {
  public:
   /// Throws an Error that names the path if the directory is unusable or another server holds it.

@@ -3,6 +3,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <future>
 #include <list>
 
 #include "base/error.h"
@@ -18,6 +19,7 @@
 #include "os/resources.h"
 #include "server/data_directory_lock.h"
 #include "server/page_pool.h"
+#include "server/readiness.h"
 #include "server/server_metrics.h"
 
 namespace chainps {
@@ -69,6 +71,14 @@ struct ServerThread {
         node(loop, memory, data_files, options),
         checkpoints({options.info, loop, checkpoint_files, node}) {}
 
+  /// Returns once `task` has run on the thread.
+  void run_task(const std::function<void()>& task) {
+    const auto shared_task = std::make_shared<std::packaged_task<void()>>(task);
+    const std::future<void> completion = shared_task->get_future();
+    loop.post([shared_task] { (*shared_task)(); });
+    completion.wait();
+  }
+
   EventLoop loop;
   ThreadedFileSystem data_files{loop};
   ServerNode node;
@@ -87,24 +97,60 @@ class ServerProcess::State {
     ServerInfo info = describe_server(options, listener_, metrics_socket);
     directory_.emplace(choose_data_directory(options, info.name), options.cluster.durability);
     info.disk_id = directory_->get_disk_id();
+    info.stopped_predecessors = directory_->get_options().list_stopped_servers();
     id_ = info.id;
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
-      ServerThread& thread = threads_.emplace_back(
-          credentials, memory_,
-          ServerNodeOptions{
-              info, index, options.cluster.managers, {}, directory_->get_options(), directory_->get_configuration()});
+      ServerThread& thread = threads_.emplace_back(credentials, memory_,
+                                                   ServerNodeOptions{info,
+                                                                     index,
+                                                                     options.cluster.managers,
+                                                                     {},
+                                                                     directory_->get_options(),
+                                                                     directory_->get_configuration(),
+                                                                     options.on_stop_request});
       targets.push_back({&thread.loop, &thread.checkpoints});
     }
     listener_.start(std::move(targets), id_);
-    metrics_server_.emplace(std::move(metrics_socket), std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType,
-                                                                              [this] { return render_metrics(); }}});
+    metrics_server_.emplace(
+        std::move(metrics_socket),
+        std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType, [this] { return render_metrics(); }},
+                              {"/ready", "text/plain", [this] { return render_readiness(); }}});
     write_log("server '{}' (id {:016x}) listens on {}", info.name, to_underlying(info.id), listener_.get_address());
   }
 
   [[nodiscard]] ServerId get_id() const { return id_; }
+  [[nodiscard]] const std::string& get_data_directory() const { return directory_->get_options().path; }
+
+  StopProgress advance_stop() {
+    StopProgress progress;
+    bool are_files_durable = true;
+    for (ServerThread& thread : threads_) {
+      thread.run_task([&] {
+        const OrderlyStop& stop = thread.node.begin_stop();
+        are_files_durable = are_files_durable && stop.are_files_durable();
+        progress.holds_data = progress.holds_data || stop.holds_data();
+        progress.has_write_error = progress.has_write_error || !stop.build_notice().write_error.empty();
+      });
+    }
+    if (!are_files_durable) return progress;
+    threads_.front().run_task([&] {
+      OrderlyStop& stop = threads_.front().node.begin_stop();
+      stop.write_marker();
+      progress.is_stopped = stop.build_notice().phase == StopPhase::kStopped;
+    });
+    return progress;
+  }
 
  private:
+  std::string render_readiness() {
+    throw_if_error(query_loop(threads_.front().loop, [&node = threads_.front().node, id = id_] {
+      if (node.is_stopping()) return Status{StatusCode::kUnavailable, "the server is stopping"};
+      return check_server_readiness(node.get_map(), id);
+    }));
+    return "ready\n";
+  }
+
   std::string render_metrics() {
     std::vector<ServerThreadSample> samples;
     for (ServerThread& thread : threads_) {
@@ -130,5 +176,9 @@ ServerProcess::ServerProcess(const ServerOptions& options) {
 ServerProcess::~ServerProcess() = default;
 
 ServerId ServerProcess::get_id() const { return state_->get_id(); }
+
+const std::string& ServerProcess::get_data_directory() const { return state_->get_data_directory(); }
+
+StopProgress ServerProcess::advance_stop() { return state_->advance_stop(); }
 
 }  // namespace chainps

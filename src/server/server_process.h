@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -20,7 +21,14 @@ struct ServerOptions {
   uint32_t thread_count = 0;       // 0: by the machine's cores.
   size_t memory_limit_bytes = 0;   // Of rows and indexes. 0: 80% of the machine's memory.
   bool is_spare = false;
-  std::string data_directory;  // Empty: the name, under the cluster's servers_directory.
+  std::string data_directory;                     // Empty: the name, under the cluster's servers_directory.
+  std::function<void()> on_stop_request = [] {};  // Called on a background thread when an operator stops the cluster.
+};
+
+struct StopProgress {
+  bool is_stopped = false;  // The data directory has all that the process held.
+  bool holds_data = false;
+  bool has_write_error = false;
 };
 
 /// Runs a server on background threads until it is destroyed. The managers need not be up yet.
@@ -33,6 +41,9 @@ class ServerProcess {
   ServerProcess& operator=(const ServerProcess&) = delete;
 
   [[nodiscard]] ServerId get_id() const;
+  [[nodiscard]] const std::string& get_data_directory() const;
+  /// The first call ends the server's part in every range. Repeat it until the server has stopped.
+  StopProgress advance_stop();
 
  private:
   class State;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "wire/control_messages.h"
+#include "wire/stop_messages.h"
 
 // Calls from an operator's tool to any manager. They follow the conventions of wire/manager_messages.h.
 namespace chainps {
@@ -23,6 +24,8 @@ struct ServerStatus {
   uint64_t allocated_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   std::vector<ReplicaReport> replicas;
+  StopPhase stop_phase{};
+  std::string stop_error;
 };
 
 /// A range that cannot serve requests.
@@ -54,6 +57,7 @@ enum class ServerAction : uint32_t {
   kDrain,            // The servers leave the ring, and all others share their replicas.
   kDrainForRestart,  // The servers keep their tokens for the next processes, unless spares take them over.
   kRemove,           // The servers never return. They leave the ring if it can shrink.
+  kStop,             // The servers save their replicas and exit. Repeat it until each has left StopPhase::kRunning.
 };
 
 struct ServerActionRequest {

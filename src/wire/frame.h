@@ -64,6 +64,10 @@ enum class FrameType : uint32_t {
   kRegistryRequest = 112,
   kRegistryUpdate = 113,
 
+  // wire/stop_messages.h
+  kStopNotice = 124,
+  kStopRequest = 125,
+
   // wire/admin_messages.h
   kStatusRequest = 128,
   kStatusResponse = 129,

@@ -72,9 +72,9 @@ SimulationOptions draw_options(Random random) {
 
 std::vector<Fault> list_faults() {
   std::vector<Fault> faults;
-  for (const auto& group :
-       {list_server_faults(), list_process_faults(), list_network_faults(), list_address_faults(), list_worker_faults(),
-        list_control_plane_faults(), list_resize_faults(), list_disk_faults(), list_checkpoint_faults()}) {
+  for (const auto& group : {list_server_faults(), list_process_faults(), list_network_faults(), list_address_faults(),
+                            list_worker_faults(), list_control_plane_faults(), list_resize_faults(), list_disk_faults(),
+                            list_checkpoint_faults(), list_stop_faults()}) {
     faults.insert(faults.end(), group.begin(), group.end());
   }
   return faults;

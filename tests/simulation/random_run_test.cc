@@ -25,6 +25,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "incomplete_snapshot",
                             "joiner_failure",
                             "joiner_log_file_read",
+                            "joiner_log_saved",
                             "loss_withdrawn",
                             "manager_writes_map_back",
                             "merged_entry_applied",
@@ -78,7 +79,7 @@ INSTANTIATE_TEST_SUITE_P(Protocol, SeededBug,
                                          "refusal_confirms_crash", "no_sync", "only_tail_syncs",
                                          "no_stored_configuration", "one_disk_decides", "files_not_compared",
                                          "no_preview", "fused_read_skips_push", "lose_update", "double_update",
-                                         "cut_from_first_range", "restore_beyond_cut"),
+                                         "cut_from_first_range", "restore_beyond_cut", "stop_drops_joiner_log"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

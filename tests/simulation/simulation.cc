@@ -5,6 +5,7 @@
 #include "checkers/checkers.h"
 #include "cluster/descriptions.h"
 #include "cluster/power.h"
+#include "cluster/server_stops.h"
 #include "wire/codec.h"
 #include "workload/row_encoding.h"
 
@@ -45,6 +46,7 @@ void Simulation::start() {
 
 void Simulation::finish() {
   end_faults();
+  finish_server_stops(*this);
   scheduler.run_for(kDrainDuration);
   wait_for_repair();
   workload.start_burst();

@@ -1,5 +1,6 @@
 #include "cluster/cluster.h"
 
+#include "base/containers.h"
 #include "base/test_hooks.h"
 #include "membership/stored_record.h"
 #include "ring/placement.h"
@@ -13,7 +14,9 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDis
       data_disk(data_disk) {
   DataDirectoryOptions& directory = options.data_directory = {.path = "data"};
   for (const auto& [path, file] : data_disk.files) directory.file_names.push_back(path.substr(path.find('/') + 1));
-  if (!is_bug_seeded("no_stored_configuration")) {
+  info.stopped_predecessors = options.info.stopped_predecessors = directory.list_stopped_servers();
+  const bool inherits_configuration = info.disk_id != DiskId{} || !info.stopped_predecessors.empty();
+  if (inherits_configuration && !is_bug_seeded("no_stored_configuration")) {
     options.inherited_configuration = load_configuration(
         directory, [&](const std::string& path) { return Buffer::copy_from(data_disk.files.at(path)->content); });
   }
@@ -158,7 +161,13 @@ bool Cluster::is_map_distributed() {
 }
 
 bool Cluster::must_survive(const RangeConfig& range, const SimulatedServer* next_victim) {
-  const auto is_dead = [&](ServerId id) { return !get_server(id).is_alive() || &get_server(id) == next_victim; };
+  const auto has_crashed = [&](ServerId id) { return get_server(id).has_crashed() || &get_server(id) == next_victim; };
+  const auto is_dead = [&](ServerId id) {
+    const auto has_crashed_since_stop = [&](ServerId other) {
+      return has_crashed(other) && contains_value(get_server(id).servers_alive_at_stop, &get_server(other));
+    };
+    return has_crashed(id) || std::ranges::any_of(maps_.get_recent_participants(range.id), has_crashed_since_stop);
+  };
   return maps_.must_survive(range.id, is_dead);
 }
 

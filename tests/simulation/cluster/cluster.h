@@ -33,7 +33,12 @@ struct SimulatedServer : VirtualProcess {
 
   /// Returns null unless the server is running, and has a role in this epoch of `range`.
   [[nodiscard]] const Role* find_role(const RangeConfig& range) const;
+  [[nodiscard]] bool is_stopping() const { return !servers_alive_at_stop.empty(); }
+  /// Whether it has ended without saving its data.
+  [[nodiscard]] bool has_crashed() const { return !is_alive() && !has_stopped; }
 
+  std::vector<SimulatedServer*> servers_alive_at_stop;  // When it was asked to stop, itself included.
+  bool has_stopped = false;                             // It has written its stop marker.
   ServerInfo info;
   HeapMemory memory;
   VirtualDisk& data_disk;
@@ -87,7 +92,8 @@ class Cluster {
   bool is_repaired();
   /// Whether every live server thread and manager holds get_map().
   bool is_map_distributed();
-  /// See MapHistory::must_survive(). `next_victim` counts as dead.
+  /// See MapHistory::must_survive(). `next_victim` counts as dead. Only a crash may lose a range, so a stopped
+  /// server counts only if another participant has crashed since its stop began.
   bool must_survive(const RangeConfig& range, const SimulatedServer* next_victim = nullptr);
 
   VirtualDisk checkpoint_disk;  // Shared by all servers.

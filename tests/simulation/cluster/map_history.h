@@ -25,6 +25,9 @@ class MapHistory {
   /// Whether fewer than replica_count have failed of the servers that took part in `range` since it last had
   /// replica_count members. A server that left without a replacement counts as failed.
   [[nodiscard]] bool must_survive(RangeId range, const ServerPredicate& is_dead) const;
+  [[nodiscard]] const std::set<ServerId>& get_recent_participants(RangeId range) const {
+    return repairs_.at(range).participants.at(0);
+  }
 
  private:
   /// What has happened to a range since it last had replica_count members.

@@ -66,5 +66,6 @@ std::vector<Fault> list_address_faults();
 std::vector<Fault> list_worker_faults();
 std::vector<Fault> list_control_plane_faults();
 std::vector<Fault> list_resize_faults();
+std::vector<Fault> list_stop_faults();
 
 }  // namespace chainps::simulation

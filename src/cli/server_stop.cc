@@ -1,0 +1,87 @@
+#include "cli/server_stop.h"
+
+#include <thread>
+
+#include "base/containers.h"
+#include "base/error.h"
+#include "base/log.h"
+#include "cli/drain.h"
+#include "client/blocking_calls.h"
+
+// A scheduler sends SIGKILL about 30 s after SIGTERM. The timeouts leave most of that time to the disk.
+namespace chainps {
+namespace {
+
+/// The managers are often stopped together with the servers.
+constexpr DrainTimeouts kStopDrainTimeouts{.manager_call = 2s, .progress = 10s};
+/// How long a drain continues while every member of one of the server's ranges is stopping.
+constexpr Duration kLastCopyDrainTimeout = 10s;
+constexpr Duration kSavePollInterval = 10ms;
+
+/// Whether every range that names `server` has another member in a state that `is_accepted`.
+bool has_other_members(const ClusterMap& map, ServerId server, bool (*is_accepted)(ServerState)) {
+  return std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
+    const auto is_other = [&](ServerId member) {
+      return member != server && is_accepted(map.find_server(member)->state);
+    };
+    return !contains_value(range.list_referenced_servers(), server) || std::ranges::any_of(range.members, is_other);
+  });
+}
+
+void try_drain_server(ServerId server, const ClusterFile& cluster, const TerminationSignals& signals) {
+  write_log("draining before the exit; a second signal skips the drain");
+  TimePoint deadline = TimePoint::clock::now() + kLastCopyDrainTimeout;
+  const auto check_drain = [&](const ClusterMap& map) {
+    const TimePoint now = TimePoint::clock::now();
+    if (signals.try_take_signal()) throw_error(StatusCode::kCancelled, "a second signal has arrived");
+    if (has_other_members(map, server, [](ServerState state) { return state == ServerState::kServing; })) {
+      deadline = now + kLastCopyDrainTimeout;
+    }
+    if (now >= deadline) throw_error(StatusCode::kTimeout, "every member of a range is stopping");
+  };
+  try {
+    drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server}}, kStopDrainTimeouts,
+                  check_drain);
+  } catch (const Error& error) {
+    write_log("stopping without a complete drain: {}", error.get_status().message);
+  }
+}
+
+/// Whether the cluster has evicted `server`, and continues on other members. Each of those makes the same check when it
+/// stops, against a later map, so the last member of a range never passes it.
+bool is_dispensable(ServerId server, const ClusterFile& cluster) {
+  try {
+    const ClusterMap map = fetch_status(cluster, kStopDrainTimeouts.manager_call).map;
+    return map.find_server(server) != nullptr && !map.is_available(server) &&
+           has_other_members(map, server, is_available);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
+  write_log("saving the remaining replicas to {:?}", process.get_data_directory());
+  for (bool has_warned = false;; std::this_thread::sleep_for(kSavePollInterval)) {
+    const StopProgress progress = process.advance_stop();
+    if (progress.is_stopped) break;
+    if (!progress.has_write_error) continue;
+    if (!progress.holds_data || is_dispensable(process.get_id(), cluster)) {
+      return write_log("exiting without saving, because other servers hold every range");
+    }
+    if (!std::exchange(has_warned, true)) {
+      write_log("this may be the last copy of a range, so the server retries until the write succeeds or SIGKILL");
+    }
+  }
+  // Lets the StopNotice reach the managers first. They would take an unannounced exit for a crash, until the restart.
+  std::this_thread::sleep_for(3 * kHeartbeatInterval);
+  write_log("stopped");
+}
+
+}  // namespace
+
+void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals) {
+  if (signals.wait_for_signal() != SIGINT) try_drain_server(process.get_id(), cluster, signals);
+  save_replicas(process, cluster);
+}
+
+}  // namespace chainps

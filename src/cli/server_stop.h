@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/termination.h"
+#include "server/server_process.h"
+
+namespace chainps {
+
+/// Waits until `process` is asked to stop, and returns once it can exit without taking the last copy of a range with
+/// it: it has handed its replicas to other servers, or has written them to its data directory.
+void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals);
+
+}  // namespace chainps

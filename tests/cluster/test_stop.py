@@ -1,0 +1,113 @@
+"""Orderly stops: a server that is asked to stop hands its replicas over or saves them."""
+
+import os
+import resource
+import signal
+import urllib.error
+
+import pytest
+from counting_workers import check_counts, run_workers, wait_for_steps
+from harness import TIMEOUT_S, fetch_page, get_error, list_pids, list_servers, wait_until
+
+METRICS_PORT = 7111
+
+
+def wait_for_exits(cluster, *names):
+    assert [cluster.processes[name].wait(TIMEOUT_S) for name in names] == [0] * len(names)
+
+
+def is_ready(name):
+    try:
+        return fetch_page(f"{name}:{METRICS_PORT}", "/ready") == "ready\n"
+    except urllib.error.URLError:
+        return False
+
+
+@pytest.mark.parametrize(
+    ("stop_signal", "stops_managers"), [(signal.SIGTERM, False), (signal.SIGHUP, True), (signal.SIGINT, False)]
+)
+def test_signal_to_every_server_under_load_loses_no_push(namespace_cluster, stop_signal, stops_managers):
+    cluster = namespace_cluster
+    cluster.start(servers=4)
+    names = cluster.servers + (cluster.managers if stops_managers else [])
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        cluster.signal_nodes(stop_signal, *names)
+        wait_for_exits(cluster, *names)
+        cluster.start_nodes(*names)
+        wait_for_steps(steps)
+    assert (check_counts(cluster) >= steps).all()
+
+
+def test_stop_command_saves_the_model_and_ends_every_server(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(spares=1)
+    names = cluster.servers + cluster.spares
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        cluster.run_command("stop")
+    wait_for_exits(cluster, *names)
+    status = cluster.wait_for_status(lambda status: list_servers(status, "stopped") == names)
+    assert not any(entry["lost"] for entry in status["ranges"])
+    cluster.start_nodes(*names)
+    assert (check_counts(cluster) >= steps).all()
+    wait_until(lambda: not any(list(cluster.get_data_directory(name).glob("*.snapshot")) for name in names))
+
+
+def test_rolling_update_that_waits_for_readiness_finds_three_replicas(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes()
+    for name in cluster.servers:
+        cluster.node_commands[name].append(f"--metrics-port={METRICS_PORT}")
+    cluster.start_nodes(*cluster.servers)
+    wait_until(lambda: "listens on" in cluster.read_log("server-0"))
+    assert not is_ready("server-0")
+    cluster.start_nodes(*cluster.managers)
+    cluster.wait_until_ready()
+    with run_workers(cluster) as steps:
+        for name in cluster.servers:
+            wait_for_steps(steps)
+            cluster.signal_nodes(signal.SIGTERM, name)
+            wait_for_exits(cluster, name)
+            cluster.start_nodes(name)
+            wait_until(lambda name=name: is_ready(name))
+        cluster.kill_nodes(*cluster.servers[:-1])
+    assert (check_counts(cluster) >= steps).all()
+
+
+def test_only_a_server_with_the_last_copy_waits_for_a_full_disk(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start()
+    first, second, last = cluster.servers
+    for name in (first, last):  # The limit leaves room for the log.
+        resource.prlimit(cluster.processes[name].pid, resource.RLIMIT_FSIZE, (20_000, resource.RLIM_INFINITY))
+    cluster.run_bench(duration_s=0.1)
+    cluster.signal_nodes(signal.SIGTERM, first)
+    wait_for_exits(cluster, first)
+    cluster.kill_nodes(second)
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+    assert "File too large" in get_error("stop", "--cluster", cluster.file)
+    cluster.signal_nodes(signal.SIGTERM, last)
+    wait_until(lambda: "last copy" in cluster.read_log(last))
+    resource.prlimit(cluster.processes[last].pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    wait_for_exits(cluster, last)
+    cluster.start_nodes(*cluster.servers)
+    assert (check_counts(cluster) >= steps).all()
+
+
+def test_server_refuses_a_data_directory_that_it_cannot_create(cluster):
+    cluster.start()
+    arguments = ["--cluster", cluster.file, "--listen", "127.0.0.1:0", "--data-dir", cluster.file / "data"]
+    assert "--data-dir" in get_error("server", *arguments)
+
+
+def test_sigterm_to_every_process_of_a_local_cluster_loses_no_push(cluster):
+    cluster.start()
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        for pid in list_pids(cluster.data_directory):
+            os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not list_pids(cluster.data_directory))
+    cluster.start()
+    assert (check_counts(cluster) >= steps).all()

@@ -1,0 +1,49 @@
+#include "cluster/server_stops.h"
+
+namespace chainps::simulation {
+namespace {
+
+void advance_server_stop(Scheduler& scheduler, SimulatedServer& server, const Task& on_exit) {
+  if (!server.is_alive()) return;
+  Random& random = scheduler.get_random();
+  bool are_files_durable = server.is_running();
+  for (ServerNode& node : server.nodes) {
+    const bool takes_step = server.is_running() && random.draw_boolean(70);
+    are_files_durable = takes_step && node.begin_stop().are_files_durable() && are_files_durable;
+  }
+  if (are_files_durable) {
+    OrderlyStop& stop = server.nodes.front().begin_stop();
+    stop.write_marker();
+    server.has_stopped = stop.build_notice().phase == StopPhase::kStopped;
+  }
+  if (server.has_stopped && random.draw_boolean()) {
+    // The machine may be switched off, perhaps before the managers have heard of the stop.
+    server.crash(random.draw_boolean(20) ? CrashKind::kPowerLoss : CrashKind::kProcessExit);
+    server.data_disk.lose_power(random);
+    return on_exit();
+  }
+  scheduler.schedule_task(random.draw_duration(100us, 20ms),
+                          [&scheduler, &server, on_exit] { advance_server_stop(scheduler, server, on_exit); });
+}
+
+}  // namespace
+
+void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit) {
+  if (!server.is_alive() || server.is_stopping()) return;
+  write_trace("stop {}", server.info.name);
+  server.servers_alive_at_stop = simulation.cluster.list_live_servers();
+  advance_server_stop(simulation.scheduler, server, on_exit);
+}
+
+void finish_server_stops(Simulation& simulation) {
+  Cluster& cluster = simulation.cluster;
+  simulation.wait_until("the exits of the stopping servers", [&] {
+    return std::ranges::none_of(cluster.list_live_servers(), &SimulatedServer::is_stopping);
+  });
+  for (SimulatedServer* server : cluster.list_stopped_servers()) {
+    if (server->is_stopping() || !server->info.stopped_predecessors.empty()) cluster.restart_server(*server);
+  }
+  simulation.end_faults();
+}
+
+}  // namespace chainps::simulation

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "simulation.h"
+
+namespace chainps::simulation {
+
+/// Makes `server` stop as a process does after its drain: the threads stop serving one by one and save their data, and
+/// the process exits once it has written its stop marker. Does nothing if it is stopping already.
+void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit = [] {});
+
+/// Waits until the stopping servers have exited, and starts a process on each data directory that has a stop marker.
+void finish_server_stops(Simulation& simulation);
+
+}  // namespace chainps::simulation

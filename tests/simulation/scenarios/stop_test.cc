@@ -1,0 +1,165 @@
+#include "base/test_hooks.h"
+#include "cluster/power.h"
+#include "cluster/server_stops.h"
+#include "scenarios/scenario.h"
+
+namespace chainps::simulation {
+namespace {
+
+const SimulationOptions kThreeServerOptions{.cluster = {.server_count = 3, .range_count = 2}};
+
+void stop_servers(Scenario& scenario, const std::vector<SimulatedServer*>& servers) {
+  for (SimulatedServer* server : servers) begin_server_stop(scenario, *server);
+  scenario.wait_until("the exits", [&] { return std::ranges::none_of(servers, &SimulatedServer::is_alive); });
+}
+
+void stop_every_server(Scenario& scenario) { stop_servers(scenario, scenario.cluster.list_live_servers()); }
+
+void stop_every_manager(Scenario& scenario) {
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.get_manager(index).crash();
+}
+
+bool has_live_member(Scenario& scenario) {
+  return std::ranges::any_of(scenario.get_range().members,
+                             [&](ServerId member) { return scenario.cluster.get_server(member).is_alive(); });
+}
+
+TEST(OrderlyStop, TrainingContinuesAfterEveryNodeHasStoppedAndTheFilesAreRemoved) {
+  for (const bool stops_managers : {false, true}) {
+    run_scenario({}, [&](Scenario& scenario) {
+      if (stops_managers) stop_every_manager(scenario);
+      stop_every_server(scenario);
+      scenario.scheduler.run_for(10s);
+      EXPECT_FALSE(scenario.get_range().is_lost);
+      restore_power(scenario.cluster);
+      scenario.wait_for_repair();
+      scenario.train_for(1s);
+      for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+        for (const auto& [path, file] : server->data_disk.files) EXPECT_TRUE(path.starts_with("data/configuration-"));
+      }
+    });
+  }
+}
+
+TEST(OrderlyStop, SurvivesASecondStopInEachEpochOfTheRestart) {
+  for (Epoch epoch_count = 0; epoch_count <= 3; ++epoch_count) {
+    run_scenario({}, [&](Scenario& scenario) {
+      stop_every_server(scenario);
+      const Epoch epoch = scenario.get_range().epoch + epoch_count;
+      restore_power(scenario.cluster);
+      scenario.wait_until("the epoch", [&] { return scenario.get_range().epoch >= epoch; });
+      scenario.train_for(scenario.scheduler.get_random().draw_duration(1ms, 50ms));
+      stop_every_server(scenario);
+    });
+  }
+}
+
+TEST(OrderlyStop, TheFirstMemberAfterARestartMayCrash) {
+  run_scenario(kThreeServerOptions, [](Scenario& scenario) {
+    stop_every_server(scenario);
+    SimulatedServer& first = scenario.cluster.restart_server(scenario.get_member(kHead));
+    scenario.train_for(3s);
+    first.crash();
+    restore_power(scenario.cluster);
+    scenario.wait_until("the repair", [&] { return scenario.cluster.is_repaired(); });
+  });
+}
+
+TEST(OrderlyStop, TheFilesOfAnEarlierStopWaitForThoseOfTheLast) {
+  run_scenario(kThreeServerOptions, [](Scenario& scenario) {
+    const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+    stop_servers(scenario, {servers[0]});
+    scenario.expect_progress();
+    stop_every_server(scenario);
+    scenario.cluster.restart_server(*servers[0]);
+    scenario.cluster.add_server();
+    scenario.train_for(5s);
+    EXPECT_FALSE(has_live_member(scenario));
+    EXPECT_FALSE(scenario.get_range().is_lost);
+  });
+}
+
+TEST(OrderlyStop, OutdatedFilesAreNotServedWhenTheLaterServersCrash) {
+  run_scenario(kThreeServerOptions, [](Scenario& scenario) {
+    stop_servers(scenario, {&scenario.get_member(kTail)});
+    scenario.expect_progress();
+    scenario.crash_members();
+    restore_power(scenario.cluster);
+    scenario.wait_until("the report of the loss", [&] { return scenario.get_range().is_lost; });
+  });
+}
+
+TEST(OrderlyStop, ADataDirectoryFromAnEarlierStopIsNotServed) {
+  run_scenario(kThreeServerOptions, [](Scenario& scenario) {
+    SimulatedServer& server = scenario.get_member(kTail);
+    stop_every_server(scenario);
+    const auto old_files = server.data_disk.files;
+    restore_power(scenario.cluster);
+    scenario.wait_for_repair();
+    scenario.expect_progress();
+    stop_every_manager(scenario);
+    stop_every_server(scenario);
+    server.data_disk.files = old_files;
+    scenario.cluster.restart_server(server);
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    scenario.train_for(5s);
+    EXPECT_FALSE(has_live_member(scenario));
+  });
+}
+
+TEST(OrderlyStop, TheServersRefillAnEtcdThatWasLostWhileTheyWereStopped) {
+  run_scenario({}, [](Scenario& scenario) {
+    stop_every_manager(scenario);
+    stop_every_server(scenario);
+    scenario.cluster.get_store().restore_snapshot({});
+  });
+}
+
+TEST(OrderlyStop, RestartsWithoutAMachineThatDoesNotReturn) {
+  run_scenario({}, [](Scenario& scenario) {
+    stop_every_manager(scenario);
+    stop_every_server(scenario);
+    scenario.isolate_process(scenario.get_member(kTail));
+    for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
+      if (server != &scenario.get_member(kTail)) scenario.cluster.restart_server(*server);
+    }
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    scenario.wait_for_repair();
+  });
+}
+
+TEST(OrderlyStop, AJoinerLogSurvivesWhetherOrNotItHasSpilled) {
+  for (const size_t joiner_log_bytes : {size_t{600}, size_t{kMiB}}) {
+    const ServerLimits limits{.joiner_log_bytes = joiner_log_bytes, .copy_window_bytes = 1};
+    run_scenario({.cluster = {.server_count = 4, .range_count = 1, .limits = limits}}, [](Scenario& scenario) {
+      for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
+        if (!scenario.get_range().has_member(server->info.id)) scenario.exhaust_memory(*server);  // Stalls the copy.
+      }
+      SimulatedServer& standby = scenario.get_member(kMiddle);
+      stop_servers(scenario, {&standby});
+      scenario.wait_for_eviction(standby);
+      scenario.train_for(200ms);
+      scenario.expect_progress();
+      scenario.crash_members();
+      scenario.scheduler.run_for(2s);  // Before the verdicts, the stop would start an epoch that no joiner logs.
+      stop_every_server(scenario);
+      restore_power(scenario.cluster);
+      scenario.wait_until("the rebuild", [&] { return scenario.cluster.is_repaired(); });
+      EXPECT_TRUE(take_probe_counts().contains("joiner_log_file_read"));
+    });
+  }
+}
+
+TEST(OrderlyStop, AServerWithAFullDiskExitsOnlyOnceItHasSaved) {
+  run_scenario(kThreeServerOptions, [](Scenario& scenario) {
+    for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      server->data_disk.capacity_bytes = 100;
+      begin_server_stop(scenario, *server);
+    }
+    scenario.scheduler.run_for(5s);
+    EXPECT_EQ(scenario.cluster.list_live_servers().size(), 3);
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation
