@@ -7,7 +7,7 @@ import pytest
 import torch
 import torch.distributed.checkpoint as distributed_checkpoint
 from torch import nn
-from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_dict, set_state_dict
 
 pytest.importorskip("torch", minversion="2.3")
 
@@ -112,7 +112,7 @@ def test_distributed_checkpoint_restores_model_and_optimizer(cluster, size, tmp_
     with cluster.connect() as client:
         model = build_model(client, size)
         train_model(model, optimizer := Optimizer(model), ALL_IDS[:5])
-        model_state, optimizer_state = get_state_dict(model, optimizer)
+        model_state, optimizer_state = get_state_dict(model, optimizer, options=StateDictOptions(cpu_offload=True))
         distributed_checkpoint.save({"model": model_state, "optimizer": optimizer_state}, checkpoint_id=tmp_path)
         expected = train_model(model, optimizer, ALL_IDS)
         delete_model(client)
@@ -129,9 +129,14 @@ def test_distributed_checkpoint_restores_model_and_optimizer(cluster, size, tmp_
 def test_distributed_checkpoint_loads_in_place(client, size, tmp_path):
     model = build_model(client, size)
     expected = train_model(model, optimizer := Optimizer(model), ALL_IDS[:5])
-    distributed_checkpoint.save({"model": model.state_dict()}, checkpoint_id=tmp_path)
+    distributed_checkpoint.async_save({"model": model.state_dict()}, checkpoint_id=tmp_path).result()
     train_model(model, optimizer, ALL_IDS)
     distributed_checkpoint.load({"model": model.state_dict()}, checkpoint_id=tmp_path)
+    assert model(ALL_IDS).tolist() == expected
+    train_model(model, optimizer, ALL_IDS)
+    state = {"model": model.state_dict()}
+    client.flush()
+    distributed_checkpoint.load(state, checkpoint_id=tmp_path)
     assert model(ALL_IDS).tolist() == expected
 
 

@@ -1,11 +1,10 @@
 """The entry of a state dictionary for a table that is too large to be saved as one matrix."""
 
 import collections
-import dataclasses
 import re
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import torch
@@ -17,11 +16,10 @@ from chainps.table import Rows, Table
 from chainps.torch.sessions import split_requests
 
 
-@dataclasses.dataclass(frozen=True, eq=False)
-class StoredRows:
+class StoredRows(NamedTuple):
     """The values, or the optimizer state, of the rows that were ever written.
 
-    It is neither a tensor nor a dictionary, because torch.distributed.checkpoint loads those only if their sizes are
+    It is a tuple, because torch.distributed.checkpoint loads a tensor, even in a list or dictionary, only if its size is
     known in advance. It is pickled as a dictionary of tensors, which `torch.load` reads without chainps.
     """
 
@@ -41,8 +39,10 @@ class StoredRows:
 
     @classmethod
     def convert_entry(cls, key: str, entry: object, dim: int) -> "StoredRows":
-        if isinstance(entry, Mapping) and entry.keys() == {field.name for field in dataclasses.fields(cls)}:
-            entry = cls(**entry)
+        if isinstance(entry, Mapping):
+            entry = tuple(map(entry.get, cls._fields))
+        if isinstance(entry, tuple) and len(entry) == len(cls._fields) and all(map(torch.is_tensor, entry)):
+            entry = cls(*entry)
         if not isinstance(entry, StoredRows):
             raise InvalidArgumentError(f"{key} must be a tensor or rows that state_dict() saved, got {entry!r:.80}")
         if entry.values.shape != (len(entry.ids), dim):
@@ -50,13 +50,23 @@ class StoredRows:
         return entry
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return collections.OrderedDict, (), None, None, iter(vars(self).items())
-
-    def _return_self(self, *args: object, **kwargs: object) -> Self:
-        return self
+        return collections.OrderedDict, (), None, None, iter(self._asdict().items())
 
     # Programs copy a state dictionary by calling these on each entry. This one is a snapshot in host memory already.
-    detach = clone = cpu = to = _return_self
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
+    def clone(self) -> Self:
+        return self
+
+    def cpu(self) -> Self:
+        return self
+
+    def detach(self) -> Self:
+        return self
+
+    def to(self, *args: object, **kwargs: object) -> Self:
+        return self
 
 
 def convert_to_rows(key: str, values: torch.Tensor) -> Rows:

@@ -1,9 +1,7 @@
 """Saves the rows of an embedding to a state dictionary, and loads them from one."""
 
 import collections
-import dataclasses
 import weakref
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -21,12 +19,31 @@ from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_
 _MAX_MATRIX_BYTES = 1 << 30  # A larger table is saved as StoredRows.
 
 
-@dataclasses.dataclass
-class _SavedMatrix:
-    get_tensor: Callable[[], torch.Tensor | None]
-    version: int
-    worker_steps: WorkerSteps
-    last_step: int
+class _SavedEntry:
+    """Detects writes to an entry of a state dictionary, without keeping it alive."""
+
+    def __init__(self, destination: dict[str, Any], key: str, worker_steps: WorkerSteps, last_step: int) -> None:
+        self.key = key
+        self.worker_steps = worker_steps
+        self.last_step = last_step
+        entry = destination[key]
+        # torch.distributed.checkpoint.load writes to a tensor in place, and replaces any other entry in its dictionary.
+        target = entry if isinstance(entry, torch.Tensor) else destination
+        self._get_target = weakref.ref(target)
+        self._version = _get_version(entry)
+        self._retained_target: object = target  # The program may write to it and drop it before the first check.
+
+    def is_alive(self) -> bool:
+        return self._get_target() is not None
+
+    def take_written_entry(self) -> object:
+        """Returns the entry if it was written to since the last call, and otherwise None."""
+        target, self._retained_target = self._get_target(), None
+        entry = target.get(self.key) if isinstance(target, dict) else target
+        if isinstance(target, dict) and type(entry) not in (collections.OrderedDict, tuple):
+            return None  # It is not an unpickled StoredRows.
+        previous_version, self._version = self._version, _get_version(entry)
+        return None if self._version == previous_version else entry
 
 
 class WeightState:
@@ -38,9 +55,7 @@ class WeightState:
     def __init__(self, matrix: TableMatrix) -> None:
         self.matrix = matrix
         self._client = matrix.table.client
-        self._saved_matrices: list[_SavedMatrix] = []
-        # The latest entry, its dictionary and its key. Until the table is next used, they outlive the program's references.
-        self._latest_entry: tuple[object, dict[str, Any], str] | None = None
+        self._saved_entries: list[_SavedEntry] = []
 
     def save_entry(self, destination: dict[str, Any], prefix: str) -> None:
         self._client._run_deferred_write(self)
@@ -50,13 +65,12 @@ class WeightState:
         if matrix.is_bounded and (byte_count := 4 * matrix.shape[0] * table.dim) <= _MAX_MATRIX_BYTES:
             check_free_memory(table, byte_count)
             with torch.inference_mode(False):  # An inference tensor has no version counter.
-                tensor = destination[key] = torch.from_numpy(matrix.read_rows(range(matrix.shape[0])))
-            last_step = self._client._native.get_last_step()
-            self._saved_matrices.append(_SavedMatrix(weakref.ref(tensor), tensor._version, worker_steps, last_step))
+                destination[key] = torch.from_numpy(matrix.read_rows(range(matrix.shape[0])))
         else:
             destination[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
-        self._latest_entry = (destination[key], destination, key)
-        self._client._deferred_writes[self] = self.publish_writes
+        if isinstance(destination, collections.OrderedDict):  # As by default. A plain one has no weak references.
+            self._saved_entries.append(_SavedEntry(destination, key, worker_steps, self._client._native.get_last_step()))
+            self._client._deferred_writes[self] = self.publish_writes
 
     def load_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
         self.discard_writes()
@@ -78,31 +92,23 @@ class WeightState:
 
     def publish_writes(self) -> None:
         """Loads the saved entries that the program has overwritten in place."""
-        if self._latest_entry is not None:
-            entry, destination, key = self._latest_entry
-            # torch.distributed.checkpoint.load replaces an entry that is not a tensor with the unpickled one.
-            if isinstance(entry, StoredRows) and type(destination.get(key)) is collections.OrderedDict:
-                self.load_entry(key, destination[key], {})
-        for saved in self._saved_matrices:
-            if (tensor := saved.get_tensor()) is None or tensor._version == saved.version:
-                continue
+        for saved, entry in self._take_written_entries():
             if saved.last_step != self._client._native.get_last_step():
-                self.discard_writes()
                 raise ConflictError(
-                    f"the weight of {self.matrix.table.name!r} was modified in a state_dict() that predates the last "
-                    "push; pass the state to load_state_dict() to apply it, or modify a clone"
+                    f"{saved.key} was modified in a state_dict() that predates the last push; pass the state to "
+                    "load_state_dict() to apply it, or modify a clone"
                 )
-            self.load_entry("weight", tensor, saved.worker_steps)
-        self.discard_writes()
+            self.load_entry(saved.key, entry, saved.worker_steps)
 
     def discard_writes(self) -> None:
-        self._latest_entry = None
-        for saved in self._saved_matrices:
-            if (tensor := saved.get_tensor()) is not None:
-                saved.version = tensor._version
-        self._saved_matrices = [saved for saved in self._saved_matrices if saved.get_tensor() is not None]
-        if not self._saved_matrices:
+        self._take_written_entries()
+
+    def _take_written_entries(self) -> list[tuple[_SavedEntry, object]]:
+        entries = [(saved, saved.take_written_entry()) for saved in self._saved_entries]
+        self._saved_entries = [saved for saved in self._saved_entries if saved.is_alive()]
+        if not self._saved_entries:
             self._client._deferred_writes.pop(self, None)
+        return [(saved, entry) for saved, entry in entries if entry is not None]
 
     def _expand_stored_rows(
         self, key: str, saved: StoredRows, stored_ids: NDArray[np.int64]
@@ -121,6 +127,10 @@ class WeightState:
         new_ids = np.setdiff1d(stored_ids, ids)
         rows = [convert_to_rows(key, saved.values), compute_initial_rows(table, new_ids)]
         return np.concatenate([ids, new_ids]), np.concatenate(rows)
+
+
+def _get_version(entry: object) -> int:
+    return entry._version if isinstance(entry, torch.Tensor) else id(entry)
 
 
 def _compute_initial_row(table: Table) -> Rows:
