@@ -127,9 +127,8 @@ def train_model(client: chainps.Client, arguments: argparse.Namespace) -> None:
             row_scheduler.step()
             tower_scheduler.step()
             metrics.add_batch(0 if job.is_padding else len(batch["labels"]), loss)
-        print_once(
-            f"epoch {epoch}: {metrics.sample_count} samples so far, mean loss {metrics.loss_sum / metrics.sample_count:.4f}"
-        )
+        mean_loss = metrics.loss_sum / metrics.sample_count
+        print_once(f"epoch {epoch}: {metrics.sample_count} samples so far, mean loss {mean_loss:.4f}")
 
 
 def print_once(message: str) -> None:

@@ -11,7 +11,6 @@ Pull: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32]]
 Push: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32], float | None]
 
 def get_default_memory_limit() -> int: ...
-def hash_worker_id(worker_id: str, /) -> int: ...
 
 class StatusCode:
     name: str

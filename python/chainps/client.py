@@ -81,11 +81,14 @@ class Client:
         self.cluster_file = cluster_file
         self.worker_id = worker_id
         self._initial_step = native.get_last_step()
+        # By worker hash, the last steps of the DistributedDataParallel ranks at their latest common backward pass.
+        self._rank_steps: dict[int, int] = {}
         self._has_job = False  # Whether chainps.torch.resume() has succeeded.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
-        self._timeout = timeout
+        self._timeout = _DEFAULT_TIMEOUT_S if timeout is None else timeout
         self._auxiliary_client: Client | None = None
+        self._job_sessions: dict[str, Client] = {}  # Each writes the state of a job, and is closed with this client.
         # Each publishes writes to the parameters of chainps.torch. Any use of a table runs the entry of its name.
         self._deferred_writes: dict[Hashable, Callable[[], None]] = {}
         self._deferred_write_lock = threading.RLock()
@@ -248,13 +251,14 @@ class Client:
 
     def _open_session(self, worker_id: str | None) -> "Client":
         """Returns another client of this cluster, with the same timeout, that does not round values."""
-        return connect(self.cluster_file, worker_id, timeout=self._timeout)
+        session = connect(self.cluster_file, worker_id, timeout=self._timeout)
+        session._native.set_min_default_step(FIRST_AUXILIARY_STEP)
+        return session
 
     def _get_auxiliary_client(self) -> "Client":
         with self._deferred_write_lock:
             if self._auxiliary_client is None:
                 self._auxiliary_client = self._open_session(None)
-                self._auxiliary_client._native.set_min_default_step(FIRST_AUXILIARY_STEP)
             return self._auxiliary_client
 
     def _run_deferred_write(self, key: Hashable) -> None:
@@ -271,6 +275,8 @@ class Client:
 
     def _end_deferred_writes(self) -> None:
         self._deferred_writes.clear()
+        while self._job_sessions:
+            _close_abandoned_client(self._job_sessions.popitem()[1]._native)
         auxiliary_client, self._auxiliary_client = self._auxiliary_client, None
         if auxiliary_client is not None:
             _close_abandoned_client(auxiliary_client._native)

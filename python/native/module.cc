@@ -5,7 +5,6 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
-#include "base/hash.h"
 #include "chainps/client.h"
 #include "gil.h"
 #include "logging.h"
@@ -217,8 +216,6 @@ PYBIND11_MODULE(_native, module) {
   module.attr("VERSION") = CHAINPS_VERSION;
   module.attr("MAX_DIM") = chainps::kMaxDim;
   module.def("get_default_memory_limit", &chainps::get_default_memory_limit);
-  module.def("hash_worker_id",
-             [](std::string_view id) { return chainps::to_underlying(chainps::hash_worker_name(id)); });
   chainps::bind_errors(module);
   chainps::bind_tables(module);
   chainps::bind_client(module);

@@ -25,7 +25,7 @@ def run_command(*arguments, expected_exit_code=0, **options):
 
 
 def run_training(options, python=sys.executable, **command_options):
-    pytest.importorskip("torch", minversion="2.1")
+    pytest.importorskip("torch", minversion="2.3")
     return run_command(python, TRAIN_SCRIPT, *options.split(), **command_options)
 
 
@@ -58,12 +58,12 @@ def test_csv_reader_accepts_spreadsheet_files_and_names_bad_lines(monkeypatch):
         read_dataset(path, "rating", 4, ",")
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/pytorch.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/pytorch.md", "docs/resuming.md"])
 def test_code_samples_run(page):
     source = "".join(re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(), re.DOTALL))
     assert "import chainps" in source
     if "torch" in source:
-        pytest.importorskip("torch", minversion="2.1")
+        pytest.importorskip("torch", minversion="2.3")
     run_command(sys.executable, "-c", source)
 
 

@@ -2,11 +2,12 @@
 
 import copy
 import io
+import time
 
 import pytest
 import torch
 import torch.distributed.checkpoint as distributed_checkpoint
-from torch import nn
+from torch import distributed, nn
 from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_dict, set_state_dict
 
 pytest.importorskip("torch", minversion="2.3")
@@ -138,6 +139,38 @@ def test_distributed_checkpoint_loads_in_place(client, size, tmp_path):
     client.flush()
     distributed_checkpoint.load(state, checkpoint_id=tmp_path)
     assert model(ALL_IDS).tolist() == expected
+
+
+def test_distributed_checkpoint_restores_stateful_objects(client, tmp_path):
+    model = build_model(client)
+    train_model(model, optimizer := Optimizer(model), ALL_IDS[:5])
+    distributed_checkpoint.save({"model": model, "optimizer": optimizer}, checkpoint_id=tmp_path)
+    expected = train_model(model, optimizer, ALL_IDS)
+    distributed_checkpoint.load({"model": model, "optimizer": optimizer}, checkpoint_id=tmp_path)
+    assert train_model(model, optimizer, ALL_IDS) == expected
+
+
+def save_and_roll_back(rank, cluster_file, directory):
+    distributed.init_process_group("gloo", f"file://{directory}/store", world_size=2, rank=rank)
+    with chainps.connect(cluster_file, f"rank {rank}") as client:
+        embedding = Embedding(10, 4, client=client, name="item", initializer=chainps.Zeros())
+        model = nn.Sequential(embedding, nn.parallel.DistributedDataParallel(nn.Linear(4, 1)))
+        model([rank]).sum().backward()
+        time.sleep(0.3 * rank)
+        Optimizer(model).step()
+        if rank == 0:
+            torch.save(model.state_dict(), directory / "state.pt")
+        train_model(model, Optimizer(model), ALL_IDS)
+        model.load_state_dict(torch.load(directory / "state.pt"))
+        distributed.barrier()
+        assert embedding(ALL_IDS).any(1).tolist() == [True] * 2 + [False] * 8
+    distributed.destroy_process_group()
+
+
+def test_state_of_rank_0_has_the_step_of_a_slower_rank(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    with chainps.LocalCluster(ranges=4) as cluster:
+        torch.multiprocessing.spawn(save_and_roll_back, (cluster.cluster_file, tmp_path), nprocs=2)
 
 
 def test_write_to_a_state_takes_effect_or_is_refused(client):

@@ -1,4 +1,4 @@
-"""Runs examples/torchrun_job through failures. Adam counts the steps of each row, which reveals any lost or repeated batch."""
+"""Runs examples/torchrun_job through failures. Adam's step count of each row reveals a lost or repeated batch."""
 
 import contextlib
 import os
@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from safetensors.numpy import load_file
 
 torch = pytest.importorskip("torch", minversion="2.3")
 
@@ -90,6 +91,9 @@ def test_each_batch_is_applied_once_through_kills_a_restore_and_a_new_rank_count
             batch_counts = torch.cat([ids[name].unique() for ids in batches]).bincount(minlength=id_count)
             step_counts = torchrun.client.get_table(name).pull_optimizer_state(np.arange(id_count))[:, -1]
             np.testing.assert_array_equal(step_counts, epoch_count * batch_counts.numpy(), name)
+
+    subprocess.run(["chainps", "export", checkpoint, "--output", tmp_path / "export"], check=True)
+    assert {key.partition(".")[0] for key in load_file(tmp_path / "export/model.safetensors")} == ID_COUNTS.keys()
 
     log = log_path.read_text()
     assert re.findall(r"(\d) ranks start", log) == ["2", "2", "2", "3"]

@@ -49,7 +49,7 @@ class Dense(ServerModule):
         self._store = DenseStore(module, convert_string("name", name), settings)
         self._saved_steps: WorkerSteps = {}
         register_load_hooks(module, self._store)
-        self._register_state_dict_hook(Dense._record_saved_steps)
+        self._register_state_dict_hook(Dense._record_saved_steps)  # type: ignore[no-untyped-call]
 
     @property
     def tables(self) -> dict[str, Table]:

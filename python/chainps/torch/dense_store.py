@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from torch.nn.modules.module import register_module_parameter_registration_hook
 from torch.utils._pytree import tree_leaves
 
-from chainps.client import Client
+from chainps.client import FIRST_AUXILIARY_STEP, Client
 from chainps.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Ids, Rows, Table
 from chainps.torch.buffers import decode_buffer, encode_buffer
@@ -221,7 +221,8 @@ class DenseStore:
         tables = self._open_tables(session)
         if keys := _list_empty(tables):
             # The step records the checksum of these values, by which any worker can tell that they are untrained.
-            step = (session.last_step // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS + self._published_checksum
+            last_step = max(session.last_step, FIRST_AUXILIARY_STEP)
+            step = (last_step // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS + self._published_checksum
             self._assign(tables, {key: self._known_values[key] for key in keys}, step)
 
     def _reinitialize(self, session: Client, values: dict[str, Rows]) -> None:

@@ -18,6 +18,7 @@ from torch import distributed
 from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
 
+from chainps.client import Client
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.gradient import NORM_ORDERS, GradientRows, ServerGradient, sum_rows
 from chainps.torch.module import run_eagerly
@@ -34,6 +35,7 @@ class _Report:
 
     gradients: dict[_Key, _Gradient] = dataclasses.field(default_factory=dict)
     norms: dict[_Key, list[float]] = dataclasses.field(default_factory=dict)  # One for each of NORM_ORDERS.
+    last_steps: dict[int, int] = dataclasses.field(default_factory=dict)  # Of the clients that push next, by hash.
 
 
 class _GradientExchange:
@@ -76,7 +78,14 @@ class _GradientExchange:
         for key, parameter in other_parameters.items():
             if rows := parameter.get_gradient_rows():
                 report.norms[key] = _compute_norms(rows.values)
+        clients = {other_parameters[key].table.client for key in report.norms}
+        report.last_steps = {
+            client._native.get_worker_hash(): client._native.get_last_step()
+            for client in filter(_can_await_push, clients)
+        }
         reports = self._gather_reports(report)
+        for client in clients:
+            client._rank_steps = {worker: step for report in reports for worker, step in report.last_steps.items()}
         for key, parameter in self._wrapped_parameters.items():
             if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
                 _set_average_gradient(parameter, gradients, len(reports))
@@ -94,6 +103,12 @@ class _GradientExchange:
         reports = [report] * self._wrapper.process_group.size()
         distributed.all_gather_object(reports, report, self._wrapper.process_group)
         return reports
+
+
+def _can_await_push(client: Client) -> bool:
+    """Returns whether other ranks will see the next push. A job may skip it, and an anonymous session may vanish."""
+    window = client._push_window
+    return client.worker_id is not None and (window is None or window.push_count >= window.applied_count)
 
 
 def _index_parameters(parameters: list[ServerParameter]) -> dict[_Key, ServerParameter]:

@@ -36,7 +36,10 @@ class JobStore:
     def open_for_writing(cls, client: Client, job_name: str) -> "JobStore":
         """Fences the previous writer, so that none of its delayed assignments can follow this one's."""
         name = JOB_PREFIX + job_name
-        return cls(client._open_session(name).create_table(name, _DIM))
+        if previous_session := client._job_sessions.pop(name, None):
+            previous_session.close()
+        session = client._job_sessions[name] = client._open_session(name)
+        return cls(session.create_table(name, _DIM))
 
     def read_record(self) -> JobRecord | None:
         """Returns None before the first save."""

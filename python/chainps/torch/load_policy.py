@@ -3,22 +3,22 @@
 import contextlib
 import contextvars
 import enum
-import itertools
+import time
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias
 
 from torch import distributed
 
-from chainps import _native
 from chainps.client import FIRST_AUXILIARY_STEP, Client
-from chainps.errors import ConflictError
+from chainps.errors import ConflictError, TimeoutError
 from chainps.table import Table
-from chainps.torch.job_store import JOB_PREFIX, find_training_job
-from chainps.torch.sessions import get_auxiliary_client, get_initializer_id
+from chainps.torch.job_store import find_training_job
+from chainps.torch.sessions import get_auxiliary_client
 
 # The last step of each training worker, by the hash of its id.
 WorkerSteps: TypeAlias = Mapping[int, int]
 
+_POLL_INTERVAL_S = 0.005
 _STEPS_KEY = "chainps_worker_steps"  # In a module's part of a state dictionary's `_metadata`.
 
 
@@ -46,19 +46,19 @@ def is_keeping_rows() -> bool:
 
 
 def read_worker_steps(client: Client) -> dict[int, int]:
-    """Syncs first. Omits the sessions that write initial values, loaded values and the state of jobs."""
-    internal_ids = {get_initializer_id(".*")}
-    for table in client.list_tables():
-        prefixes = itertools.accumulate(table.name.split("."), "{}.{}".format)  # The name of a Dense is among these.
-        internal_ids |= {get_initializer_id(table.name), *(get_initializer_id(f"{prefix}.*") for prefix in prefixes)}
-        if table.name.startswith(JOB_PREFIX):
-            internal_ids.add(table.name)
-    internal_hashes = set(map(_native.hash_worker_id, internal_ids))
-    return {
-        worker.worker_hash: worker.last_step
-        for worker in client._native.list_workers(None)
-        if worker.worker_hash not in internal_hashes and worker.last_step < FIRST_AUXILIARY_STEP
-    }
+    """Returns once pulls reflect those steps. Omits the sessions that write initial values, states and jobs."""
+    deadline, own_hash = time.monotonic() + client._timeout, client._native.get_worker_hash()
+    # If this rank has pushed its share of a common backward pass, a saved state must have the other ranks' shares too.
+    has_pushed = own_hash in client._rank_steps and client._native.get_last_step() > client._rank_steps[own_hash]
+    while True:
+        workers = client._native.list_workers(None)
+        steps = {worker.worker_hash: worker.last_step for worker in workers if worker.last_step < FIRST_AUXILIARY_STEP}
+        if not has_pushed or all(steps.get(worker, 0) > step for worker, step in client._rank_steps.items()):
+            client._native.sync(None)  # One range's report of a push does not mean that all have applied it.
+            return steps
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"another rank has not pushed its last gradients after {client._timeout} s")
+        time.sleep(_POLL_INTERVAL_S)
 
 
 def record_worker_steps(worker_steps: WorkerSteps, destination: dict[str, Any], prefix: str) -> None:

@@ -75,7 +75,8 @@ class Optimizer(torch.optim.Optimizer):
             self.client.flush()
             keys = [key for group in state_dict["param_groups"] for key in group["params"]]
             for key, parameter in zip(keys, list_server_parameters(self), strict=True):
-                if state := state_dict["state"].get(key):
+                # torch.distributed.checkpoint.load adds what it has read under str(key), beside the current entry.
+                if state := state_dict["state"].get(str(key)) or state_dict["state"].get(key):
                     load_optimizer_state(parameter.table, state)
 
     @run_eagerly

@@ -22,10 +22,6 @@ def get_auxiliary_client(client: Client) -> Client:
     return client._get_auxiliary_client()
 
 
-def get_initializer_id(name: str) -> str:
-    return f"initializer/{name}"
-
-
 def initialize_once(
     client: Client, name: str, is_pending: Callable[[], bool], initialize: Callable[[Client], None]
 ) -> None:
@@ -37,7 +33,7 @@ def initialize_once(
     backoff_s = _FIRST_BACKOFF_S
     while is_pending():
         try:
-            with contextlib.closing(client._open_session(get_initializer_id(name))) as session:
+            with contextlib.closing(client._open_session(f"initializer/{name}")) as session:
                 session.sync()
                 initialize(session)
             return

@@ -19,8 +19,8 @@ from chainps.torch.sessions import split_requests
 class StoredRows(NamedTuple):
     """The values, or the optimizer state, of the rows that were ever written.
 
-    It is a tuple, because torch.distributed.checkpoint loads a tensor, even in a list or dictionary, only if its size is
-    known in advance. It is pickled as a dictionary of tensors, which `torch.load` reads without chainps.
+    It is a tuple, because torch.distributed.checkpoint loads a tensor, even in a list or dictionary, only if its size
+    is known in advance. It is pickled as a dictionary of tensors, which `torch.load` reads without chainps.
     """
 
     ids: torch.Tensor
@@ -41,7 +41,7 @@ class StoredRows(NamedTuple):
     def convert_entry(cls, key: str, entry: object, dim: int) -> "StoredRows":
         if isinstance(entry, Mapping):
             entry = tuple(map(entry.get, cls._fields))
-        if isinstance(entry, tuple) and len(entry) == len(cls._fields) and all(map(torch.is_tensor, entry)):
+        if isinstance(entry, tuple | list) and len(entry) == len(cls._fields) and all(map(torch.is_tensor, entry)):
             entry = cls(*entry)
         if not isinstance(entry, StoredRows):
             raise InvalidArgumentError(f"{key} must be a tensor or rows that state_dict() saved, got {entry!r:.80}")

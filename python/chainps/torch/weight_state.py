@@ -60,7 +60,7 @@ class WeightState:
     def save_entry(self, destination: dict[str, Any], prefix: str) -> None:
         self._client._run_deferred_write(self)
         matrix, table, key = self.matrix, self.matrix.get_exact_table(), prefix + "weight"
-        worker_steps = read_worker_steps(table.client)
+        worker_steps = read_worker_steps(self._client)
         record_worker_steps(worker_steps, destination, prefix)
         if matrix.is_bounded and (byte_count := 4 * matrix.shape[0] * table.dim) <= _MAX_MATRIX_BYTES:
             check_free_memory(table, byte_count)
@@ -69,7 +69,9 @@ class WeightState:
         else:
             destination[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
         if isinstance(destination, collections.OrderedDict):  # As by default. A plain one has no weak references.
-            self._saved_entries.append(_SavedEntry(destination, key, worker_steps, self._client._native.get_last_step()))
+            self._saved_entries.append(
+                _SavedEntry(destination, key, worker_steps, self._client._native.get_last_step())
+            )
             self._client._deferred_writes[self] = self.publish_writes
 
     def load_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
