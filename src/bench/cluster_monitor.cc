@@ -94,6 +94,19 @@ void ClusterMonitor::adopt_status(StatusResponse status) {
   if (!status.status.is_ok() || status.map.version < status_->map.version) return;
   record_changes(*status_, status, get_elapsed_s(start_time_), trace_);
   status_ = std::make_shared<StatusResponse>(std::move(status));
+  if (!status_->map.ranges.empty() && status_->stalled_ranges.empty()) record_serving_status();
+}
+
+void ClusterMonitor::record_serving_status() {
+  const ClusterMap& map = status_->map;
+  const auto has_exited = [&](ServerId server) {
+    return map.find_server(server) == nullptr || map.has_crashed(server);
+  };
+  const auto has_restarted = [&](const RangeConfig& range) { return std::ranges::all_of(range.members, has_exited); };
+  if (std::ranges::any_of(serving_status_->map.ranges, has_restarted))
+    trace_.restarts.push_back({to_seconds(serving_time_ - start_time_), get_elapsed_s(start_time_)});
+  serving_status_ = status_;
+  serving_time_ = get_current_time();
 }
 
 std::shared_ptr<const StatusResponse> ClusterMonitor::get_status() const {

@@ -34,11 +34,14 @@ class ClusterMonitor {
  private:
   void request_status();
   void adopt_status(StatusResponse status);
+  void record_serving_status();
 
   Duration poll_interval_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const StatusResponse> status_;
+  std::shared_ptr<const StatusResponse> serving_status_ = status_;  // The latest without a stalled range.
+  TimePoint serving_time_;
   TimePoint start_time_;
   ClusterTrace trace_;
 

@@ -102,9 +102,14 @@ StepCounts count_steps(const Workload& workload, const History& history) {
 }
 
 uint64_t count_late_calls(const History& history) {
+  const auto is_violation = [&](const CallSample& call) {
+    // The bound is on reconfigurations, not on how long someone else keeps the cluster switched off.
+    const auto overlaps_call = [&](Interval restart) { return restart.overlaps(call); };
+    return is_late(call) && !(history.faults.empty() && std::ranges::any_of(history.trace.restarts, overlaps_call));
+  };
   uint64_t count = 0;
   for (const WorkerHistory& worker : history.workers)
-    count += std::ranges::count_if(worker.pushes, is_late) + std::ranges::count_if(worker.pulls, is_late);
+    count += std::ranges::count_if(worker.pushes, is_violation) + std::ranges::count_if(worker.pulls, is_violation);
   return count;
 }
 
@@ -175,6 +180,7 @@ void add_faults(const History& history, const std::vector<FaultImpact>& impacts,
                       {"copied_bytes", impact.copied_bytes}});
   }
   report["evictions"] = history.trace.evictions.size();
+  report["restarts"] = history.trace.restarts.size();
   report["unexplained_evictions"] = unexplained_count;
   report["faults"] = std::move(faults);
 }

@@ -66,10 +66,10 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
     if (progress.is_stopped) break;
     if (!progress.has_write_error) continue;
     if (!progress.holds_data || is_dispensable(process.get_id(), cluster)) {
-      return write_log("exiting without saving, because other servers hold every range");
+      return write_warning("exiting without saving, because other servers hold every range");
     }
     if (!std::exchange(has_warned, true)) {
-      write_log("this may be the last copy of a range, so the server retries until the write succeeds or SIGKILL");
+      write_error("this may be the last copy of a range, so the server retries until the write succeeds or SIGKILL");
     }
   }
   // Lets the StopNotice reach the managers first. They would take an unannounced exit for a crash, until the restart.

@@ -26,6 +26,10 @@ void advance_server_stop(Scheduler& scheduler, SimulatedServer& server, const Ta
                           [&scheduler, &server, on_exit] { advance_server_stop(scheduler, server, on_exit); });
 }
 
+bool has_stop_marker(const SimulatedServer* server) {
+  return server->has_stopped || !server->info.stopped_predecessors.empty();
+}
+
 }  // namespace
 
 void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit) {
@@ -40,8 +44,15 @@ void finish_server_stops(Simulation& simulation) {
   simulation.wait_until("the exits of the stopping servers", [&] {
     return std::ranges::none_of(cluster.list_live_servers(), &SimulatedServer::is_stopping);
   });
+  const auto is_listed = [&](const SimulatedServer* server) {
+    return cluster.get_map().find_server(server->info.id) != nullptr;
+  };
+  // Managers that hear no server of their map wait until most machines have returned, as after a power loss.
+  const bool restarts_all = (std::ranges::any_of(cluster.list_live_servers(), has_stop_marker) ||
+                             std::ranges::any_of(cluster.list_stopped_servers(), has_stop_marker)) &&
+                            std::ranges::none_of(cluster.list_live_servers(), is_listed);
   for (SimulatedServer* server : cluster.list_stopped_servers()) {
-    if (server->is_stopping() || !server->info.stopped_predecessors.empty()) cluster.restart_server(*server);
+    if (restarts_all || has_stop_marker(server)) cluster.restart_server(*server);
   }
   simulation.end_faults();
 }

@@ -73,6 +73,16 @@ TEST(Report, ACallOfOverTwoSecondsIsAViolationButTheBacklogBehindItIsNot) {
   EXPECT_FALSE(is_successful(report));
 }
 
+TEST(Report, OnlyARestartThatTheBenchDidNotCauseExcusesALateCall) {
+  History history = make_history();
+  history.workers[0].pushes[10] = {.due_ms = 1000, .latency_ms = 3000, .duration_ms = 3000};
+  history.workers[0].pushes[60] = {.due_ms = 6000, .latency_ms = 3000, .duration_ms = 3000};
+  history.trace.restarts = {{1.1, 3.9}};
+  EXPECT_EQ(make_report(history, CheckResult())["violations"]["late_calls"], 1);
+  history.faults = {{{.at_s = 1, .action = FaultAction::kRestart, .count = 3}}};
+  EXPECT_EQ(make_report(history, CheckResult())["violations"]["late_calls"], 2);
+}
+
 /// Three reachable servers that are the members of two ranges.
 StatusResponse make_healthy_status() {
   const std::vector<ServerInfo> servers = {{ServerId{1}, "a"}, {ServerId{2}, "b"}, {ServerId{3}, "c"}};
