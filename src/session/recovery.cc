@@ -54,6 +54,8 @@ void Recovery::handle_reply(const Reply& reply) {
     // The remaining replies are awaited, so that the next ballot exceeds those of all ranges.
     highest_round_ = std::max(highest_round_, decode_value<Ballot>(reply.body)->round);
     phase_ = Phase::kPreempted;
+  } else if (reply.status.code == StatusCode::kNotFound && !is_anonymous(worker_)) {
+    phase_ = Phase::kPreempted;  // A recovery with a higher ballot has compacted the record that this one fenced.
   } else if (!reply.status.is_ok()) {
     return finish_attempt(reply.status);
   } else if (phase_ == Phase::kFencing) {

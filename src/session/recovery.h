@@ -12,7 +12,8 @@ namespace chainps {
 class Recovery final : public RequestGroup {
  public:
   /// `handler` is called once per attempt and may destroy the recovery. kConflict means that a higher ballot preempted
-  /// the attempt, kSuperseded that a range knows a higher owner, and kNotFound that a range has no record.
+  /// the attempt, kSuperseded that a range knows a higher owner, and kNotFound that a range has no record of an
+  /// anonymous worker.
   Recovery(Router& router, WorkerId worker, OwnerNumber owner, Completion handler)
       : RequestGroup(router),
         worker_(worker),

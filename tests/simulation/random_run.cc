@@ -28,6 +28,10 @@ ClusterOptions draw_cluster_options(Random& random) {
   limits.compaction_slack_bytes = random.draw_choice<size_t>({0, 0, kMiB});
   if (random.draw_boolean(10)) limits.client_queue_bytes = kKiB;
   if (random.draw_boolean(20)) {
+    limits.disconnected_session_count = 0;
+    limits.session_expiry_delay = 200ms;
+  }
+  if (random.draw_boolean(20)) {
     options.counter_origin = uint64_t{1} << random.draw_integer(31, 32);
     options.counter_origin -= random.draw_integer(2, 8);
   }
@@ -143,6 +147,7 @@ void inject_repairable_faults(FaultContext& context) {
 uint64_t run_seed(uint64_t seed, bool is_traced) {
   const SimulationOptions options = draw_options(Random(~seed));
   Simulation simulation(options, seed, is_traced);
+  simulation.workload.get_history().had_expired_session = options.cluster.limits.disconnected_session_count == 0;
   FaultContext context(simulation);
   if (!options.checks_latency && options.cluster.counter_origin == 0 && context.random.draw_boolean(10)) {
     inject_bootstrap_faults(context);

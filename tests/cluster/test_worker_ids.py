@@ -1,0 +1,38 @@
+"""The records of past worker ids."""
+
+import numpy as np
+import pytest
+from harness import get_error
+
+import chainps
+
+
+def push_step(client, step):
+    client.push({client.create_table("item", 1): (np.arange(64), np.ones((64, 1), np.float32))}, step=step)
+
+
+def read_last_step(cluster, worker_id):
+    with chainps.connect(cluster.file, worker_id) as client:
+        return client.last_step
+
+
+def test_last_steps_survive_a_restart_until_they_are_forgotten(cluster):
+    cluster.start()
+    for index in range(100):
+        with chainps.connect(cluster.file, f"trainer-{index}") as client:
+            push_step(client, index + 1)
+    cluster.stop()
+    cluster.start()
+    assert [read_last_step(cluster, f"trainer-{index}") for index in range(50)] == list(range(1, 51))
+
+    with chainps.connect(cluster.file, "trainer-70") as active_client:
+        assert '"missing"' in get_error("forget-workers", "trainer-1", "missing", "--cluster", cluster.file)
+        assert "Forgot 99 " in cluster.run_command("forget-workers", "--inactive").stdout
+        push_step(active_client, 72)
+    assert [read_last_step(cluster, name) for name in ("trainer-1", "trainer-70")] == [0, 72]
+
+    forgotten_client = chainps.connect(cluster.file, "trainer-70")
+    cluster.run_command("forget-workers", "trainer-70")
+    with pytest.raises(chainps.SupersededError, match="forget-workers"):
+        push_step(forgotten_client, 73)
+    cluster.run_command("verify")
