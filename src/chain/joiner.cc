@@ -1,6 +1,7 @@
 #include "chain/joiner.h"
 
 #include "base/check.h"
+#include "base/log.h"
 #include "base/test_hooks.h"
 #include "chain/stream_messages.h"
 
@@ -15,14 +16,17 @@ Joiner::Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog
 
 ReplicaPhase Joiner::get_phase() const {
   if (is_caught_up_) return ReplicaPhase::kCaughtUp;
-  return server_.map.has_crashed(config_.members.back()) ? ReplicaPhase::kSourceCrashed : ReplicaPhase::kCopying;
+  if (server_.map.has_crashed(config_.members.back())) return ReplicaPhase::kSourceCrashed;
+  return is_copy_abandoned_ ? ReplicaPhase::kOutOfMemory : ReplicaPhase::kCopying;
 }
 
 void Joiner::handle_link_frame(Link& link, Buffer frame) {
   if (&link != tail_.get()) return;
+  const FrameType type = get_frame_type(frame);
+  if (is_copy_abandoned_ && (type == FrameType::kStreamChunk || type == FrameType::kStreamEnd)) return;
   CHAINPS_CHECK(load_stream_message(frame, server_.memory, log_) || !log_);
   if (!log_) return;
-  switch (get_frame_type(frame)) {
+  switch (type) {
     case FrameType::kRequest:
       record_frame(frame);
       if (log_file_) log_file_->request_sync(log_->get_last_index());
@@ -57,6 +61,8 @@ void Joiner::record_frame(const Buffer& frame) {
 }
 
 void Joiner::finish_copy() {
+  CHAINPS_CHECK(!is_copy_abandoned_);  // It lacks rows, so it must never become a member.
+  has_all_rows_ = true;
   server_.attach_store(*log_, config_.arc);
   if (ReplicaStore* store = log_->get_store()) {
     store->record_epoch(config_.epoch);
@@ -78,11 +84,30 @@ LogIndex Joiner::get_safe_index() const {
   return log_file_ && !config_.standbys.empty() ? std::min(index, log_file_->get_synced_index().value_or(0)) : index;
 }
 
+void Joiner::check_memory() {
+  if (server_.memory.get_usage().can_copy_rows()) {
+    memory_deadline_.reset();
+    echoed_chunk_number_ = received_chunk_number_;
+    return;
+  }
+  const TimePoint now = server_.transport.get_time();
+  if (!memory_deadline_) memory_deadline_ = now + server_.limits.copy_memory_timeout;
+  if (now >= *memory_deadline_) return abandon_copy();
+  echo_timer_.fire_within(kHeartbeatInterval);
+}
+
+void Joiner::abandon_copy() {
+  record_probe("copy_abandoned");
+  write_warning("abandoned the copy of range {}: rows take {} bytes, and --memory-limit is {}",
+                to_underlying(config_.id), server_.memory.get_allocated_bytes(), server_.memory.get_limit_bytes());
+  is_copy_abandoned_ = true;
+  TableSet& tables = log_->get_state().tables;
+  while (!tables.get_tables().empty()) tables.drop_table(tables.get_tables().rbegin()->first);
+  server_.report_timer.fire_within(0s);
+}
+
 void Joiner::send_echo() {
-  // Full memory stops the chunks until there is space again.
-  const bool is_memory_full = !server_.memory.get_usage().can_copy_rows();
-  if (is_memory_full) echo_timer_.fire_within(kHeartbeatInterval);
-  if (!is_memory_full) echoed_chunk_number_ = received_chunk_number_;
+  if (!has_all_rows_ && !is_copy_abandoned_) check_memory();
   echoed_index_ = std::max(echoed_index_, get_safe_index());
 
   Buffer echo = ChainMessageBuilder{config_.id, config_.epoch}.build_message(

@@ -9,6 +9,7 @@ namespace chainps {
 /// A replica that is being filled from the tail's CopyStream. It echoes each entry before the tail may apply it, so
 /// it is in the acknowledgement path from the start. It echoes an entry that it writes to disk only after the sync.
 /// If its joiner log cannot be written, it echoes no further entry, and the range answers RETRY until the copy ends.
+/// If its rows do not fit in memory, it abandons the copy and asks to be replaced.
 class Joiner final : public Role {
  public:
   /// `config` and `joiner_log` outlive the role.
@@ -25,6 +26,9 @@ class Joiner final : public Role {
   void handle_store_sync();
   /// The last entry that may be echoed.
   [[nodiscard]] LogIndex get_safe_index() const;
+  /// Lets the tail send more chunks if there is memory for them.
+  void check_memory();
+  void abandon_copy();
   void send_echo();
 
   const ServerContext& server_;
@@ -37,6 +41,9 @@ class Joiner final : public Role {
   LogIndex echoed_index_ = 0;
   uint64_t received_chunk_number_ = 0;
   uint64_t echoed_chunk_number_ = 0;
+  std::optional<TimePoint> memory_deadline_;  // Set while the copy waits for memory.
+  bool is_copy_abandoned_ = false;
+  bool has_all_rows_ = false;
   bool is_caught_up_ = false;
 };
 

@@ -20,6 +20,8 @@ struct ServerLimits {
   size_t client_queue_bytes = 32 * kMiB;
   /// Per joiner, shared by its streams: row bytes in flight. Log entries wait behind at most this much.
   size_t copy_window_bytes = 3 * kMiB;
+  /// How long a joiner waits for memory, which the end of another copy may release, before it abandons its copy.
+  Duration copy_memory_timeout = 1s;
   /// Per range: the fragments that one loop iteration applies upstream of the tail, so that a backlog delays no
   /// heartbeat.
   size_t apply_step_bytes = kMiB;

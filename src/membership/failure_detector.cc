@@ -25,9 +25,22 @@ constexpr int kWorkingServerTimeoutFactor = 10;
 /// Servers that register within this many failure timeouts of each other join the ring together.
 constexpr int kRegistrationTimeoutFactor = 4;
 
+constexpr Duration kMinCopyRetryDelay = 2s;
+constexpr Duration kMaxCopyRetryDelay = 30s;
+
+bool is_out_of_memory(const ReplicaReport& report) { return report.phase == ReplicaPhase::kOutOfMemory; }
+
+void delay_next_copy(ServerView& server, TimePoint now) {
+  if (now >= server.copy_retry_time) {
+    server.copy_retry_delay = std::clamp(2 * server.copy_retry_delay, kMinCopyRetryDelay, kMaxCopyRetryDelay);
+  }
+  server.copy_retry_time = now + server.copy_retry_delay;
+}
+
 bool needs_decision(const ReplicaReport& report) {
   return report.phase == ReplicaPhase::kCaughtUp || report.phase == ReplicaPhase::kStreamBroken ||
-         report.phase == ReplicaPhase::kRebuildFailed || report.phase == ReplicaPhase::kSourceCrashed;
+         report.phase == ReplicaPhase::kRebuildFailed || report.phase == ReplicaPhase::kSourceCrashed ||
+         is_out_of_memory(report);
 }
 
 bool has_write_error(const ThreadView& thread) { return !thread.heartbeat.write_error.empty(); }
@@ -94,6 +107,10 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
   ThreadView& thread = server.threads[heartbeat.thread_index];
   const bool has_new_report = std::ranges::count_if(heartbeat.replicas, needs_decision) >
                               std::ranges::count_if(thread.heartbeat.replicas, needs_decision);
+  if (std::ranges::count_if(heartbeat.replicas, is_out_of_memory) >
+      std::ranges::count_if(thread.heartbeat.replicas, is_out_of_memory)) {
+    delay_next_copy(server, now);
+  }
   thread = {now, std::move(heartbeat), connection};
   return has_new_report || std::ranges::any_of(get_crash_votes(), &CrashVote::has_evidence);
 }
@@ -246,6 +263,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   const bool is_current = has_current_view(now);
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);
+    if (now < server.copy_retry_time) observations.share_limits[id] = 0;
     if (std::ranges::any_of(server.threads, has_write_error)) observations.full_log_servers.insert(id);
     if (const auto stop = find_stop(server)) observations.failures.push_back(*stop);
     if (is_current && !server.is_presumed_dead()) {

@@ -129,7 +129,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   for (const ServerFailure& failure : observations.failures) apply_failure(decision, failure);
   for (const ServerId server : observations.false_crashes) withdraw_verdict(decision, server);
   for (const ServerInfo& server : observations.candidates) admit_server(decision, server);
-  assign_spares(decision);
+  assign_spares(decision, observations.share_limits);
   grow_ring(decision, observations);
   reconfigure_ranges(decision, observations);
   prune_servers(decision.map);

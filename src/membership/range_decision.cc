@@ -5,6 +5,7 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "membership/joiner_choice.h"
 #include "membership/rebuild_decision.h"
 #include "ring/placement.h"
 
@@ -57,7 +58,7 @@ class RangePlanner {
     next.rebuild.reset();
     std::erase_if(next.members, [&](ServerId member) { return !map_.is_available(member); });
     for (const ServerId joiner : current_.joiners) {
-      if (!map_.is_available(joiner)) continue;
+      if (!map_.is_available(joiner) || has_reported(joiner, ReplicaPhase::kOutOfMemory)) continue;
       (has_reported(joiner, ReplicaPhase::kCaughtUp) ? next.members : next.joiners).push_back(joiner);
     }
     if (const auto& rebuild = current_.rebuild;
@@ -113,12 +114,24 @@ class RangePlanner {
 
   /// A range that lacks members gets only the joiners that replace them, so that a move does not slow its repair.
   void add_joiners(RangeConfig& next) const {
-    const size_t missing_count = map_.replica_count - next.members.size();
+    if (next.members.size() < map_.replica_count) return add_repair_joiners(next);
     for (const ServerId server : target_) {
       if (next.has_member(server) || next.has_joiner(server)) continue;
-      const bool may_join =
-          missing_count > 0 ? next.joiners.size() < missing_count : budget_.can_add_joiner(next, server);
-      if (may_join) next.joiners.push_back(server);
+      if (budget_.can_add_joiner(next, server)) next.joiners.push_back(server);
+    }
+  }
+
+  /// A server that a repair has filled would refuse new rows for all its ranges, so a range rather keeps two replicas.
+  /// A second participant is needed whatever its memory: even without the rows it logs every entry.
+  void add_repair_joiners(RangeConfig& next) const {
+    while (next.list_participants().size() < map_.replica_count) {
+      const std::optional<ServerId> joiner = choose_repair_joiner(map_, next, target_, budget_);
+      if (!joiner) break;
+      next.joiners.push_back(*joiner);
+    }
+    for (const ServerId server : target_) {
+      if (next.list_participants().size() >= std::min(2U, map_.replica_count)) break;
+      if (!next.has_member(server)) next.joiners.push_back(server);
     }
   }
 
@@ -126,6 +139,11 @@ class RangePlanner {
     if (current_.rebuild) return EpochCause::kRebuildFinished;
     if (!list_failed_participants(map_, current_).empty()) return EpochCause::kParticipantFailed;
     if (has_reported(current_.members.back(), ReplicaPhase::kStreamBroken)) return EpochCause::kStreamBroken;
+    const auto needs_new_copy = [&](ServerId joiner) {
+      return has_reported(joiner, ReplicaPhase::kOutOfMemory) &&
+             (!next.has_joiner(joiner) || budget_.has_memory_for_replica(joiner, next));
+    };
+    if (std::ranges::any_of(current_.joiners, needs_new_copy)) return EpochCause::kJoinerOutOfMemory;
     const size_t participant_count = current_.list_participants().size();
     if (participant_count < map_.replica_count && next.list_participants().size() > participant_count) {
       return EpochCause::kServerAvailable;
@@ -236,6 +254,8 @@ std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previ
       return fmt::format("{} failed", map.format_names(list_failed_participants(map, previous)));
     case EpochCause::kStreamBroken:
       return "a copy stream broke";
+    case EpochCause::kJoinerOutOfMemory:
+      return "a joiner ran out of memory";
     case EpochCause::kServerAvailable:
       return "a server became available";
     case EpochCause::kJoinersCaughtUp:

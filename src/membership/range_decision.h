@@ -18,6 +18,7 @@ enum class EpochCause : uint8_t {
   kRebuildFinished,
   kParticipantFailed,
   kStreamBroken,
+  kJoinerOutOfMemory,
   kServerAvailable,
   // Steps towards the target chain, which wait for the copies to end.
   kJoinersCaughtUp,
@@ -36,13 +37,14 @@ struct RangeDecision {
 ///   a participant is unavailable                     without it, and with joiners up to replica_count participants
 ///   every joiner has caught up                       with them as members, and without the surplus members
 ///   a copy stream broke                              with the same participants
+///   a joiner has run out of memory                   with another joiner, or with none
 ///   no joiner, and the chain is not the target       with the missing servers as joiners, or else in target order
 ///   no complete replica is available                 a rebuild, if a standby and enough joiner logs are available
 ///   the rebuild target has caught up                 with it as the only member
 ///
-/// If no server can replace a participant, two serve. One serves alone only with memory durability, and after crash
-/// verdicts on the others. Otherwise the range waits.
-/// A range that has all its members gets only the joiners that `budget` permits.
+/// If no server with enough memory can replace a participant, two serve. One serves alone only with memory durability,
+/// and after crash verdicts on the others. Otherwise the range waits. A range that has all its members gets only the
+/// joiners that `budget` permits.
 RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
                            const MoveBudget& budget);
 

@@ -10,11 +10,15 @@
 namespace chainps {
 namespace {
 
-/// Prefers the failure domain of `replaced`, in which case no other chain changes, and then its name.
-ServerRecord* select_spare(ClusterMap& map, const ServerInfo& replaced) {
+/// Prefers enough memory, then the failure domain of `replaced`, in which case no other chain changes, and then its
+/// name.
+ServerRecord* select_spare(ClusterMap& map, const ServerInfo& replaced, const ShareLimits& limits) {
+  const double even_share = map.replica_count / static_cast<double>(map.ring.size());
   const auto best = std::ranges::max_element(map.servers, {}, [&](const ServerRecord& record) {
-    return std::tuple(record.state == ServerState::kSpare, record.info.failure_domain == replaced.failure_domain,
-                      record.info.name == replaced.name);
+    const auto limit = limits.find(record.info.id);
+    return std::tuple(record.state == ServerState::kSpare,
+                      limit == limits.end() ? even_share : std::min(limit->second, even_share),
+                      record.info.failure_domain == replaced.failure_domain, record.info.name == replaced.name);
   });
   return best->state == ServerState::kSpare ? &*best : nullptr;
 }
@@ -34,12 +38,12 @@ std::vector<ServerId> list_new_servers(const ClusterMap& map) {
 
 }  // namespace
 
-void assign_spares(MapDecision& decision) {
+void assign_spares(MapDecision& decision, const ShareLimits& limits) {
   ClusterMap& map = decision.map;
   for (ServerId& server : map.ring) {
     const ServerRecord* replaced = map.find_server(server);
     if (replaced == nullptr || replaced->state == ServerState::kServing) continue;
-    ServerRecord* spare = select_spare(map, replaced->info);
+    ServerRecord* spare = select_spare(map, replaced->info, limits);
     if (spare == nullptr) return;
     spare->state = ServerState::kServing;
     transfer_tokens(map, server, spare->info.id);

@@ -6,7 +6,7 @@
 namespace chainps {
 
 /// Gives the tokens of failed and restarting servers to spares.
-void assign_spares(MapDecision& decision);
+void assign_spares(MapDecision& decision, const ShareLimits& limits);
 
 /// Adds the idle servers to the ring, except as many as were started as spares. Waits for running copies.
 void grow_ring(MapDecision& decision, const Observations& observations);

@@ -50,6 +50,9 @@ struct ServerView {
   // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
   TimePoint quarantine_start;
   Duration quarantine{};
+  // A server that has abandoned a copy counts as full until then, whatever the estimate says.
+  TimePoint copy_retry_time;
+  Duration copy_retry_delay{};
   StopNotice stop;  // The most advanced.
   TimePoint stop_notice_time;
 
@@ -70,7 +73,9 @@ struct ServerView {
   }
   /// Returns its latest report about `range`, which may be of another epoch, or null.
   [[nodiscard]] const ReplicaReport* find_report(const RangeConfig& range) const {
-    return find_element(threads[range.get_thread_index(info)].heartbeat.replicas, range.id, &ReplicaReport::range);
+    const std::vector<ReplicaReport>& reports = threads[range.get_thread_index(info)].heartbeat.replicas;
+    const auto found = std::ranges::lower_bound(reports, range.id, {}, &ReplicaReport::range);
+    return found != reports.end() && found->range == range.id ? &*found : nullptr;
   }
 };
 

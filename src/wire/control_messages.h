@@ -77,6 +77,7 @@ enum class ReplicaPhase : uint32_t {
   kStreamBroken,   // A tail that lost a joiner's stream. Only a new epoch resumes the range.
   kRebuildFailed,  // A rebuild target or source whose data is incomplete or unreadable.
   kSourceCrashed,  // A joiner or rebuild target that is incomplete, and whose map says that its source crashed.
+  kOutOfMemory,    // A joiner that has abandoned its copy for this epoch. It still logs and echoes entries.
 };
 
 struct ReplicaReport {
@@ -127,7 +128,7 @@ struct ServerHeartbeat {
   MapVersion map_version = 0;
   uint64_t allocated_bytes = 0;  // Rows and indexes of the whole process.
   uint64_t memory_limit_bytes = 0;
-  std::vector<ReplicaReport> replicas;
+  std::vector<ReplicaReport> replicas;  // In the order of their range ids.
   std::vector<LinkReport> links;
   std::vector<WorkerId> abandoned_workers;  // Have staged fragments, and a disconnected or silent owner.
   std::vector<WorkerId> expired_workers;    // Anonymous and long disconnected: their records should be deleted.

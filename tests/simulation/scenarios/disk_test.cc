@@ -6,7 +6,8 @@
 namespace chainps::simulation {
 namespace {
 
-const SimulationOptions kSpillOptions{.cluster = {.limits = {.joiner_log_bytes = 300, .copy_window_bytes = 1}}};
+const SimulationOptions kSpillOptions{
+    .cluster = {.limits = {.joiner_log_bytes = 300, .copy_window_bytes = 1, .copy_memory_timeout = 1h}}};
 
 SimulationOptions make_durable_options(uint32_t server_count = 5) {
   return {.cluster = {.server_count = server_count,
@@ -21,7 +22,7 @@ void cycle_power(Scenario& scenario, const Task& while_off = [] {}) {
   restore_power(scenario.cluster);
 }
 
-/// Any joiner of range 0 will echo entries, but no chunks of rows.
+/// The joiners of range 0 will echo entries, but no chunks of rows, until ServerLimits::copy_memory_timeout.
 void stall_copies(Scenario& scenario) {
   scenario.workload.get_history().had_full_server = true;
   for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
@@ -45,10 +46,10 @@ void wait_for_idle_disks(Scenario& scenario) {
 
 TEST(JoinerLog, ARebuildReadsTheSpilledEntries) {
   run_scenario(kSpillOptions, [](Scenario& scenario) {
-    stall_copies(scenario);
     SimulatedServer& standby = scenario.get_member(kMiddle);
     standby.pause();
     scenario.wait_for_eviction(standby);
+    stall_copies(scenario);
     scenario.train_for(200ms);
     scenario.expect_progress();
     scenario.crash_members();
@@ -64,10 +65,10 @@ TEST(JoinerLog, ARebuildReadsTheSpilledEntries) {
 TEST(JoinerLog, AFullDiskMeansRetryUntilTheCopyEnds) {
   run_scenario(kSpillOptions, [](Scenario& scenario) {
     for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->data_disk.capacity_bytes = 0;
-    stall_copies(scenario);
     SimulatedServer& standby = scenario.get_member(kMiddle);
     standby.pause();
     scenario.wait_for_eviction(standby);
+    stall_copies(scenario);
     scenario.train_for(2s);
     const Buffer request = make_request({.operation = Operation::kBarrier});
     EXPECT_EQ(scenario.raw_client.call_head(scenario.cluster.get_map(), scenario.get_range(), request),
@@ -117,10 +118,10 @@ TEST(DiskDurability, UsesAnOldFileOnlyTogetherWithTheJoinerLog) {
   SimulationOptions options = make_durable_options();
   options.cluster.range_count = 1;
   run_scenario(options, [](Scenario& scenario) {
-    stall_copies(scenario);
     SimulatedServer& standby = scenario.get_member(kTail);
     standby.crash();
     scenario.wait_for_eviction(standby);
+    stall_copies(scenario);
     scenario.train_for(200ms);
     scenario.expect_progress();
     cycle_power(scenario, [&] {

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "base/test_hooks.h"
 #include "scenarios/scenario.h"
 
 namespace chainps::simulation {
@@ -87,6 +88,68 @@ TEST(MemoryLimit, NewRowsThatManyWorkersPushCountOnce) {
     scenario.network.remove_all_rules();
     for (const Call* push : pushes) scenario.wait_for_success(*push);
   });
+}
+
+TEST(MemoryLimit, ARepairGoesToTheOnlyServerWithMemory) {
+  run_scenario({.cluster = {.server_count = 6, .range_count = 1}, .checks_latency = true}, [](Scenario& scenario) {
+    const std::vector<ServerId> ring = scenario.cluster.get_map().ring;
+    for (const size_t index : {3, 4}) scenario.cluster.get_server(ring[index]).memory.set_limit_bytes(kKiB);
+    scenario.train_for(1s);
+    SimulatedServer& crashed = scenario.get_member(kMiddle);
+    crashed.crash();
+    scenario.wait_for_eviction(crashed);
+    EXPECT_EQ(scenario.get_range().joiners, std::vector{ring[5]});
+    scenario.wait_for_repair();
+  });
+}
+
+TEST(MemoryLimit, AJoinerThatRunsOutOfMemoryIsDroppedAndFailsNoPush) {
+  for (const uint32_t server_count : {4, 5}) {
+    run_scenario(
+        {.cluster = {.server_count = server_count, .range_count = 1}, .checks_latency = true},
+        [&](Scenario& scenario) {
+          scenario.train_for(1s);
+          SimulatedServer& standby = scenario.get_member(kMiddle);
+          standby.pause();
+          scenario.wait_for_eviction(standby);
+          SimulatedServer& joiner = scenario.get_joiner();
+          joiner.memory.set_limit_bytes(kKiB);
+          scenario.train_for(3s);
+          EXPECT_TRUE(take_probe_counts().contains("copy_abandoned"));
+          EXPECT_EQ(joiner.memory.get_allocated_bytes(), 0);
+          EXPECT_EQ(scenario.get_range().members.size(), server_count - 2);
+          EXPECT_TRUE(scenario.get_range().joiners.empty());
+
+          const Epoch epoch = scenario.get_range().epoch;
+          scenario.train_for(5s);
+          EXPECT_EQ(scenario.get_range().epoch, epoch);
+        },
+        3);
+  }
+}
+
+TEST(MemoryLimit, ASpareReplacesAServerThatWasAtItsLimit) {
+  run_scenario({.cluster = {.server_count = 3, .spare_count = 1}, .workload = {.worker_count = 0}},
+               [](Scenario& scenario) {
+                 const size_t limit_bytes = scenario.get_member(kTail).memory.get_allocated_bytes();
+                 for (SimulatedServer* server : scenario.cluster.list_live_servers())
+                   server->memory.set_limit_bytes(limit_bytes);
+                 scenario.train_for(1s);
+                 scenario.get_member(kTail).crash();
+                 scenario.wait_for_repair();
+               });
+}
+
+TEST(MemoryLimit, AReturningServerWithoutMemoryForACopyBesideItsStandbyRejoins) {
+  run_scenario({.cluster = {.server_count = 3, .range_count = 1}, .workload = {.worker_count = 0}},
+               [](Scenario& scenario) {
+                 SimulatedServer& standby = scenario.get_member(kTail);
+                 scenario.exhaust_memory(standby);
+                 standby.pause();
+                 scenario.wait_for_eviction(standby);
+                 standby.resume();
+                 scenario.wait_for_repair();
+               });
 }
 
 }  // namespace

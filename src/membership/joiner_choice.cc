@@ -1,0 +1,27 @@
+#include "membership/joiner_choice.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace chainps {
+
+std::optional<ServerId> choose_repair_joiner(const ClusterMap& map, const RangeConfig& range,
+                                             const std::vector<ServerId>& target_chain, const MoveBudget& budget) {
+  const std::vector<ServerId> participants = range.list_participants();
+  const auto can_join = [&](ServerId server) {
+    return !contains_value(participants, server) && budget.has_memory_for_replica(server, range);
+  };
+  if (const auto found = std::ranges::find_if(target_chain, can_join); found != target_chain.end()) return *found;
+
+  std::vector<ServerId> candidates;
+  for (const ServerRecord& record : map.servers) {
+    if (record.state == ServerState::kServing && can_join(record.info.id)) candidates.push_back(record.info.id);
+  }
+  if (candidates.empty()) return std::nullopt;
+  return std::ranges::min(candidates, {}, [&](ServerId server) {
+    const auto shares_domain = std::bind_front(&ClusterMap::share_failure_domain, &map, server);
+    return std::pair(std::ranges::any_of(participants, shares_domain), budget.get_share(server));
+  });
+}
+
+}  // namespace chainps
