@@ -99,6 +99,7 @@ void LinkSet::handle_tick(Duration pause) {
     link->last_frame_time_ = std::min(now, link->last_frame_time_ + pause);
     if (auto& ping_time = link->unanswered_ping_time_) {
       ping_time = std::min(now, *ping_time + pause);
+      transport_.expect_input(link->connection_);
     } else if (link->is_open_) {
       ping_time = now;
       link->send_frame(encode_message(LinkPing{}));

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "wire/chain_messages.h"
+#include "wire/codec.h"
 #include "wire/transport.h"
 
 namespace chainps {
@@ -22,23 +24,35 @@ class ManagerConnections final : public ConnectionHandler {
 
   /// Reconnects where necessary. Skips a manager for which an earlier heartbeat is still queued.
   void send_heartbeat(const Buffer& heartbeat) {
+    const bool is_ping_due = transport_.get_time() >= next_ping_time_;
+    if (is_ping_due) next_ping_time_ = transport_.get_time() + kPingInterval;
     for (size_t index = 0; index < addresses_.size(); ++index) {
       ConnectionId& connection = connections_[index];
       if (connection == ConnectionId{}) connection = transport_.open_connection({addresses_[index]}, *this);
-      if (transport_.get_queued_bytes(connection) == 0) transport_.send_frame(connection, heartbeat);
+      if (transport_.get_queued_bytes(connection) > 0) continue;
+      transport_.send_frame(connection, heartbeat);
+      if (!is_ping_due) continue;
+      transport_.send_frame(connection, encode_message(LinkPing{}));
+      transport_.expect_input(connection);
     }
   }
 
-  void handle_frame(ConnectionId connection, Buffer frame) override { frame_handler_(connection, frame); }
+  void handle_frame(ConnectionId connection, Buffer frame) override {
+    if (get_frame_type(frame) != LinkPing::kType) frame_handler_(connection, frame);
+  }
   void handle_close(ConnectionId connection, CloseReason /*reason*/) override {
     std::ranges::replace(connections_, connection, ConnectionId{});
   }
 
  private:
+  /// Managers do not answer heartbeats, so only a ping reveals a connection that no longer carries them.
+  static constexpr Duration kPingInterval = 1s;
+
   Transport& transport_;
   std::vector<std::string> addresses_;
   std::vector<ConnectionId> connections_;
   FrameHandler frame_handler_;
+  TimePoint next_ping_time_;
 };
 
 }  // namespace chainps

@@ -34,6 +34,7 @@ struct StateCollector final : ConnectionHandler {
 void survey_waiting_members(const ClusterFile& cluster, EtcdMemberReports& reports) {
   StateCollector collector(reports);
   EventLoop loop(cluster.read_credentials());
+  loop.resolve_addresses(cluster.etcd_peers);
   for (size_t index = 0; index < reports.size(); ++index) {
     if (reports[index].phase != EtcdMemberPhase::kUnreachable) continue;
     collector.pending_indexes[loop.open_connection({cluster.etcd_peers[index]}, collector)] = index;

@@ -5,6 +5,7 @@
 #include "membership/move_budget.h"
 #include "membership/prefault_hints.h"
 #include "membership/server_actions.h"
+#include "wire/chain_messages.h"
 #include "wire/codec.h"
 
 namespace chainps {
@@ -43,6 +44,12 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
 }
 
 void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
+  if (get_frame_type(frame) == LinkPing::kType) {
+    // Any queued frame answers it as well.
+    if (transport_.get_queued_bytes(connection) == 0)
+      transport_.send_frame(connection, encode_message(LinkPing{.is_answer = true}));
+    return;
+  }
   const auto handler = [&](auto& message) { this->handle_message(connection, message); };
   if (transport_.get_queued_bytes(connection) > kMaxQueuedBytes ||
       !dispatch_message<ServerHeartbeat, StopNotice, MapUpdate, RegistryUpdate, SuspectList, MapRequest,

@@ -3,6 +3,7 @@
 #include "net/channel.h"
 #include "net/frame_reader.h"
 #include "net/poller.h"
+#include "net/stall_detector.h"
 
 namespace chainps {
 
@@ -25,9 +26,10 @@ class Connection {
   /// Writes what the socket accepts, and watches for EPOLLOUT while anything remains.
   void flush_frames();
 
-  /// Call it periodically while has_unconfirmed_output(). Returns true if the peer's kernel has stopped acknowledging.
-  [[nodiscard]] bool detect_stall(TimePoint now);
-  [[nodiscard]] bool has_unconfirmed_output() const { return has_unconfirmed_output_; }
+  void expect_input() { stall_detector_.expect_input(); }
+  /// Call it every StallDetector::kCheckInterval while is_waiting_for_peer().
+  [[nodiscard]] bool detect_stall() { return is_open() && stall_detector_.detect_stall(channel_.socket); }
+  [[nodiscard]] bool is_waiting_for_peer() const { return stall_detector_.is_waiting() || get_queued_bytes() > 0; }
 
   void set_send_mode(SendMode mode) { send_mode_ = mode; }
   [[nodiscard]] bool is_chain_link() const { return send_mode_ == SendMode::kChainLink; }
@@ -42,9 +44,7 @@ class Connection {
   Channel channel_;
   SendMode send_mode_ = SendMode::kBatched;
   bool is_socket_full_ = false;
-  bool has_unconfirmed_output_ = false;
-  bool has_recent_input_ = false;  // Since the last detect_stall().
-  TimePoint stall_start_time_ = TimePoint::max();
+  StallDetector stall_detector_;
   FrameReader reader_;
   SendQueue queue_;
 };

@@ -31,7 +31,7 @@ class Connector {
   void add_attempt(ConnectionId connection, const Endpoint& endpoint);
   /// Ignores a connection that has no attempt.
   void cancel_attempt(ConnectionId connection);
-  void prefetch_address(const Endpoint& endpoint) { names_.schedule_prefetch(endpoint); }
+  NameCache& get_names() { return names_; }
   void handle_event(uint64_t token) { handshakes_.handle_event(token); }
   /// Advances a bounded number of attempts.
   void run_due_attempts(TimePoint now);

@@ -12,7 +12,6 @@ constexpr size_t kAllClientsBudgetBytes = 1 * kMiB;
 /// A close that outlasted a partition would make Linux cache a round trip of seconds for the peer's machine, and derive
 /// the first retransmission timeout of new connections from it.
 constexpr Duration kCloseTimeout = 500ms;
-constexpr Duration kStallCheckInterval = 250ms;
 
 std::mt19937_64 create_random_engine() {
   const Secret entropy = generate_secret();
@@ -107,12 +106,11 @@ void EventLoop::flush_connections() {
 void EventLoop::close_stalled_connections() {
   std::vector<ConnectionId> stalled_connections;
   for (const auto& [id, connection] : connections_) {
-    if (connection->detect_stall(get_time())) stalled_connections.push_back(id);
-    if (connection->has_unconfirmed_output() || connection->get_queued_bytes() > 0)
-      stall_timer_.fire_within(kStallCheckInterval);
+    if (connection->detect_stall()) stalled_connections.push_back(id);
+    if (connection->is_waiting_for_peer()) stall_timer_.fire_within(StallDetector::kCheckInterval);
   }
   for (const ConnectionId id : stalled_connections) {
-    fail_connection(id, ConnectionFailure(CloseReason::kBroken, "the peer's machine does not acknowledge packets"));
+    fail_connection(id, ConnectionFailure(CloseReason::kBroken, "the peer does not respond"));
   }
 }
 
@@ -152,7 +150,12 @@ void EventLoop::set_send_mode(ConnectionId id, SendMode mode) {
 void EventLoop::send_frame(ConnectionId id, Buffer frame) {
   Connection* connection = find_connection(id);
   if (connection != nullptr && connection->send_frame(std::move(frame))) unflushed_connections_.push_back(id);
-  stall_timer_.fire_within(kStallCheckInterval);
+  stall_timer_.fire_within(StallDetector::kCheckInterval);
+}
+
+void EventLoop::expect_input(ConnectionId id) {
+  if (Connection* connection = find_connection(id)) connection->expect_input();
+  stall_timer_.fire_within(StallDetector::kCheckInterval);
 }
 
 size_t EventLoop::get_queued_bytes(ConnectionId id) const {

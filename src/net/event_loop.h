@@ -37,12 +37,17 @@ class EventLoop final : public Transport {
   void post(std::function<void()> task);
   /// Thread-safe. Takes over a connection that a Listener has accepted.
   void adopt_channel(Channel channel, ConnectionHandler& handler);
+  /// Blocks on DNS, for a caller whose timeout must not include it. Throws kInvalidArgument.
+  void resolve_addresses(std::span<const std::string> addresses) {
+    connector_.get_names().resolve_addresses(addresses);
+  }
 
   ConnectionId open_connection(const Endpoint& endpoint, ConnectionHandler& handler) override;
-  void prefetch_address(const Endpoint& endpoint) override { connector_.prefetch_address(endpoint); }
+  void prefetch_address(const Endpoint& endpoint) override { connector_.get_names().schedule_prefetch(endpoint); }
   void close_connection(ConnectionId id) override;
   void set_send_mode(ConnectionId id, SendMode mode) override;
   void send_frame(ConnectionId id, Buffer frame) override;
+  void expect_input(ConnectionId id) override;
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override;
   [[nodiscard]] TimePoint get_time() const override;
   uint64_t generate_random() override;

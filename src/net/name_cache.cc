@@ -19,6 +19,11 @@ CachedName& NameCache::get_name(const std::string& address) {
   return names_.try_emplace(address, HostPort::parse(address), post_completion).first->second;
 }
 
+void NameCache::resolve_addresses(std::span<const std::string> addresses) {
+  for (const std::string& address : addresses) get_name(address).refresh_addresses();
+  for (const std::string& address : addresses) get_name(address).wait_for_first_query();
+}
+
 void NameCache::schedule_prefetch(const Endpoint& endpoint) {
   const auto [entry, is_new] = prefetched_servers_.try_emplace(endpoint.address);
   if (std::exchange(entry->second, endpoint.server) != endpoint.server || is_new) {

@@ -19,6 +19,8 @@ class NameCache {
 
   /// Throws kInvalidArgument unless `address` is host:port.
   CachedName& get_name(const std::string& address);
+  /// Blocks until each name has had a query.
+  void resolve_addresses(std::span<const std::string> addresses);
   /// Schedules a query, once for each server that has the address. It is repeated until it succeeds.
   void schedule_prefetch(const Endpoint& endpoint);
   void run_due_prefetch(TimePoint now);

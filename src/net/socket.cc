@@ -151,7 +151,7 @@ DeliveryState Socket::get_delivery_state() const {
   socklen_t size = sizeof(info);
   getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
   // A peer that merely does not read answers the probes of its full window, though at a limited rate.
-  return {.has_unacknowledged_bytes = true,
+  return {.unacknowledged_bytes = static_cast<size_t>(output_bytes),
           .is_retransmitting = info.tcpi_retransmits > 0 || info.tcpi_probes > 1,
           .acknowledgement_age = info.tcpi_last_ack_recv * 1ms,
           .round_trip = info.tcpi_rtt * 1us};

@@ -4,6 +4,7 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "session/backoff.h"
+#include "wire/chain_messages.h"
 #include "wire/control_messages.h"
 
 namespace chainps {
@@ -65,6 +66,7 @@ std::string ManagerCaller::describe_last_failure() const {
 }
 
 void ManagerCaller::handle_frame(ConnectionId connection, Buffer frame) {
+  if (get_frame_type(frame) == LinkPing::kType) return;
   if (map_handler_ &&
       dispatch_message<MapUpdate>(frame, [this](const MapUpdate& update) { map_handler_(update.map); })) {
     return;
@@ -103,6 +105,9 @@ void ManagerCaller::handle_timer() {
     if (call.deadline > now) {
       timer_.fire_within(call.deadline - now);
     } else if (call.manager != nullptr) {
+      // The manager may only be waiting for etcd, in which case it answers a ping.
+      transport_.send_frame(call.manager->connection, encode_message(LinkPing{}));
+      transport_.expect_input(call.manager->connection);
       schedule_retry(call, "no response");
     } else {
       send_call(call);

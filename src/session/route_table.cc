@@ -83,8 +83,9 @@ void RouteTable::probe_members(const Route& route) {
   for (Peer* member : route.members) {
     if (member->silence_deadline != TimePoint::max()) continue;
     member->silence_deadline = transport_.get_time() + kProbeTimeout;
-    if (!member->connections.empty())
-      transport_.send_frame(member->connections.front(), encode_message(ClientHeartbeat{}));
+    if (member->connections.empty()) continue;
+    transport_.send_frame(member->connections.front(), encode_message(ClientHeartbeat{}));
+    transport_.expect_input(member->connections.front());
   }
 }
 

@@ -76,6 +76,9 @@ class Transport {
   virtual void set_send_mode(ConnectionId connection, SendMode mode) = 0;
   /// Queues one whole frame without copying it. The caller must not modify the bytes afterwards.
   virtual void send_frame(ConnectionId connection, Buffer frame) = 0;
+  /// States that the peer owes an immediate answer. If no input follows within 2 s of the output's delivery, the
+  /// connection may close with kBroken: a proxy acknowledges bytes even while it forwards none.
+  virtual void expect_input(ConnectionId /*connection*/) {}
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
 
   /// The time at which the current loop iteration began.

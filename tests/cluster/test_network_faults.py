@@ -3,6 +3,7 @@
 import fcntl
 import os
 import re
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -10,6 +11,8 @@ from pathlib import Path
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
 from harness import has_exited, wait_until
+
+import chainps
 
 SERVER_FAULTS = {
     "restart": lambda cluster, name: cluster.restart_nodes(name),
@@ -52,6 +55,51 @@ def test_partition_leaves_no_connection_waiting_for_tcp_backoff(namespace_cluste
             assert max(timeouts_ms) < 2000
         cluster.network.heal_links()
         wait_for_steps(steps)
+    assert (check_counts(cluster) >= steps).all()
+
+
+# Forwards LISTEN_PORT to TARGET_PORT. After SIGUSR1, the existing connections stay open but forward nothing.
+PROXY_SCRIPT = """
+import asyncio, functools, signal, sys
+forwarding_writers = set()
+async def copy_stream(reader, writer):
+    forwarding_writers.add(writer)
+    try:
+        while data := await reader.read(65536):
+            if writer in forwarding_writers:
+                writer.write(data)
+    finally:
+        writer.transport.abort()
+async def forward_connection(port, reader, writer):
+    target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
+    await asyncio.gather(copy_stream(reader, target_writer), copy_stream(target_reader, writer), return_exceptions=True)
+async def run_proxy(listen_port, target_port):
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, forwarding_writers.clear)
+    server = await asyncio.start_server(functools.partial(forward_connection, target_port), "0.0.0.0", listen_port)
+    await server.serve_forever()
+asyncio.run(run_proxy(*sys.argv[1:]))
+"""
+
+
+def test_connections_that_a_proxy_stops_forwarding_are_replaced(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes()
+    proxies = []
+    for name, command in cluster.node_commands.items():
+        is_server = name in cluster.servers
+        command += ["--listen=127.0.0.1:7200", *([f"--advertise={name}:7110"] if is_server else [])]
+        proxy_command = [sys.executable, "-c", PROXY_SCRIPT, 7110 if is_server else 7100, 7200]
+        proxies.append(cluster.hosts[name].start_process(*proxy_command, log_name=f"proxy-{name}"))
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client, run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        for proxy in proxies:
+            proxy.send_signal(signal.SIGUSR1)
+        wait_until(lambda: "the peer does not respond" in cluster.read_log("server-0"))
+        wait_for_steps(steps)
+        client.create_table("other", 1)
+        cluster.wait_for_status(lambda status: status["healthy"])
     assert (check_counts(cluster) >= steps).all()
 
 
