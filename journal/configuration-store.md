@@ -36,17 +36,34 @@ starts after a random gap, and a table's id is a hash of its definition. A manag
 that its map lists. The gap alone made a restarted worker lose to its predecessor's number in 11 of 24,694 seeds, so a
 manager now sends each new highest number to the servers before it answers the client.
 
-Maps have no such remedy. If etcd is rolled back while every manager and server that knows a newer map is unreachable, the
-others can issue a second map of that version. Servers refuse a map whose lineage lacks their own, and managers ignore a
-server with such a map, so the fork is logged, but it is not repaired.
+## A rollback forked the map
 
-No rule closes this case for free. Let A and B evict C and continue, then cut them off and roll etcd back. C and a restarted
-manager have exactly the state and the messages of a run in which A and B crashed before the eviction, and there C must take
-over. Requiring a majority of the servers for each map would tell the runs apart, but three servers would then no longer survive
-two crashes. One neighbouring case was closable: a manager forgot a newer version as soon as the server that reported it fell
-silent. It now remembers the highest version, proposes nothing below it, and says so in `status`. Managers do not exchange
-versions directly, because any server that both reach relays them. A stalled worker's map requests count as reports too, so
-running workers usually turn the remaining case into a refusal. Each asks a random manager, so that is no guarantee.
+Maps have no such remedy. Let A and B evict C and continue, then cut them off and roll etcd back. C and a restarted manager
+have exactly the state and the messages of a run in which A and B crashed before the eviction, and there C must take over.
+The first version documented that as an assumption. With an empty etcd, two stale servers that booted first then served
+step 10 of 20, and the current server deleted its files.
+
+The runs differ only in etcd, so etcd must reveal the rollback, and the managers may be strict only then:
+
+| Rollback | Revealed by |
+|---|---|
+| A wipe | A server that has a map |
+| `recover-etcd`, or copies of most members' directories | A new etcd cluster id (etcd-rejoin.md) |
+| `etcdctl snapshot restore`, which may keep the cluster id | A drop of etcd's Raft index minus its revision |
+| Any | A manager, server or worker that knows a newer version |
+
+How many servers must then confirm the map?
+
+- **A majority.** Wrong: with five servers, three can fail one after another while the other two continue.
+- **All but one of each range.** Wrong: one member continues with two joiners that the old map does not list.
+- **A majority for every map, rollback or not.** Three servers would no longer survive two crashes.
+- **Every available server and participant** (chosen). A server that dies during the loss of etcd therefore needs an
+  operator's `remove`.
+
+Hearing them is not enough, because a lost map may still be in flight from a paused manager. So they first promise to refuse
+it, on disk if they have one. Servers and workers that are no witnesses may hold a lost map too. Version and epochs jump by
+10^9, which lets those adopt the recovered map by the ordinary rules. A generation number beside each version would have
+changed every comparison and the request header.
 
 ## A rollback lost tables
 
@@ -77,4 +94,4 @@ The restore of a checkpoint must not revive the stored cluster. It leaves a map 
 none, and only then do managers accept a stored map of an unknown cluster.
 
 A new scenario showed that, after a power loss, managers waited forever for one machine that did not return. They now proceed
-once more than half of the ring's disks have been back for a second. Fewer might all have missed the latest map.
+once more than half of the ring's disks have been back for a second, unless etcd has lost records.

@@ -30,8 +30,9 @@ StoredConfiguration load_configuration(const DataDirectoryOptions& directory,
       write_log("ignoring {}: it is corrupt or has another format version", path);
     } else if (newest.map.version == 0) {
       newest = *std::move(stored);
-    } else if (stored->map.cluster_id == newest.map.cluster_id && stored->map.version > newest.map.version) {
-      newest.map = std::move(stored->map);
+    } else if (stored->map.cluster_id == newest.map.cluster_id) {
+      newest.fence = std::max(newest.fence, stored->fence);
+      if (stored->map.version > newest.map.version) newest.map = std::move(stored->map);
     }
   }
   return newest;
@@ -43,10 +44,10 @@ ConfigurationFile::ConfigurationFile(DataDirectory& directory, uint32_t thread_i
       path_(fmt::format("{}/{}{}", directory.get_path(), kConfigurationPrefix, thread_index)),
       on_store_(std::move(on_store)) {}
 
-void ConfigurationFile::store_changes(const ClusterMap& map, const Registry& registry) {
-  const Version version{map.cluster_id, map.version, registry.get_version()};
+void ConfigurationFile::store_changes(const ClusterMap& map, const MapFence& fence, const Registry& registry) {
+  const Version version{map.cluster_id, {fence, map.version}, registry.get_version()};
   if (version == stored_version_ || std::exchange(is_writing_, true)) return;
-  const StoredConfiguration configuration{map, {registry.get_highest_owner(), registry.get_changes()}};
+  const StoredConfiguration configuration{map, {registry.get_highest_owner(), registry.get_changes()}, fence};
   directory_.get_file_system().replace_file(path_, encode_record_file(encode_message(configuration)),
                                             std::bind_front(&ConfigurationFile::handle_write, this, version));
 }
@@ -58,7 +59,7 @@ void ConfigurationFile::handle_write(const Version& version, const Status& statu
     return;
   }
   stored_version_ = version;
-  on_store_(version.map);
+  on_store_(version.promise.map_version);
 }
 
 }  // namespace chainps

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/test_hooks.h"
 
 namespace chainps {
 namespace {
@@ -20,6 +21,7 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
       options_(std::move(options)),
       map_(std::move(options_.inherited_configuration.map)),
       map_frame_(encode_message(MapUpdate{map_})),
+      fence_(options_.inherited_configuration.fence),
       is_map_inherited_(map_.version > 0),
       registry_(options_.inherited_configuration.registry),
       file_system_(file_system, transport),
@@ -111,6 +113,8 @@ void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& fra
     options_.on_stop_request();
   } else if (const auto request = decode_message<MapRequest>(frame)) {
     answer_map_request(connection, *request);
+  } else if (const auto fence_request = decode_message<MapFenceRequest>(frame)) {
+    accept_fence(*fence_request);
   } else if (const auto hint = decode_message<PrefaultHint>(frame)) {
     context_.memory.set_prefault_hint(hint->total_bytes);
   } else if (const auto update = decode_message<RegistryUpdate>(frame)) {
@@ -169,7 +173,9 @@ Status ServerNode::validate_map(const ClusterMap& map) const {
 void ServerNode::adopt_map(const Buffer& frame) {
   if (stop_) return;  // A new role could acknowledge an entry that the saved files lack.
   auto update = decode_message<MapUpdate>(frame);
-  if (!update || (update->map.version <= map_.version && !replaces_cluster(update->map))) return;
+  // Invariant: no map from below the fence takes effect, because the managers continue as if it had never existed.
+  const MapVersion min_version = std::max(map_.version + 1, is_bug_seeded("no_map_fence") ? 0 : fence_.min_version);
+  if (!update || (update->map.version < min_version && !replaces_cluster(update->map))) return;
   if (const Status status = validate_map(update->map); !status.is_ok()) {
     map_error_ = status.message;
     if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
@@ -177,7 +183,10 @@ void ServerNode::adopt_map(const Buffer& frame) {
     }
     return;
   }
-  if (replaces_cluster(update->map)) registry_ = {};
+  if (replaces_cluster(update->map)) {
+    registry_ = {};
+    fence_ = {};
+  }
   const bool is_eviction = map_.is_available(options_.info.id) && !update->map.is_available(options_.info.id);
   map_ = std::move(update->map);
   prefetch_server_addresses(transport_, map_);
@@ -196,6 +205,12 @@ void ServerNode::adopt_map(const Buffer& frame) {
   tick_timer_.fire_within(0s);
 }
 
+void ServerNode::accept_fence(const MapFenceRequest& request) {
+  if (request.cluster_id != map_.cluster_id || request.fence.min_version <= fence_.min_version) return;
+  fence_ = request.fence;
+  tick_timer_.fire_within(0s);
+}
+
 void ServerNode::handle_stored_map(MapVersion version) {
   context_.stored_map_version = version;
   tick_timer_.fire_within(0s);  // Resumes the members that wait for it.
@@ -211,7 +226,9 @@ void ServerNode::handle_tick() {
   file_system_.handle_tick();
   replicas_.handle_tick();
   directory_.remove_released_files();
-  if (stores_configuration() && !is_map_inherited_) configuration_file_.store_changes(map_, registry_);
+  if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{})) {
+    configuration_file_.store_changes(map_, fence_, registry_);
+  }
 
   if (stop_) return managers_.send_heartbeat(encode_message(stop_->build_notice()));
 
@@ -225,6 +242,8 @@ void ServerNode::handle_tick() {
 }
 
 ServerHeartbeat ServerNode::build_heartbeat() const {
+  const MapPromise promise =
+      stores_configuration() ? configuration_file_.get_stored_promise() : MapPromise{fence_, map_.version};
   return {.server = options_.info,
           .thread_index = options_.thread_index,
           .cluster_id = map_.cluster_id,
@@ -238,7 +257,9 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .is_map_inherited = is_map_inherited_,
           .stored_replicas = file_survey_.get_reports(),
           .disk_delay = file_system_.get_delay(),
-          .map_error = map_error_};
+          .map_error = map_error_,
+          .map_tag = map_.lineage.empty() ? 0 : map_.lineage.back(),
+          .promise = promise};
 }
 
 }  // namespace chainps

@@ -54,6 +54,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   [[nodiscard]] bool replaces_cluster(const ClusterMap& map) const;
   [[nodiscard]] Status validate_map(const ClusterMap& map) const;
   void adopt_map(const Buffer& frame);
+  void accept_fence(const MapFenceRequest& request);
   void handle_stored_map(MapVersion version);
   /// Whether the next process on the data directory would start from the stored configuration.
   [[nodiscard]] bool stores_configuration() const;
@@ -63,6 +64,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   ServerNodeOptions options_;
   ClusterMap map_;
   Buffer map_frame_;
+  MapFence fence_;
   bool is_map_inherited_;  // An earlier process adopted `map_`, perhaps in a cluster that has been replaced since.
   std::set<ConnectionId> map_subscribers_;  // Clients that wait for the next map.
   MapVersion refused_map_version_ = 0;

@@ -74,10 +74,10 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
       heartbeat.registry = {};
     }
   }
-  channels_.answer_heartbeat(connection, heartbeat);
+  channels_.answer_heartbeat(connection, heartbeat, publisher_.get_fence());
   if (channels_.is_rejected(connection)) return;
   if (servers_to_stop_.erase(heartbeat.server.id) > 0) transport_.send_frame(connection, encode_message(StopRequest{}));
-  publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version);
+  publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version, heartbeat.promise.fence);
   registry_.apply_update({.highest_owner = heartbeat.registry.highest_owner});
   recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
   // To a head that is cut off or deposed, all workers seem silent. Recovering them would stall their pushes.
@@ -143,9 +143,15 @@ void ManagerNode::handle_message(ConnectionId connection, TableRequest& request)
   }
 }
 
+Status ManagerNode::get_store_status() const {
+  const std::optional<MapFence>& fence = publisher_.get_fence();
+  const Status& status = publisher_.get_store_status();
+  return status.is_ok() && fence ? describe_recovery(get_map(), *fence, detector_.get_servers()) : status;
+}
+
 StatusResponse ManagerNode::get_status() const {
   StatusResponse response = describe_cluster(get_map(), detector_.get_servers(), settings_, transport_.get_time());
-  response.store_status = publisher_.get_store_status();
+  response.store_status = get_store_status();
   if (!checkpoint_directory_.empty())
     response.checkpoint = {checkpoint_directory_, transport_.get_time() - checkpoint_time_};
   return response;
@@ -168,8 +174,10 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
     servers_to_stop_ = {request.servers.begin(), request.servers.end()};
     return {};
   }
-  if (const Status& status = publisher_.get_store_status(); !status.is_ok())
-    return {StatusCode::kUnavailable, status.message};
+  if (publisher_.get_fence() && request.action == ServerAction::kRemove && request.accepts_data_loss) {
+    publisher_.advance_recovery(detector_.get_servers(), request.servers);
+  }
+  if (const Status status = get_store_status(); !status.is_ok()) return {StatusCode::kUnavailable, status.message};
   if (!can_reconfigure()) return {StatusCode::kUnavailable, "the manager is loading the latest map"};
   std::vector<ServerId> heard_servers;
   for (const auto& [id, server] : detector_.get_servers()) {
@@ -257,6 +265,7 @@ bool ManagerNode::can_reconfigure() const {
 
 void ManagerNode::reconfigure_cluster() {
   detector_.update_crash_verdicts(transport_.get_time());
+  if (publisher_.get_fence()) publisher_.advance_recovery(detector_.get_servers());
   if (!can_reconfigure()) return;
   Observations observations = detector_.get_observations(get_map(), transport_.get_time());
   if (observations == settled_observations_) return;
@@ -322,8 +331,9 @@ bool ManagerNode::have_most_disks_returned() const {
 }
 
 Status ManagerNode::check_readiness() const {
-  if (get_map().ranges.empty()) {
-    const Status& store_status = publisher_.get_store_status();
+  // During a recovery, a missing witness may also have the only copy of a table's definition.
+  if (get_map().ranges.empty() || publisher_.get_fence()) {
+    const Status store_status = get_store_status();
     if (!store_status.is_ok()) return {StatusCode::kUnavailable, store_status.message};
     return make_status(StatusCode::kUnavailable, "the cluster waits for {} servers to start", settings_.server_count);
   }

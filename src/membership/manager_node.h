@@ -63,6 +63,8 @@ class ManagerNode : public ConnectionHandler {
   void update_probes();
   void handle_probe_state(ServerId id, ProbeState state);
   void end_probe(ServerId id);
+  /// Returns an error while the store keeps this manager from changing the map.
+  [[nodiscard]] Status get_store_status() const;
   [[nodiscard]] bool can_reconfigure() const;
   void reconfigure_cluster();
   Status propose_server_action(const ServerActionRequest& request);

@@ -1,5 +1,6 @@
 #include "membership/map_publisher.h"
 
+#include "base/check.h"
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
@@ -25,73 +26,123 @@ MapPublisher::MapPublisher(Transport& transport, ConfigStore& store, std::functi
 }
 
 void MapPublisher::propose_map(MapDecision decision) {
-  ClusterMap& map = decision.map;
-  if (map.version++ == 0) map.cluster_id = ClusterId{transport_.generate_random() | 1};
-  if (map.lineage.size() >= kLineageLength) map.lineage.erase(map.lineage.begin());
-  map.lineage.push_back(transport_.generate_random());
-  proposal_tag_ = map.lineage.back();
-  proposal_reasons_ = std::move(decision.reasons);
-  write_map(map);
+  // Invariant: only the newest map gets a successor. The swap excludes a newer stored map, and the fence a lost one.
+  CHAINPS_CHECK(can_propose());
+  write_successor(std::move(decision), map_.version + 1, std::nullopt);
+}
+
+void MapPublisher::advance_recovery(const ServerViews& servers, const std::vector<ServerId>& removed_servers) {
+  if (!can_write()) return;
+  const std::vector<ServerId> missing_witnesses = list_missing_witnesses(map_, *fence_, servers);
+  const auto is_removed = [&](ServerId server) { return contains_value(removed_servers, server); };
+  if (!std::ranges::all_of(missing_witnesses, is_removed)) return;
+  if (map_.version < fence_->min_version || !missing_witnesses.empty()) {
+    record_probe(missing_witnesses.empty() ? "map_recovered" : "map_recovered_by_operator");
+    write_successor(decide_recovered_map(map_, *fence_, missing_witnesses),
+                    std::max(map_.version + 1, fence_->min_version), missing_witnesses.empty() ? fence_ : std::nullopt);
+  } else {
+    write_map(map_, std::nullopt);
+  }
 }
 
 Status MapPublisher::adopt_map(ClusterMap map) {
   if (Status status = validate_successor_map(map_, map); !status.is_ok()) return status;
   const bool is_proposer = proposal_tag_ && contains_value(map.lineage, *proposal_tag_);
   if (is_proposer) {
-    for (const std::string& reason : proposal_reasons_) write_log("map {}: {}", map_.version + 1, reason);
+    for (const std::string& reason : proposal_reasons_) write_log("map {}: {}", proposal_version_, reason);
   }
   proposal_tag_.reset();
   map_ = std::move(map);
+  if (!is_busy_ && stored_version_ < map_.version) read_timer_.fire_within(0ms);
   on_new_map_(is_proposer);
   return {};
 }
 
-void MapPublisher::record_reported_version(ClusterId cluster, MapVersion version) {
-  MapVersion& highest_version = reported_versions_[cluster];
-  highest_version = std::max(highest_version, version);
+void MapPublisher::record_reported_version(ClusterId cluster, MapVersion version, const MapFence& fence) {
+  Evidence& evidence = reports_[cluster];
+  evidence.version = std::max(evidence.version, version);
+  evidence.fences.insert(fence);
 }
 
-MapVersion MapPublisher::get_reported_version() const {
-  MapVersion highest_version = 0;
-  for (const auto& [cluster, version] : reported_versions_) {
-    if (map_.version == 0 || cluster == map_.cluster_id) highest_version = std::max(highest_version, version);
+MapPublisher::Evidence MapPublisher::get_evidence() const {
+  Evidence evidence{map_.cluster_id, map_.version};
+  for (const auto& [cluster, report] : reports_) {
+    if (map_.version != 0 && cluster != map_.cluster_id) continue;
+    evidence.version = std::max(evidence.version, report.version);
+    evidence.fences.insert(report.fences.begin(), report.fences.end());
   }
-  return highest_version;
+  return evidence;
+}
+
+bool MapPublisher::Evidence::proves_rollback(const MapRecord& record) const {
+  if (cluster == ClusterId{}) return false;
+  const MapFence stored_fence = record.fence.value_or(MapFence{});
+  const auto was_lost = [&](const MapFence& fence) {
+    return fence != stored_fence && fence.min_version > record.map.version &&
+           fence.min_version >= stored_fence.min_version;
+  };
+  return (version > record.map.version && version >= stored_fence.min_version) || std::ranges::any_of(fences, was_lost);
 }
 
 void MapPublisher::read_map() {
   is_busy_ = true;
-  store_.read_record(kMapKey, std::bind_front(&MapPublisher::handle_result, this, get_reported_version()));
+  store_.read_record(kMapKey, std::bind_front(&MapPublisher::handle_result, this, get_evidence()));
 }
 
-void MapPublisher::write_map(const ClusterMap& map) {
+void MapPublisher::write_map(const ClusterMap& map, const std::optional<MapFence>& fence) {
   is_busy_ = true;
   read_timer_.cancel();
-  store_.compare_and_swap(kMapKey, stored_record_, encode_record(map),
-                          std::bind_front(&MapPublisher::handle_result, this, get_reported_version()));
+  store_.compare_and_swap(kMapKey, stored_record_, encode_map_record(map, fence),
+                          std::bind_front(&MapPublisher::handle_result, this, get_evidence()));
 }
 
-void MapPublisher::handle_result(MapVersion reported_version, const Status& status, const std::string& record) {
-  is_busy_ = false;
-  ClusterMap stored;
-  Status outcome = decode_record(kMapKey, status, record, stored);
+void MapPublisher::write_successor(MapDecision decision, MapVersion version, const std::optional<MapFence>& fence) {
+  ClusterMap& map = decision.map;
+  if (std::exchange(map.version, version) == 0) map.cluster_id = ClusterId{transport_.generate_random() | 1};
+  // The lineage is indexed by the distance between versions.
+  if (version != map_.version + 1) map.lineage.clear();
+  if (map.lineage.size() >= kLineageLength) map.lineage.erase(map.lineage.begin());
+  map.lineage.push_back(transport_.generate_random());
+  proposal_tag_ = map.lineage.back();
+  proposal_version_ = version;
+  proposal_reasons_ = std::move(decision.reasons);
+  write_map(map, fence);
+}
+
+void MapPublisher::write_new_fence() {
+  record_probe("manager_writes_map_back");
+  const Evidence evidence = get_evidence();
+  const MapVersion min_version =
+      std::max(evidence.version + kRecoveryVersionGap, evidence.fences.rbegin()->min_version + 1);
+  write_map(map_, MapFence{min_version, transport_.generate_random()});
+}
+
+void MapPublisher::handle_result(const Evidence& evidence, const Status& status, const std::string& record) {
+  MapRecord stored;
+  Status outcome = decode_map_record(status, record, stored);
   if (outcome.is_ok()) {
     stored_record_ = record;
+    stored_version_ = stored.map.version;
+    // A cluster that has not started has no witness. A server that has one of its maps still reveals the rollback.
+    fence_ = stored_version_ > 0 ? stored.fence : std::nullopt;
     has_read_store_ = true;
-    if (stored.version >= map_.version && stored != map_) outcome = adopt_map(stored);
+    if (stored_version_ >= map_.version && stored.map != map_) outcome = adopt_map(stored.map);
+    if (fence_) record_reported_version(stored.map.cluster_id, stored_version_, *fence_);
   }
-  if (outcome.is_ok() && map_.version < reported_version) {
-    outcome = make_status(StatusCode::kDataLoss,
-                          "etcd was rolled back to map version {}; waiting for a server that has version {}",
-                          stored.version, reported_version);
+  if (outcome.is_ok() && map_.version == 0 && evidence.version > 0) {
+    outcome = make_status(StatusCode::kDataLoss, "etcd has lost the map; waiting for a server that has version {}",
+                          evidence.version);
   }
+  is_busy_ = false;
   set_store_status(std::move(outcome));
-  if (store_status_.is_ok() && stored.version < map_.version) {
-    // If the result was merely overtaken by a map from a server, this swap fails and returns the current record.
-    record_probe("manager_writes_map_back");
-    write_map(map_);
+  if (!store_status_.is_ok()) {
+    read_timer_.fire_within(kRetryDelay);
+  } else if (evidence.proves_rollback(stored) || fence_ == MapFence{} ||
+             (fence_ && stored_version_ < map_.version && map_.version < fence_->min_version)) {
+    write_new_fence();
   } else {
-    read_timer_.fire_within(store_status_.is_ok() ? kReadInterval : kRetryDelay);
+    // Without that proof, an older result has merely been overtaken by a map from a server.
+    read_timer_.fire_within(stored_version_ < map_.version ? 0ms : kReadInterval);
   }
 }
 

@@ -3,45 +3,62 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "membership/config_store.h"
-#include "membership/map_decision.h"
+#include "membership/map_record.h"
+#include "membership/map_recovery.h"
 #include "wire/transport.h"
 
 namespace chainps {
 
 /// Holds the newest map that a manager knows, and keeps it equal to the stored one: it adopts a newer stored map, and
-/// overwrites an older one, which only a rollback of the store can produce.
+/// starts the recovery of membership/map_recovery.h from an older one, which only a rollback of the store can produce.
 class MapPublisher {
  public:
   /// `on_new_map` runs after each adoption. Its argument tells whether this manager proposed the map.
   MapPublisher(Transport& transport, ConfigStore& store, std::function<void(bool)> on_new_map);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  /// Returns the stored fence, which is present during a recovery.
+  [[nodiscard]] const std::optional<MapFence>& get_fence() const { return fence_; }
   /// Returns the outcome of the latest access to the store.
   [[nodiscard]] const Status& get_store_status() const { return store_status_; }
-  [[nodiscard]] bool can_propose() const {
-    return !is_busy_ && store_status_.is_ok() && map_.version >= get_reported_version();
-  }
+  [[nodiscard]] bool can_propose() const { return can_write() && !fence_ && map_.version >= get_evidence().version; }
   [[nodiscard]] bool has_read_store() const { return has_read_store_; }
   /// Whether the store is new or was wiped. The restore of a checkpoint instead leaves a record of version 0.
   [[nodiscard]] bool is_store_empty() const { return map_.version == 0 && stored_record_.empty(); }
 
-  /// Records that a server or a client has this map. No older one gets a successor from now on, even if it fails.
-  void record_reported_version(ClusterId cluster, MapVersion version);
+  /// Records that a server or a client has this map, and this fence. Both must have been in the store.
+  void record_reported_version(ClusterId cluster, MapVersion version, const MapFence& fence = {});
   /// Tries to store a successor of get_map(). Requires can_propose().
   void propose_map(MapDecision decision);
+  /// Takes the next step of a recovery, if every missing witness is among `removed_servers`. Requires get_fence().
+  void advance_recovery(const ServerViews& servers, const std::vector<ServerId>& removed_servers = {});
   /// Adopts a map that has been stored, unless it is not a successor of get_map().
   Status adopt_map(ClusterMap map);
 
  private:
-  [[nodiscard]] MapVersion get_reported_version() const;
+  /// What the store is known to have held.
+  struct Evidence {
+    ClusterId cluster{};  // 0 while this manager has no map, and the reports of all clusters count.
+    MapVersion version = 0;
+    std::set<MapFence> fences{MapFence{}};
+
+    /// Whether `record`, which was read later, can only be the result of a rollback.
+    [[nodiscard]] bool proves_rollback(const MapRecord& record) const;
+  };
+
+  [[nodiscard]] bool can_write() const { return !is_busy_ && store_status_.is_ok() && stored_version_ == map_.version; }
+  [[nodiscard]] Evidence get_evidence() const;
   void read_map();
-  void write_map(const ClusterMap& map);
-  /// `reported_version` is that at the start of the call, which only a rolled-back store can lack.
-  void handle_result(MapVersion reported_version, const Status& status, const std::string& record);
+  void write_map(const ClusterMap& map, const std::optional<MapFence>& fence);
+  void write_successor(MapDecision decision, MapVersion version, const std::optional<MapFence>& fence);
+  void write_new_fence();
+  /// `evidence` is that at the start of the call.
+  void handle_result(const Evidence& evidence, const Status& status, const std::string& record);
   void set_store_status(Status status);
 
   Transport& transport_;
@@ -49,13 +66,17 @@ class MapPublisher {
   std::function<void(bool)> on_new_map_;
   Timer read_timer_;
   ClusterMap map_;
-  std::map<ClusterId, MapVersion> reported_versions_;
+  std::map<ClusterId, Evidence> reports_;
+  // The latest record read, and its map version and fence.
   std::string stored_record_;
+  MapVersion stored_version_ = 0;
+  std::optional<MapFence> fence_;
   bool has_read_store_ = false;
   Status store_status_{StatusCode::kUnavailable, "etcd has not answered yet"};
   bool is_busy_ = false;
   // The latest proposal. Its tag identifies it in a later map even if the swap timed out.
   std::optional<uint64_t> proposal_tag_;
+  MapVersion proposal_version_ = 0;
   std::vector<std::string> proposal_reasons_;
 };
 

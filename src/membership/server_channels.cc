@@ -1,11 +1,13 @@
 #include "membership/server_channels.h"
 
 #include "base/log.h"
+#include "membership/map_recovery.h"
 #include "wire/codec.h"
 
 namespace chainps {
 
-void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat) {
+void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat,
+                                      const std::optional<MapFence>& fence) {
   Channel& channel = channels_[connection];
   channel.server_name = heartbeat.server.name;
   channel.is_first_thread = heartbeat.thread_index == 0;
@@ -17,6 +19,9 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
   channel.map_version = std::max(channel.map_version, heartbeat.map_version);
   send_map(connection, channel);
   request_map(connection, channel, heartbeat.map_version);
+  if (fence && heartbeat.promise.fence.min_version < fence->min_version) {
+    transport_.send_frame(connection, encode_message(MapFenceRequest{cluster_id_, *fence}));
+  }
   if (!channel.is_first_thread) return;
   exchange_registry(connection, heartbeat.registry);
   const auto hint = prefault_hints_.find(heartbeat.server.id);
@@ -37,6 +42,10 @@ bool ServerChannels::is_rejected(ConnectionId connection) const {
 }
 
 void ServerChannels::set_map(const ClusterMap& map) {
+  // A recovered map succeeds every lineage.
+  if (map.version >= map_version_ + kRecoveryVersionGap) {
+    for (auto& [connection, channel] : channels_) channel.is_rejected = false;
+  }
   cluster_id_ = map.cluster_id;
   map_version_ = map.version;
   map_frame_ = encode_message(MapUpdate{map});

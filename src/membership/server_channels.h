@@ -13,7 +13,8 @@ class ServerChannels {
  public:
   ServerChannels(Transport& transport, const Registry& registry) : transport_(transport), registry_(registry) {}
 
-  void answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat);
+  void answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat,
+                        const std::optional<MapFence>& fence);
   void remove_connection(ConnectionId connection) { channels_.erase(connection); }
   /// Marks a server whose map cannot be reconciled with this manager's. Its heartbeats must not count.
   void reject_connection(ConnectionId connection, std::string_view reason);

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "chainps/status.h"
 #include "ring/cluster_map.h"
+#include "ring/map_fence.h"
 #include "wire/frame.h"
 #include "wire/registry.h"
 
@@ -66,6 +67,13 @@ struct MapRequest {
 struct MapUpdate {
   static constexpr FrameType kType = FrameType::kMapUpdate;
   ClusterMap map;
+};
+
+/// From a manager to each server thread during a recovery of the map. The next heartbeats answer it.
+struct MapFenceRequest {
+  static constexpr FrameType kType = FrameType::kMapFenceRequest;
+  ClusterId cluster_id{};
+  MapFence fence;
 };
 
 enum class ReplicaPhase : uint32_t {
@@ -138,6 +146,8 @@ struct ServerHeartbeat {
   std::vector<StoredReplicaReport> stored_replicas;
   Duration disk_delay{};  // The longest that a pending or recent operation on the data directory has taken.
   std::string map_error;  // Not empty if the thread has refused the latest map that it received.
+  uint64_t map_tag = 0;   // The last element of the map's lineage.
+  MapPromise promise;
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -8,6 +8,12 @@ namespace chainps::simulation {
 /// Sends the request once to every manager, and ignores the responses.
 void request_server_action(Simulation& simulation, ServerAction action, const SimulatedServer& server);
 
+/// Restarts the store from `backup`, and marks its map as the etcd client does when it detects that.
+void restore_store(Simulation& simulation, const VirtualStore::Records& backup);
+
+/// From now on, an operator removes the dead servers that a recovery of the map waits for.
+void start_removing_dead_witnesses(Simulation& simulation);
+
 /// Stores a map that splits a range after `position`, as one more manager would. Returns false if none could now.
 bool try_split_range(Simulation& simulation, RingPosition position);
 

@@ -1,3 +1,4 @@
+#include "cluster/operator_actions.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
 
@@ -49,6 +50,10 @@ TEST(ControlPlane, RestartedManagersReissueNothingAfterTheStoreIsRolledBackOrWip
       store.restore_snapshot(snapshot);
       for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
       scenario.get_member(kTail).crash();
+      const MapVersion version = scenario.cluster.get_map().version;
+      scenario.train_for(3s);
+      EXPECT_EQ(scenario.cluster.get_map().version, version);
+      start_removing_dead_witnesses(scenario);
       EXPECT_EQ(scenario.open_worker("writer").get_record().get_open_call().step, 1);
     });
   }

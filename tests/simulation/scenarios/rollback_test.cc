@@ -1,5 +1,6 @@
+#include "cluster/operator_actions.h"
 #include "cluster/power.h"
-#include "membership/stored_record.h"
+#include "membership/map_record.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
 #include "workload/row_encoding.h"
@@ -35,6 +36,12 @@ VirtualStore::Records roll_back_with_only_a_stale_server(Scenario& scenario) {
   restart_managers(scenario.cluster);
   scenario.cluster.restart_server(stale_server);
   return snapshot;
+}
+
+ClusterMap decode_stored_map(const VirtualStore::Records& records) {
+  MapRecord record;
+  throw_if_error(decode_map_record({}, records.at(kMapKey), record));
+  return record.map;
 }
 
 void create_table(Scenario& scenario, Worker& worker, const std::string& name) {
@@ -84,7 +91,7 @@ TEST(Rollback, AStaleServerThatReturnsFirstChangesNothing) {
   run_scenario(make_rollback_options(5), [](Scenario& scenario) {
     const VirtualStore::Records snapshot = roll_back_with_only_a_stale_server(scenario);
     scenario.scheduler.run_for(5s);
-    EXPECT_EQ(scenario.cluster.get_store().records.at(kMapKey), snapshot.at(kMapKey));
+    EXPECT_EQ(decode_stored_map(scenario.cluster.get_store().records), decode_stored_map(snapshot));
   });
 }
 
@@ -106,7 +113,7 @@ TEST(Rollback, ManagersWaitForAMapThatOnlyASilentServerHasReported) {
     }
     scenario.network.remove_rule(isolation);
     scenario.scheduler.run_for(5s);
-    EXPECT_EQ(store.records.at(kMapKey), snapshot.at(kMapKey));
+    EXPECT_EQ(decode_stored_map(store.records), decode_stored_map(snapshot));
     EXPECT_EQ(scenario.cluster.get_manager(0).node.get_status().store_status.code, StatusCode::kDataLoss);
   });
 }
@@ -118,6 +125,54 @@ TEST(Rollback, ManagersWaitForAMapThatOnlyWorkersHaveReported) {
     roll_back_with_only_a_stale_server(scenario);
     scenario.train_for(5s);
     EXPECT_EQ(scenario.cluster.get_manager(0).node.get_status().store_status.code, StatusCode::kDataLoss);
+  });
+}
+
+TEST(Rollback, AnEvictedServerServesNothingThoughNobodyReachableKnowsOfItsEviction) {
+  run_scenario({.cluster = {.range_count = 1}}, [](Scenario& scenario) {
+    const VirtualStore::Records backup = scenario.cluster.get_store().records;
+    SimulatedServer& stale_server = scenario.get_member(kTail);
+    const RuleId isolation = scenario.isolate_process(stale_server, RuleEffect::kRefuse);
+    scenario.wait_for_eviction(stale_server);
+    scenario.wait_for_repair();
+    scenario.expect_progress();
+
+    for (const VirtualProcess* process : scenario.workload.list_live_workers()) scenario.isolate_process(*process);
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      if (server != &stale_server) scenario.isolate_process(*server, RuleEffect::kRefuse);
+    }
+    restore_store(scenario, backup);
+    restart_managers(scenario.cluster);
+    scenario.network.remove_rule(isolation);
+    scenario.cluster.add_server();
+    scenario.cluster.add_server();
+    scenario.scheduler.run_for(5s);
+    EXPECT_EQ(decode_stored_map(scenario.cluster.get_store().records), decode_stored_map(backup));
+  });
+}
+
+TEST(Rollback, ALostMapThatArrivesDuringTheRecoveryTakesNoEffect) {
+  run_scenario({.cluster = {.range_count = 1}}, [](Scenario& scenario) {
+    const VirtualStore::Records backup = scenario.cluster.get_store().records;
+    const MapVersion version = scenario.cluster.get_map().version;
+    // Only this manager learns of the split, and it cannot learn of the rollback.
+    SimulatedManager& stale_manager = scenario.cluster.get_manager(0);
+    for (const uint32_t index : {1, 2}) scenario.cluster.get_manager(index).crash();
+    const RuleId delay = scenario.network.add_rule(
+        {.sources = {&stale_manager.get_host()}, .frame_filter = match_frames(FrameType::kMapUpdate)});
+    ASSERT_TRUE(try_split_range(scenario, UINT64_MAX / 2));
+    scenario.wait_until("the manager has the map", [&] { return stale_manager.node.get_map().version > version; });
+    scenario.network.add_rule(
+        {.sources = {&stale_manager.get_host()}, .destinations = {&scenario.cluster.get_store().host}});
+
+    restore_store(scenario, backup);
+    scenario.get_member(kTail).pause();
+    for (const uint32_t index : {1, 2}) scenario.cluster.restart_manager(index);
+    scenario.scheduler.run_for(150ms);
+    for (const uint32_t index : {1, 2}) scenario.cluster.get_manager(index).pause();
+    scenario.network.remove_rule(delay);
+    scenario.scheduler.run_for(100ms);
+    for (const ServerNode& node : scenario.get_member(kHead).nodes) EXPECT_EQ(node.get_map().version, version);
   });
 }
 

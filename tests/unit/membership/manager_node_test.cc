@@ -54,10 +54,13 @@ struct ManagerNodeTest : testing::Test {
                                       .cluster_id = map.cluster_id,
                                       .map_version = map.version,
                                       .allocated_bytes = to_underlying(server.id) * kGiB,
-                                      .registry = registry.get_version()};
+                                      .registry = registry.get_version(),
+                                      .map_tag = map.lineage.empty() ? 0 : map.lineage.back(),
+                                      .promise = {fence, map.version}};
       transport.deliver_frame(transport.find_connection(server.name), encode_message(heartbeat));
     }
     for (const auto& [connection, update] : take_messages<MapUpdate>()) map = update.map;
+    for (const auto& [connection, request] : take_messages<MapFenceRequest>()) fence = request.fence;
     for (const auto& [connection, update] : take_messages<RegistryUpdate>()) registry.apply_update(update);
     for (const auto& [connection, request] : take_messages<MapRequest>())
       transport.deliver_frame(connection, encode_message(MapUpdate{map}));
@@ -88,6 +91,7 @@ struct ManagerNodeTest : testing::Test {
   ConnectionId client{};
   std::vector<ServerInfo> servers = make_servers(3, 1);
   ClusterMap map;
+  MapFence fence;
   Registry registry;
 };
 
@@ -108,7 +112,11 @@ TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   restart_manager();
   EXPECT_EQ(call_manager<OpenSessionResponse>(OpenSessionRequest{}).status.code, StatusCode::kUnavailable);
   run_for(2s);
-  EXPECT_EQ(store.records[kMapKey], encode_record(original));
+  ClusterMap expected_map = original;
+  expected_map.version += kRecoveryVersionGap;
+  expected_map.lineage = map.lineage;
+  for (RangeConfig& range : expected_map.ranges) range.epoch = expected_map.version;
+  EXPECT_EQ(store.records[kMapKey], encode_record(expected_map));
   EXPECT_GT(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, highest_owner);
   EXPECT_EQ(call_manager<TableResponse>(TableRequest{1, TableAction::kGet, {"item"}}).tables.size(), 1);
 }
@@ -140,8 +148,15 @@ TEST_F(ManagerNodeTest, RollbackReissuesNoEpoch) {
   servers[1].id = ServerId{12};
   restart_manager();
   run_for(2s);
+  // The replaced server may have followed a newer map, so only an operator can do without it.
+  ServerActionRequest removal{.action = ServerAction::kRemove, .servers = make_ids({2})};
+  EXPECT_NE(call_manager<ServerActionResponse>(removal).status.message.find("servers [s2]"), std::string::npos);
+  EXPECT_EQ(map.ranges[0].epoch, 2);
+  removal.accepts_data_loss = true;
+  call_manager<ServerActionResponse>(removal);
+  run_for(1s);
   EXPECT_EQ(map.ranges[0].members, make_ids({3}));
-  EXPECT_EQ(map.ranges[0].epoch, 3);
+  EXPECT_EQ(map.ranges[0].epoch, fence.min_version + 1);
 }
 
 TEST_F(ManagerNodeTest, ReportsStatusWhileTheStoreIsDown) {

@@ -1,0 +1,159 @@
+"""Starts of the etcd members that managers run, with old, empty and missing directories."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from harness import call_etcd, get_error, run_chainps, wait_until
+
+import chainps
+
+MARKER = {"key": "bWFyaw=="}
+
+
+def run_trainer(cluster, push_count=0, timeout=30):
+    """Returns the last step, after checking that the row reflects exactly that many pushes."""
+    with chainps.connect(cluster.file, "trainer", timeout=timeout) as client:
+        table = client.create_table("table", 1, chainps.SGD(lr=1))
+        for _ in range(push_count):
+            table.push([0], [[-1.0]])
+        assert table.pull([0])[0, 0] == client.last_step
+        return client.last_step
+
+
+def wait_for_etcd(cluster, member_index, path="/v3/kv/range", request=MARKER):
+    return wait_until(lambda: call_etcd(cluster.source_file, member_index, path, request))
+
+
+def wait_for_log(cluster, name, text):
+    wait_until(lambda: cluster.read_log(name), lambda log: text in log)
+
+
+def back_up_directories(cluster, *names):
+    for name in names:
+        wait_for_log(cluster, name, "has caught up and votes")
+    cluster.pause_nodes(*names)
+    for name in names:
+        paths = [cluster.get_data_directory(name), cluster.directory / f"{name}.backup"]
+        subprocess.run(["cp", "--archive", "--sparse=always", *paths], check=True)
+    cluster.resume_nodes(*names)
+
+
+def restore_directories(cluster, *names):
+    for name in names:
+        shutil.rmtree(cluster.get_data_directory(name))
+        (cluster.directory / f"{name}.backup").rename(cluster.get_data_directory(name))
+
+
+@pytest.mark.parametrize("is_lagging_member_restarted", [False, True])
+def test_old_directory_and_lagging_member_do_not_form_a_quorum(namespace_cluster, is_lagging_member_restarted):
+    cluster = namespace_cluster
+    cluster.start()
+    current, old, lagging = cluster.managers
+    back_up_directories(cluster, old)
+    cluster.network.partition_hosts(lagging, verdict="reset")
+    wait_for_etcd(cluster, 0, "/v3/kv/put")
+    cluster.kill_nodes(current, old)
+    restore_directories(cluster, old)
+    cluster.network.heal_links()
+    cluster.restart_nodes(old, *[lagging] * is_lagging_member_restarted)
+    wait_for_log(cluster, old, "1 waits for a quorum of the others, or else for members [0]")
+    cluster.start_nodes(current)
+    for index in range(3):
+        assert "kvs" in wait_for_etcd(cluster, index)
+
+
+def test_member_that_reaches_only_one_peer_keeps_its_vote(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start()
+    cluster.network.cut_links(["manager-1"], ["manager-2"], verdict="reset")
+    cluster.restart_nodes("manager-1")
+    wait_for_log(cluster, "manager-1", "rejoins with its data")
+    cluster.kill_nodes("manager-2")
+    wait_for_etcd(cluster, 0, "/v3/kv/put")
+
+
+def test_directory_that_etcd_cannot_open_does_not_block_the_others(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start()
+    wait_for_etcd(cluster, 0, "/v3/kv/put")
+    cluster.kill_nodes(*reversed(cluster.managers))
+    (cluster.get_data_directory("manager-0") / "member/snap/db").write_bytes(b"corrupt" * 4096)
+    cluster.start_nodes(*cluster.managers)
+    assert "kvs" in wait_for_etcd(cluster, 0)
+
+
+def test_operator_recovers_etcd_from_the_most_advanced_remaining_member(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start()
+    run_trainer(cluster, 5)
+    cluster.kill_nodes("manager-2")
+    wait_for_etcd(cluster, 1, "/v3/kv/put")
+    wait_for_etcd(cluster, 1, "/v3/kv/put")
+
+    def recover_etcd(name, run):
+        with cluster.hosts[name].enter_namespaces():
+            return run(
+                "recover-etcd", "--accept-data-loss", "--cluster", cluster.hosts[name].directory / "cluster.toml"
+            )
+
+    assert "stop manager 1 first" in recover_etcd("manager-1", get_error)
+    assert "member 0 is running" in recover_etcd("manager-2", get_error)
+    cluster.kill_nodes("manager-0")
+    cluster.restart_nodes("manager-1")
+    wait_for_log(cluster, "manager-1", "1 waits for a quorum of the others, or else for members [0, 2]")
+    assert "member 1 has more advanced data" in recover_etcd("manager-2", get_error)
+    cluster.kill_nodes("manager-1")
+    recover_etcd("manager-1", run_chainps)
+    cluster.start_nodes("manager-1", "manager-2")
+    assert "kvs" in wait_for_etcd(cluster, 2)
+    assert run_trainer(cluster, 5) == 10
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_stale_servers_that_return_first_serve_nothing_after_etcd_lost_records(namespace_cluster, is_wiped):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", servers=5, ranges=5)
+    run_trainer(cluster, 5)
+    back_up_directories(cluster, *cluster.managers)
+    stale_servers, current_servers = cluster.servers[:3], cluster.servers[3:]
+    for name in stale_servers[:2]:
+        version = cluster.get_status()["map_version"]
+        cluster.kill_nodes(name)
+        cluster.wait_for_status(lambda status, version=version: status["healthy"] and status["map_version"] > version)
+    cluster.kill_nodes(stale_servers[2])
+    assert run_trainer(cluster, 5) == 10
+
+    cluster.kill_nodes(*cluster.managers, *current_servers)
+    restore_directories(cluster, *cluster.managers)
+    for name in cluster.managers if is_wiped else []:
+        shutil.rmtree(cluster.get_data_directory(name))
+    cluster.start_nodes(*cluster.managers, *stale_servers)
+    cluster.wait_for_status(lambda status: all(name in (status["etcd_error"] or "") for name in current_servers))
+    with pytest.raises(chainps.TimeoutError):
+        run_trainer(cluster, timeout=3)
+    cluster.start_nodes(*current_servers)
+    assert run_trainer(cluster) == 10
+
+
+def test_operator_removes_a_server_that_crashed_while_etcd_was_wiped(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=4)
+    run_trainer(cluster, 5)
+    cluster.kill_nodes(*cluster.managers, "server-0")
+    for name in cluster.managers:
+        shutil.rmtree(cluster.get_data_directory(name))
+    cluster.start_nodes(*cluster.managers)
+    cluster.wait_for_status(lambda status: "servers [server-0]" in (status["etcd_error"] or ""))
+    cluster.run_command("remove", "server-0", "--accept-data-loss")
+    assert run_trainer(cluster, 5) == 10
+
+
+def test_etcd_ignores_proxies_and_options_in_the_environment(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes()
+    proxies = dict.fromkeys(["https_proxy", "HTTPS_PROXY"], "http://client:3128")
+    options = {"ETCD_VERSION": "v3.4.27", "ETCD_NAME": "other", "ETCD_CONFIG_FILE": "missing.yml"}
+    cluster.start_nodes(*cluster.node_commands, env=os.environ | proxies | options)
+    cluster.wait_until_ready()
