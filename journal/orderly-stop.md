@@ -30,3 +30,19 @@ current. No new rule compares files or clocks.
   servers plus the loss of etcd would bring back the map under which the files were current.
 - A stopping server sends notices instead of heartbeats, and each manager remembers them. A request that must reach etcd
   before the exit would fail when all servers stop, because managers that hear no server change nothing.
+- A stopped standby is not forgotten when a joiner log is full, although a crashed one is. The simulator lost a range that
+  way in one of the first 4,000 seeds.
+
+## Measurements
+
+Four servers of one thread held 1.2 GB of values (3.7 GB of replicas) on one virtual disk, while one worker pushed every 10 ms
+and unrelated builds kept the 32 cores busy. Each server was restarted 0.2 s after the last exit. One run each; no push was lost.
+
+| Signal | Until all have exited | Longest push |
+|---|---|---|
+| SIGTERM to one server, which drains | 1.6 s | 0.04 s |
+| SIGINT to one, which saves | 1.4 s | 0.08 s |
+| SIGTERM to two | 2.0 s | 0.10 s |
+| SIGTERM to three | 3.1 s | 2.1 s, because one serves alone only once the others have stopped |
+| SIGTERM to all | 2.8 s | 4.8 s |
+| SIGTERM to all, and to the managers | 5.6 s | 5.1 s |

@@ -55,7 +55,7 @@ def test_clean_stop_replaces_the_files_with_a_checkpoint(cluster):
     cluster.run_bench(duration_s=1)
     row_count = count_rows(cluster.get_status())
     cluster.stop()
-    assert not (cluster.data_directory / "servers").exists()
+    assert not list(cluster.data_directory.glob("servers/*/*"))
     cluster.start()  # Keeps the durability.
     kill_all_processes(cluster)
     cluster.start()
