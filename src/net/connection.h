@@ -31,7 +31,7 @@ class Connection {
   [[nodiscard]] bool detect_stall() { return is_open() && stall_detector_.detect_stall(channel_.socket); }
   [[nodiscard]] bool is_waiting_for_peer() const { return stall_detector_.is_waiting() || get_queued_bytes() > 0; }
 
-  void set_send_mode(SendMode mode) { send_mode_ = mode; }
+  void set_send_mode(SendMode mode);
   [[nodiscard]] bool is_chain_link() const { return send_mode_ == SendMode::kChainLink; }
   [[nodiscard]] bool is_open() const { return channel_.socket.is_open(); }
   [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_byte_count() + channel_.get_unsent_bytes(); }

@@ -45,7 +45,7 @@ def test_servers_and_managers_refuse_a_wrong_proof(cluster, encryption):
             hello = connection.recv(HELLO_SIZE)
             connection.sendall(hello + bytes(PROOF_SIZE))
             assert len(read_until_closed(connection)) == PROOF_SIZE  # Its own proof, and no frame.
-        assert "secret" in (cluster.data_directory / "logs" / f"{node['name']}.log").read_text()
+        wait_until((cluster.data_directory / "logs" / f"{node['name']}.log").read_text, lambda log: "secret" in log)
     cluster.run_bench(duration_s=0.5)
 
 
