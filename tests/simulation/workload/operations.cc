@@ -45,8 +45,12 @@ void drop_scratch_table(Workload& /*workload*/, Worker& worker) {
 
 void push_scratch_rows(Workload& workload, Worker& worker) {
   Random& random = workload.get_random();
-  ScratchRows scratch_rows{workload.get_scratch_table(),
-                           random.draw_choice({SectionKind::kGradients, SectionKind::kAssign})};
+  ScratchRows scratch_rows{
+      workload.get_scratch_table(),
+      random.draw_choice({SectionKind::kGradients, SectionKind::kAssign, SectionKind::kAssignState})};
+  if (scratch_rows.table != nullptr && get_section_dim(scratch_rows.table->spec, scratch_rows.kind) == 0) {
+    scratch_rows.kind = SectionKind::kAssign;  // SGD has no state.
+  }
   scratch_rows.ids.resize(random.draw_integer(1, 6));
   for (uint64_t& id : scratch_rows.ids) id = random.draw_integer(0, 30);
   worker.push(workload.draw_rows_to_push(), scratch_rows);
