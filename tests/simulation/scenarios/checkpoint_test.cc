@@ -49,14 +49,15 @@ TEST(Checkpoint, HoldsAPushThatASyncPutBeforeAnIncludedOne) {
     scenario.wait_for_success(first.sync());
     second.push({scenario.create_row(1)});
     scenario.wait_for_success(second.flush());
+    scenario.scheduler.run_for(20ms);  // The head applies the commit after the tail has answered it.
     scenario.network.remove_rule(rule);
     scenario.wait_until("the end of the checkpoint",
                         [&] { return checkpointer.coordinator.get_outcome().has_value(); });
 
     Cut cut;
     cut.add_commits(checkpointer.coordinator.get_manifest().cut);
-    EXPECT_TRUE(cut.contains_push(hash_worker_name("second"), 1));
-    EXPECT_TRUE(cut.contains_push(hash_worker_name("first"), 1));
+    EXPECT_TRUE(cut.contains_push(hash_worker_name("second"), second.get_session().get_commit().sequence));
+    EXPECT_TRUE(cut.contains_push(hash_worker_name("first"), first.get_session().get_commit().sequence));
   };
   run_scenario({.cluster = {.range_count = 2}, .workload = {.worker_count = 0}}, script);
 }
