@@ -49,6 +49,11 @@ void SessionTable::insert_fragment(Session& session, Buffer fragment, RowReserva
 bool SessionTable::advance_commit(WorkerId worker, const Commit& commit, size_t max_extra_fragment_count) {
   Session* session = find_session(worker);
   if (session == nullptr) return true;
+  // A new record takes its first commit from a recovery. Any other could be that of a forgotten session, whose process
+  // would then resume, and repeat the pushes that were completed for it.
+  const bool is_new_record =
+      !session->record.is_open && session->record.commit.sequence == 0 && session->staged.empty();
+  if (is_new_record && !is_anonymous(worker)) return true;
   if (commit.sequence > session->record.commit.sequence) session->record.commit = commit;
   const auto end =
       std::ranges::upper_bound(session->staged, session->record.commit.sequence, {}, &StagedFragment::sequence);
@@ -161,6 +166,7 @@ Outcome SessionTable::resolve_session(const RequestHeader& request) {
   if (session == nullptr) return {ReplyCode::kNoSession};
   if (session->record.ballot != request.ballot) return {ReplyCode::kStaleBallot, session->record.ballot};
   if (session->record.is_open) return {};
+  if (session->record.commit.sequence == 0) session->record.commit = request.commit;
   if (!advance_commit(request.worker, request.commit, kMaxExtraFragmentsPerEntry)) return {ReplyCode::kApplying};
   for (const StagedFragment& fragment : session->staged) {
     record_probe("aborted_fragment");

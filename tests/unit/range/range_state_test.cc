@@ -131,6 +131,21 @@ TEST_F(RangeStateTest, LateMessagesOfACompactedSessionApplyNoPushTwice) {
   EXPECT_GT(std::get<FenceReply>(fence_session(kSecondBallot, 6).body).initial_sequence, 2 + kMaxPendingPushes);
 }
 
+TEST_F(RangeStateTest, APullOfAForgottenSessionDoesNotRestoreItsCommit) {
+  worker_ = hash_worker_name("trainer");
+  fence_session(kFirstBallot, 6);
+  pull_row(3);
+  EXPECT_EQ(std::get<FenceReply>(fence_session(kSecondBallot, 6).body).commit.sequence, 0);
+}
+
+TEST_F(RangeStateTest, ARefusalNamesAllUnknownTables) {
+  const std::vector tables{TableId{20}, TableId{21}, TableId{22}};
+  const Buffer request = allocate_frame(make_header(Operation::kPull, {}, 0), tables.size() * sizeof(SectionHeader));
+  std::byte* position = get_body<RequestHeader>(request).data();
+  for (const TableId table : tables) append_section(position, {.table = table, .kind = SectionKind::kRead});
+  EXPECT_EQ(std::get<std::vector<TableId>>(state_.tables.check_sections(request, true).body), tables);
+}
+
 TEST_F(RangeStateTest, ALateFenceDoesNotRecreateAClosedSession) {
   state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 0), 0));
   EXPECT_EQ(fence_session(kFirstBallot, 5).code, ReplyCode::kNoSession);
