@@ -50,6 +50,8 @@ class TableSet {
 
   [[nodiscard]] MemorySource& get_memory() const { return memory_; }
   [[nodiscard]] RowTable* find_table(TableId table) const;
+  /// While is_shared(), the rows that are separated so far. Otherwise this set.
+  [[nodiscard]] const TableSet& get_own_rows() const;
   [[nodiscard]] const Tables& get_tables() const { return tables_; }
   [[nodiscard]] const boost::container::flat_set<TableId>& get_dropped_tables() const { return dropped_tables_; }
   /// The record bytes of all rows that fragments have ever created.
@@ -63,7 +65,6 @@ class TableSet {
   }
 
  private:
-  [[nodiscard]] const TableSet& get_own_rows() const;
   /// Overlaps the cache misses of sections that are too short to overlap their own.
   void prefetch_short_sections(const Buffer& request, bool is_read) const;
   /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.

@@ -3,6 +3,55 @@
 #include "metrics/metric_writer.h"
 
 namespace chainps {
+namespace {
+
+void add_table_metric(MetricWriter& writer, const std::vector<ServerThreadSample>& threads, std::string_view name,
+                      std::string_view help, uint64_t TableSample::* field) {
+  std::map<std::string_view, uint64_t> totals;
+  for (const ServerThreadSample& thread : threads) {
+    for (const auto& [table_name, table] : thread.tables) totals[table_name] += table.*field;
+  }
+  writer.start_metric(name, help);
+  for (const auto& [table_name, total] : totals) writer.add_sample({{"table", std::string(table_name)}}, total);
+}
+
+void add_content_metrics(MetricWriter& writer, const std::vector<ServerThreadSample>& threads) {
+  const auto add_total = [&](std::string_view name, std::string_view help, uint64_t ServerThreadSample::* field) {
+    uint64_t total = 0;
+    for (const ServerThreadSample& thread : threads) total += thread.*field;
+    writer.add_metric(name, help, total);
+  };
+  add_total("chainps_server_retained_bytes", "Log entries that await the tail.", &ServerThreadSample::retained_bytes);
+  add_total("chainps_server_staged_bytes", "Pushes that await their commit.", &ServerThreadSample::staged_bytes);
+  add_total("chainps_server_session_records", "Workers' records in all replicas.",
+            &ServerThreadSample::session_record_count);
+  add_table_metric(writer, threads, "chainps_table_rows", "Rows in this server's replicas.", &TableSample::row_count);
+  add_table_metric(writer, threads, "chainps_table_allocated_bytes", "Memory of rows and indexes on this server.",
+                   &TableSample::allocated_bytes);
+}
+
+}  // namespace
+
+ServerThreadSample sample_server_thread(const ServerNode& node) {
+  ServerThreadSample sample{node.build_heartbeat(), node.get_clients().get_counters()};
+  boost::unordered_flat_map<TableId, TableSample*> tables_by_id;  // Saves a search by name for each range.
+  for (const ReplicaReport& report : sample.heartbeat.replicas) {
+    const Role* role = node.get_replicas().find_replica(report.range)->get_role();
+    const RangeLog* log = role != nullptr ? role->get_log() : nullptr;
+    if (log == nullptr) continue;
+    const RangeState& state = log->get_state();
+    sample.retained_bytes += log->get_retained_bytes();
+    sample.staged_bytes += state.sessions.get_staged_bytes();
+    sample.session_record_count += state.sessions.get_record_count();
+    for (const auto& [id, rows] : state.tables.get_own_rows().get_tables()) {
+      TableSample*& table = tables_by_id[id];
+      if (table == nullptr) table = &sample.tables[rows->get_spec().name];
+      table->row_count += rows->get_row_count();
+      table->allocated_bytes += rows->compute_allocated_bytes(rows->get_row_count());
+    }
+  }
+  return sample;
+}
 
 std::string format_server_metrics(const std::vector<ServerThreadSample>& threads) {
   MetricWriter writer;
@@ -13,12 +62,13 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   writer.add_metric("chainps_server_allocated_bytes", "Memory of rows and indexes.", process.allocated_bytes);
   writer.add_metric("chainps_server_memory_limit_bytes", "Limit of the allocated bytes.", process.memory_limit_bytes);
   writer.add_metric("chainps_server_buffer_bytes", "Memory of messages in flight.", Buffer::get_referenced_bytes());
+  add_content_metrics(writer, threads);
 
   const auto add_thread_metric = [&](std::string_view name, std::string_view help,
                                      uint64_t ServedClientCounters::* field) {
     writer.start_metric(name, help);
-    for (const auto& [heartbeat, clients] : threads) {
-      writer.add_sample({{"thread", std::to_string(heartbeat.thread_index)}}, clients.*field);
+    for (const ServerThreadSample& thread : threads) {
+      writer.add_sample({{"thread", std::to_string(thread.heartbeat.thread_index)}}, thread.clients.*field);
     }
   };
   add_thread_metric("chainps_server_clients", "Connected clients.", &ServedClientCounters::client_count);

@@ -154,9 +154,7 @@ class ServerProcess::State {
   std::string render_metrics() {
     std::vector<ServerThreadSample> samples;
     for (ServerThread& thread : threads_) {
-      samples.push_back(query_loop(thread.loop, [&node = thread.node] {
-        return ServerThreadSample{node.build_heartbeat(), node.get_clients().get_counters()};
-      }));
+      samples.push_back(query_loop(thread.loop, [&node = thread.node] { return sample_server_thread(node); }));
     }
     return format_server_metrics(samples);
   }

@@ -129,12 +129,13 @@ std::vector<uint64_t> RowTable::list_missing_ids(std::span<const uint64_t> ids) 
   return missing_ids;
 }
 
+size_t RowTable::compute_allocated_bytes(uint64_t row_count) const {
+  const RowIndex possible_count = std::min<uint64_t>(row_count, kNoRow);
+  return rows_.compute_allocated_bytes(possible_count) + RowIndexMap::compute_allocated_bytes(possible_count);
+}
+
 size_t RowTable::compute_growth_bytes(uint64_t new_row_count) const {
-  const auto compute_bytes = [this](RowIndex row_count) {
-    return rows_.compute_allocated_bytes(row_count) + RowIndexMap::compute_allocated_bytes(row_count);
-  };
-  return compute_bytes(std::min<uint64_t>(get_row_count() + new_row_count, kNoRow)) -
-         compute_bytes(rows_.get_row_count());
+  return compute_allocated_bytes(get_row_count() + new_row_count) - compute_allocated_bytes(get_row_count());
 }
 
 void RowTable::apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate,

@@ -39,6 +39,8 @@ class RowTable {
   /// Whether every id has a row.
   [[nodiscard]] bool contains_rows(std::span<const uint64_t> ids) const;
   [[nodiscard]] std::vector<uint64_t> list_missing_ids(std::span<const uint64_t> ids) const;
+  /// Returns the memory of the rows and the index when the table has `row_count` rows.
+  [[nodiscard]] size_t compute_allocated_bytes(uint64_t row_count) const;
   /// Returns the memory that creating `new_row_count` more rows allocates.
   [[nodiscard]] size_t compute_growth_bytes(uint64_t new_row_count) const;
   /// Takes one optimizer step per element of `ids`, in order.
