@@ -115,6 +115,8 @@ void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& fra
     answer_map_request(connection, *request);
   } else if (const auto fence_request = decode_message<MapFenceRequest>(frame)) {
     accept_fence(*fence_request);
+  } else if (const auto survey = decode_message<SurveyRequest>(frame)) {
+    peer_survey_.handle_request(*survey);
   } else if (const auto hint = decode_message<PrefaultHint>(frame)) {
     context_.memory.set_prefault_hint(hint->total_bytes);
   } else if (const auto update = decode_message<RegistryUpdate>(frame)) {
@@ -225,6 +227,7 @@ void ServerNode::handle_tick() {
   links_.handle_tick(std::max<Duration>(pause, 0s));
   file_system_.handle_tick();
   replicas_.handle_tick();
+  peer_survey_.handle_tick();
   directory_.remove_released_files();
   if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{})) {
     configuration_file_.store_changes(map_, fence_, registry_);
@@ -259,7 +262,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .disk_delay = file_system_.get_delay(),
           .map_error = map_error_,
           .map_tag = map_.lineage.empty() ? 0 : map_.lineage.back(),
-          .promise = promise};
+          .promise = promise,
+          .survey_results = peer_survey_.list_results()};
 }
 
 }  // namespace chainps

@@ -8,6 +8,7 @@
 #include "chain/file_survey.h"
 #include "chain/manager_connections.h"
 #include "chain/orderly_stop.h"
+#include "chain/peer_survey.h"
 #include "chain/replica_set.h"
 #include "chain/timed_file_system.h"
 
@@ -76,6 +77,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   LinkSet links_;
   ClientRegistry clients_;
   ManagerConnections managers_;
+  PeerSurvey peer_survey_{transport_};
   Timer tick_timer_;
   TimePoint last_tick_time_;
   TimePoint last_sweep_time_;

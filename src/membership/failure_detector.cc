@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "membership/link_faults.h"
 #include "membership/move_budget.h"
+#include "membership/reachability.h"
 
 namespace chainps {
 namespace {
@@ -36,6 +37,7 @@ void delay_next_copy(ServerView& server, TimePoint now) {
   }
   server.copy_retry_time = now + server.copy_retry_delay;
 }
+constexpr Duration kSurveyRequestInterval = 100ms;
 
 bool needs_decision(const ReplicaReport& report) {
   return report.phase == ReplicaPhase::kCaughtUp || report.phase == ReplicaPhase::kStreamBroken ||
@@ -143,6 +145,18 @@ void FailureDetector::record_probe_state(ServerId server, ProbeState state) {
   if (const auto view = servers_.find(server); view != servers_.end()) view->second.probe_state = state;
 }
 
+bool FailureDetector::needs_probe(const ServerView& server, TimePoint now) const {
+  if (!server.state) return server.is_heard_within(failure_timeout_, now);
+  if (has_crashed(*server.state)) return false;
+  // A machine that loses power leaves the connection open. Only a new one shows that its address has another server.
+  const auto has_taken_address = [&](const auto& entry) {
+    return entry.first != server.info.id && entry.second.info.address == server.info.address &&
+           entry.second.is_heard_within(failure_timeout_, now);
+  };
+  return server.probe_state != ProbeState::kOpen || server.is_heard_within(report_lifetime_, now) ||
+         std::ranges::none_of(servers_, has_taken_address);
+}
+
 void FailureDetector::update_crash_verdicts(TimePoint now) {
   crashes_.update_verdicts(servers_, map_version_, has_current_view(now), now);
 }
@@ -190,6 +204,15 @@ void FailureDetector::handle_tick(TimePoint now) {
   }
   if (2 * heard_count < available_count) cut_off_time_ = now;
   update_link_health(servers_, failure_timeout_, now);
+  if (now - survey_time_ >= kSurveyRequestInterval) {
+    survey_time_ = now;
+    survey_requests_ = plan_surveys(servers_, failure_timeout_, now);
+  }
+}
+
+std::optional<SurveyRequest> FailureDetector::take_survey_request(ServerId server) {
+  auto request = survey_requests_.extract(server);
+  return request ? std::optional(std::move(request.mapped())) : std::nullopt;
 }
 
 bool FailureDetector::has_current_view(TimePoint now) const {
@@ -238,11 +261,12 @@ std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerVi
   return make_failure("another manager");
 }
 
-bool FailureDetector::is_candidate(const ServerView& server, TimePoint now) const {
+bool FailureDetector::is_candidate(const ClusterMap& map, const ServerView& server, TimePoint now) const {
   const Duration quarantine = std::min(server.quarantine, quarantine_limit_);
   return !server.is_available() && server.is_heard_within(report_lifetime_, now) &&
          server.probe_state == ProbeState::kOpen && now >= server.quarantine_start + quarantine &&
-         count_suspecting_peers(server.info.id, now) < 2;
+         count_suspecting_peers(server.info.id, now) < 2 &&
+         list_admission_obstacles(map, servers_, server, failure_timeout_, now).empty();
 }
 
 void FailureDetector::collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const {
@@ -269,12 +293,11 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
     if (is_current && !server.is_presumed_dead()) {
       if (const auto failure = find_silent_failure(server, now)) observations.failures.push_back(*failure);
       if (const auto failure = find_write_failure(server)) observations.failures.push_back(*failure);
-      if (is_candidate(server, now)) observations.candidates.push_back(server.info);
+      if (is_candidate(map, server, now)) observations.candidates.push_back(server.info);
     }
   }
   if (is_current && observations.failures.empty()) {
-    if (const auto failure = find_link_failure(map, servers_, failure_timeout_, now))
-      observations.failures.push_back(*failure);
+    observations.failures = find_link_failures(map, servers_, failure_timeout_, now);
   }
   return observations;
 }

@@ -29,10 +29,14 @@ class FailureDetector {
   void update_map(const ClusterMap& map, TimePoint now);
   /// Call it every kHeartbeatInterval. A longer gap means that this manager was paused.
   void handle_tick(TimePoint now);
+  /// Returns the request that is due for `server`, if any.
+  std::optional<SurveyRequest> take_survey_request(ServerId server);
   /// Call it before get_observations(), to take the events since the last tick into account.
   void update_crash_verdicts(TimePoint now);
 
   [[nodiscard]] const std::vector<CrashVote>& get_crash_votes() const { return crashes_.get_votes(); }
+  /// If not, its probe must end. A later one starts with a new connection.
+  [[nodiscard]] bool needs_probe(const ServerView& server, TimePoint now) const;
   /// Returns the servers against which this manager is a witness.
   [[nodiscard]] std::vector<ServerId> list_suspects(TimePoint now) const;
   [[nodiscard]] Observations get_observations(const ClusterMap& map, TimePoint now) const;
@@ -52,7 +56,7 @@ class FailureDetector {
   [[nodiscard]] bool has_current_view(TimePoint now) const;
   [[nodiscard]] size_t count_suspecting_peers(ServerId server, TimePoint now) const;
   [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ServerView& server, TimePoint now) const;
-  [[nodiscard]] bool is_candidate(const ServerView& server, TimePoint now) const;
+  [[nodiscard]] bool is_candidate(const ClusterMap& map, const ServerView& server, TimePoint now) const;
   void collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const;
 
   Duration failure_timeout_;
@@ -66,6 +70,8 @@ class FailureDetector {
   MapVersion map_version_ = 0;
   ServerViews servers_;
   CrashDetector crashes_;
+  std::map<ServerId, SurveyRequest> survey_requests_;  // Not sent yet.
+  TimePoint survey_time_;
   std::map<uint32_t, PeerSuspects> peer_suspects_;
 };
 

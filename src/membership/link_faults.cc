@@ -1,11 +1,13 @@
 #include "membership/link_faults.h"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 #include <utility>
 
 #include "base/log.h"
 #include "base/units.h"
+#include "membership/reachability.h"
 
 namespace chainps {
 namespace {
@@ -53,7 +55,11 @@ std::vector<Link> list_links(const ServerViews& servers, Duration period, Durati
 }
 
 /// Of the two ends of a faulty link, the one with the higher rank is evicted.
-auto get_eviction_rank(const ClusterMap& map, const ServerView& server) {
+auto get_eviction_rank(const ClusterMap& map, const std::vector<const ServerView*>& working_servers,
+                       const ServerView& server) {
+  const size_t cut_count = std::ranges::count_if(
+      working_servers, [&](const ServerView* other) { return get_reachability(server, *other) == Reachability::kCut; });
+  const bool is_in_minority = 2 * cut_count > working_servers.size();
   bool is_replaceable = true;
   int64_t member_count = 0;
   for (const RangeConfig& range : map.ranges) {
@@ -61,26 +67,41 @@ auto get_eviction_rank(const ClusterMap& map, const ServerView& server) {
     ++member_count;
     is_replaceable = is_replaceable && range.members.size() > 1;
   }
-  return std::tuple(is_replaceable, server.link_fault_times.size(), -member_count, server.info.id);
+  return std::tuple(is_in_minority, is_replaceable, cut_count, server.link_fault_times.size(), -member_count,
+                    server.info.id);
 }
 
-/// Returns a link that satisfies `is_faulty` and has a second witness, oriented so that `peer` is the end to evict.
+/// Returns a link that satisfies `is_faulty` and has a second witness.
 /// The second witness is the other end or another neighbour of it, with a report that satisfies `is_confirming`.
 template <class Faulty, class Confirming>
-std::optional<Link> find_witnessed_fault(const ClusterMap& map, const std::vector<Link>& links, const Faulty& is_faulty,
+std::optional<Link> find_witnessed_fault(const std::vector<Link>& links, const Faulty& is_faulty,
                                          const Confirming& is_confirming) {
-  for (Link link : links) {
+  for (const Link& link : links) {
     const auto is_second_witness = [&](const Link& other) {
       const bool is_reverse = other.reporter == link.peer && other.peer == link.reporter;
       return (is_reverse || (other.peer == link.peer && other.reporter != link.reporter)) &&
              is_confirming(other.health);
     };
-    if (!is_faulty(link.health) || std::ranges::none_of(links, is_second_witness)) continue;
-    if (get_eviction_rank(map, *link.reporter) > get_eviction_rank(map, *link.peer))
-      std::swap(link.reporter, link.peer);
-    return link;
+    if (is_faulty(link.health) && std::ranges::any_of(links, is_second_witness)) return link;
   }
   return std::nullopt;
+}
+
+ServerFailure make_link_failure(const ServerView& server, const ServerView& peer, std::string_view condition) {
+  return {server.info.id, ServerState::kEvicted, fmt::format("its link to {} is {}", peer.info.name, condition)};
+}
+
+/// Evicting only the end of the link would make the next chain cross the cut, and stall for another link timeout.
+std::vector<ServerFailure> evict_side_of_cut(const std::vector<const ServerView*>& working_servers,
+                                             const ServerView& kept_end, const ServerView& evicted_end) {
+  std::vector<ServerFailure> failures = {make_link_failure(evicted_end, kept_end, "broken")};
+  for (const ServerView* server : working_servers) {
+    if (get_reachability(*server, kept_end) == Reachability::kCut &&
+        get_reachability(*server, evicted_end) == Reachability::kConnected) {
+      failures.push_back(make_link_failure(*server, kept_end, "broken"));
+    }
+  }
+  return failures;
 }
 
 /// An eviction adds copy traffic, so it helps only if the rest of the cluster is fast and fully replicated.
@@ -127,32 +148,33 @@ void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoin
   }
 }
 
-std::optional<ServerFailure> find_link_failure(const ClusterMap& map, const ServerViews& servers,
-                                               Duration failure_timeout, TimePoint now) {
+std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const ServerViews& servers,
+                                              Duration failure_timeout, TimePoint now) {
   // Both ends are alive, so the link gets the time for two TCP retransmissions or a reconnection.
   const Duration link_timeout = 2 * failure_timeout;
   const std::vector<Link> links = list_links(servers, link_timeout, failure_timeout, now);
-  const auto make_failure = [](const Link& link, std::string_view condition) {
-    return ServerFailure{link.peer->info.id, ServerState::kEvicted,
-                         fmt::format("its link to {} is {}", link.reporter->info.name, condition)};
-  };
+  const std::vector<const ServerView*> working_servers = list_working_servers(servers, failure_timeout, now);
+  const auto get_rank = [&](const ServerView* server) { return get_eviction_rank(map, working_servers, *server); };
 
   // If only one direction is cut, the sending end still receives frames but gets no answer to its ping.
   const auto is_silent = [&](const LinkHealth& health) { return health.silence >= link_timeout; };
   const auto is_unanswered = [&](const LinkHealth& health) {
     return std::max(health.silence, health.lag) >= failure_timeout;
   };
-  if (const auto link = find_witnessed_fault(map, links, is_silent, is_unanswered))
-    return make_failure(*link, "broken");
+  if (const auto link = find_witnessed_fault(links, is_silent, is_unanswered)) {
+    const auto [kept_end, evicted_end] = std::ranges::minmax({link->reporter, link->peer}, {}, get_rank);
+    return evict_side_of_cut(working_servers, *kept_end, *evicted_end);
+  }
 
   const Duration lag_limit = get_lag_limit(failure_timeout);
   const auto is_slow = [&](const LinkHealth& health) {
     return std::min(health.smoothed_lag, health.lag) >= lag_limit && !is_saturated(health);
   };
-  const auto link = find_witnessed_fault(map, links, is_slow, is_slow);
-  if (link && can_replace_slow_server(map, links, link->peer, lag_limit))
-    return make_failure(*link, "persistently slow");
-  return std::nullopt;
+  const auto link = find_witnessed_fault(links, is_slow, is_slow);
+  if (!link) return {};
+  const auto [kept_end, evicted_end] = std::ranges::minmax({link->reporter, link->peer}, {}, get_rank);
+  if (!can_replace_slow_server(map, links, evicted_end, lag_limit)) return {};
+  return {make_link_failure(*evicted_end, *kept_end, "persistently slow")};
 }
 
 }  // namespace chainps

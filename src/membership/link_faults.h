@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "membership/observations.h"
 #include "membership/server_view.h"
@@ -11,8 +11,9 @@ namespace chainps {
 /// Folds the latest heartbeats into `links` and `link_fault_times`. Call it once per kHeartbeatInterval.
 void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoint now);
 
-/// Returns at most one server to evict, because its eviction may cure the other faulty links too.
-std::optional<ServerFailure> find_link_failure(const ClusterMap& map, const ServerViews& servers,
-                                               Duration failure_timeout, TimePoint now);
+/// Returns the servers to evict for one faulty link, because that may cure the others too: one of its ends and, if the
+/// link crosses a cut between groups of servers, the rest of the smaller group.
+std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const ServerViews& servers,
+                                              Duration failure_timeout, TimePoint now);
 
 }  // namespace chainps

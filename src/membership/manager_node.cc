@@ -84,6 +84,10 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   if (heartbeat.map_version >= get_map().version && detector_.is_witness(transport_.get_time())) {
     recoveries_.record_reports(heartbeat.abandoned_workers, RecoveryGoal::kResolvePushes, get_map());
   }
+  if (heartbeat.thread_index == 0) {
+    const auto request = detector_.take_survey_request(heartbeat.server.id);
+    if (request) transport_.send_frame(connection, encode_message(*request));
+  }
   if (detector_.record_heartbeat(std::move(heartbeat), connection, transport_.get_time()))
     decision_timer_.fire_within(0ms);
 }
@@ -227,33 +231,20 @@ void ManagerNode::handle_new_map(bool is_proposer) {
   decision_timer_.fire_within(0ms);
 }
 
-// A verdict ends a server's probe, so that only a new connection to its address can readmit it.
 void ManagerNode::update_probes() {
   const ServerViews& servers = detector_.get_servers();
   std::erase_if(probes_, [&](const auto& entry) { return !servers.contains(entry.first); });
   for (const auto& [id, server] : servers) {
-    if (server.state ? has_crashed(*server.state) : server.is_presumed_dead()) {
-      end_probe(id);
+    if (!detector_.needs_probe(server, transport_.get_time())) {
+      probes_.erase(id);
+      detector_.record_probe_state(id, ProbeState::kUnknown);
       continue;
     }
-    probes_.try_emplace(id, transport_, server.info, std::bind_front(&ManagerNode::handle_probe_state, this, id));
+    probes_.try_emplace(id, transport_, server.info, [this, server = id](ProbeState state) {
+      detector_.record_probe_state(server, state);
+      decision_timer_.fire_within(0ms);
+    });
   }
-}
-
-void ManagerNode::handle_probe_state(ServerId id, ProbeState state) {
-  detector_.record_probe_state(id, state);
-  decision_timer_.fire_within(0ms);
-  const ServerView& server = detector_.get_servers().at(id);
-  if (server.state || state != ProbeState::kOpen) return;
-  // A new server has taken this address, so older connections to it no longer show where it leads.
-  for (const ServerRecord& record : get_map().servers) {
-    if (record.info.address == server.info.address) end_probe(record.info.id);
-  }
-}
-
-void ManagerNode::end_probe(ServerId id) {
-  probes_.erase(id);
-  detector_.record_probe_state(id, ProbeState::kUnknown);
 }
 
 bool ManagerNode::can_reconfigure() const {

@@ -61,8 +61,6 @@ class ManagerNode : public ConnectionHandler {
   void load_registry();
   void handle_new_map(bool is_proposer);
   void update_probes();
-  void handle_probe_state(ServerId id, ProbeState state);
-  void end_probe(ServerId id);
   /// Returns an error while the store keeps this manager from changing the map.
   [[nodiscard]] Status get_store_status() const;
   [[nodiscard]] bool can_reconfigure() const;

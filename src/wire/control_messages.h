@@ -124,6 +124,22 @@ struct LinkReport {
   bool is_closed = false;         // A connection or an attempt has ended, and none has opened since.
 };
 
+struct SurveyPeer {
+  ServerId id{};
+  std::string address;
+};
+
+/// A manager repeats this to thread 0 of a server for as long as it needs to know which of `peers` that server reaches.
+struct SurveyRequest {
+  static constexpr FrameType kType = FrameType::kSurveyRequest;
+  std::vector<SurveyPeer> peers;
+};
+
+struct SurveyResult {
+  ServerId peer{};
+  bool is_reachable = false;  // A new connection to it has opened within the last second or so.
+};
+
 inline constexpr Duration kHeartbeatInterval = 50ms;
 
 /// Each server thread connects to every manager, and sends this every kHeartbeatInterval and when a phase changes.
@@ -148,6 +164,7 @@ struct ServerHeartbeat {
   std::string map_error;  // Not empty if the thread has refused the latest map that it received.
   uint64_t map_tag = 0;   // The last element of the map's lineage.
   MapPromise promise;
+  std::vector<SurveyResult> survey_results;
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -30,6 +30,7 @@ enum class FrameType : uint32_t {
   kServerHeartbeat = 22,
   kPrefaultHint = 23,
   kCommitNotice = 24,
+  kSurveyRequest = 32,
   kMapFenceRequest = 40,
 
   // wire/chain_messages.h

@@ -23,10 +23,14 @@ def test_status_describes_a_new_cluster(cluster):
 def test_unreachable_member_without_a_replacement_is_not_healthy(cluster):
     cluster.start()
     cluster.control_nodes("pause", "server-1")
-    status = cluster.wait_for_status(lambda status: "server-1" not in list_servers(status, "serving"))
+    status = cluster.wait_for_status(lambda status: list_servers(status, "evicted") == ["server-1"])
     assert not status["healthy"]
-    assert all("server-1" in entry["stall_reason"] for entry in status["ranges"])
-    cluster.control_nodes("resume", "server-1")
+    assert all(len(entry["members"]) == 2 for entry in status["ranges"])
+    wait_until(lambda: "under-replicated" in cluster.run_command("status").stdout)
+    cluster.control_nodes("pause", "server-2")
+    status = cluster.wait_for_status(lambda status: "server-2" not in list_servers(status, "serving"))
+    assert all("server-2" in entry["stall_reason"] for entry in status["ranges"])
+    cluster.control_nodes("resume", "server-1", "server-2")
     cluster.wait_for_status(is_in_ring_order)
 
 

@@ -43,7 +43,7 @@ TEST(Verdict, ManagersWhoseProxiesRestartChangeNothing) {
 }
 
 TEST(Verdict, AServerWhoseHeartbeatsArriveHasNotCrashed) {
-  run_scenario({}, [](Scenario& scenario) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
     const SimulatedServer& server = scenario.get_member(kMiddle);
     scenario.network.add_rule({.destinations = {&server.get_host()}, .effect = RuleEffect::kStopProxy});
     scenario.train_for(5s);

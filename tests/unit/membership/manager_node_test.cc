@@ -50,13 +50,14 @@ struct ManagerNodeTest : testing::Test {
   void run_servers() {
     answer_probes();
     for (const ServerInfo& server : servers) {
-      const ServerHeartbeat heartbeat{.server = server,
-                                      .cluster_id = map.cluster_id,
-                                      .map_version = map.version,
-                                      .allocated_bytes = to_underlying(server.id) * kGiB,
-                                      .registry = registry.get_version(),
-                                      .map_tag = map.lineage.empty() ? 0 : map.lineage.back(),
-                                      .promise = {fence, map.version}};
+      ServerHeartbeat heartbeat{.server = server,
+                                .cluster_id = map.cluster_id,
+                                .map_version = map.version,
+                                .allocated_bytes = to_underlying(server.id) * kGiB,
+                                .registry = registry.get_version(),
+                                .map_tag = map.lineage.empty() ? 0 : map.lineage.back(),
+                                .promise = {fence, map.version}};
+      for (const ServerInfo& peer : servers) heartbeat.survey_results.push_back({peer.id, true});
       transport.deliver_frame(transport.find_connection(server.name), encode_message(heartbeat));
     }
     for (const auto& [connection, update] : take_messages<MapUpdate>()) map = update.map;
