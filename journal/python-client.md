@@ -22,6 +22,11 @@ result silently, among them `torch.jit.trace`, `backup = p.data; p.data = other;
 collection, and a gradient reassigned between `unscale_` and `step`. All but one now work or raise; an alias of a `Dense`
 parameter's `.data` that is kept across steps is an ordinary tensor, which nothing can intercept.
 
+A second search, with about 60 idioms, found four more silent differences: `model.apply(init)` skipped the modules, because
+they were not instances of `nn.Embedding`; `broadcast` and `all_reduce` wrote to a temporary copy; and two ranks that loaded
+the same state at once could reset the optimizer state. `deepcopy` now returns local modules. A copy that shares the table
+would follow later training, and one with a new table would leave a table behind for every best model.
+
 A fixed tolerance of 2e-6 against plain PyTorch was wrong for Adagrad with value clipping: we differed by 1.7e-5, but
 plain float32 differed from float64 by 9.3e-6. The test now measures that rounding error and allows four times as much.
 Over nine cases the ratio is at most 1.9.

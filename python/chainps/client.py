@@ -1,7 +1,9 @@
 """A worker's session with a cluster."""
 
+import atexit
 import logging
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
@@ -21,7 +23,7 @@ from chainps._arguments import (
 )
 from chainps._command import run_command
 from chainps._push_window import PushWindow
-from chainps.errors import ArgumentTypeError, ConflictError, Error, InvalidArgumentError
+from chainps.errors import ArgumentTypeError, ClosedError, ConflictError, Error, InvalidArgumentError
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
@@ -261,6 +263,26 @@ class Client:
                 self._auxiliary_client = self._open_session(None)
             return self._auxiliary_client
 
+    def _defer_write(self, key: Hashable, write: Callable[[], None]) -> None:
+        if not self._deferred_writes:
+            atexit.register(self._run_deferred_writes_at_exit)  # This also keeps the client from garbage collection.
+        self._deferred_writes[key] = write
+
+    def _remove_deferred_write(self, key: Hashable) -> None:
+        if self._deferred_writes.pop(key, None) and not self._deferred_writes:
+            atexit.unregister(self._run_deferred_writes_at_exit)
+
+    def _run_deferred_writes_at_exit(self) -> None:
+        if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
+            return  # An uncaught exception has ended the script, possibly halfway through an initialization.
+        try:
+            self._native.sync(_FINALIZER_TIMEOUT_S)  # A cluster that has stopped must not delay the exit for long.
+            self._run_deferred_writes()
+        except ClosedError:
+            pass  # In a forked child, the writes are the parent's.
+        except Error as error:
+            logging.getLogger("chainps").warning("sending writes to parameters at exit failed: %s", error)
+
     def _run_deferred_write(self, key: Hashable) -> None:
         if key in self._deferred_writes:
             with self._deferred_write_lock:
@@ -274,7 +296,8 @@ class Client:
             self._auxiliary_client.flush()
 
     def _end_deferred_writes(self) -> None:
-        self._deferred_writes.clear()
+        for key in list(self._deferred_writes):
+            self._remove_deferred_write(key)
         while self._job_sessions:
             _close_abandoned_client(self._job_sessions.popitem()[1]._native)
         auxiliary_client, self._auxiliary_client = self._auxiliary_client, None

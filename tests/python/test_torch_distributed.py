@@ -4,6 +4,7 @@ import copy
 import datetime
 import multiprocessing
 import os
+import time
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
@@ -190,3 +191,33 @@ def initialize_differently(client, rank, name):
 
 def test_wrapped_model_starts_from_the_values_of_rank_0(run_ranks, name):
     assert run_ranks(initialize_differently, name) == [[1], [1]]
+
+
+def call_collectives(client, rank, name):
+    embedding = Embedding(ID_COUNT, DIM, client=client, name=name)
+    nn.init.constant_(embedding.weight, rank + 1)
+    time.sleep(0.2 * rank)  # Without an order, the earlier rank's initialization would take precedence.
+    distributed.broadcast(embedding.weight.data, 1)
+    embedding(ALL_IDS).sum().backward()
+    with pytest.raises(chainps.UnsupportedOperationError, match="DistributedDataParallel"):
+        distributed.all_reduce(embedding.weight.grad)
+    return embedding(ALL_IDS).unique().tolist()
+
+
+def test_weight_is_broadcast_and_reducing_its_gradient_is_refused(run_ranks, name):
+    assert run_ranks(call_collectives, name) == [[2], [2]]
+
+
+def load_rows_repeatedly(client, rank, name):
+    embedding = Embedding(ID_COUNT, DIM, client=client, name=name, optimizer=chainps.Adagrad())
+    wrapper = DistributedDataParallel(embedding)
+    Optimizer(wrapper).step(lambda: wrapper(ALL_IDS).sum().backward())
+    for value in range(100):
+        time.sleep(rank * value * 2e-5)  # Varies the interleaving of the ranks' requests.
+        embedding.load_state_dict({"weight": torch.full((ID_COUNT, DIM), value)})
+        distributed.barrier()
+    return embedding.table.pull_optimizer_state(ALL_IDS).min()
+
+
+def test_simultaneous_loads_keep_the_optimizer_state(run_ranks, name):
+    assert run_ranks(load_rows_repeatedly, name) == [1, 1]

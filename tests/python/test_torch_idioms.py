@@ -2,11 +2,13 @@
 
 import copy
 import io
+import pickle
 
 import pytest
 import torch
 from torch import nn
 from torch.nn import functional
+from torch.optim import swa_utils
 from torch.testing import assert_close
 from torch.utils.checkpoint import checkpoint
 
@@ -234,7 +236,13 @@ def swap_weight_and_restore(trainer):
     trainer.model[0].weight = backup
 
 
+def initialize_by_type(module):
+    if isinstance(module, nn.Embedding | nn.Linear):
+        module.weight.normal_(std=0.1)
+
+
 WRITES = {
+    "by_type": lambda t: t.model.apply(initialize_by_type),
     "swap_values": swap_values_and_restore,
     "swap_weight": swap_weight_and_restore,
     "normal": initialize_matrices(nn.init.normal_, std=0.1),
@@ -292,6 +300,27 @@ def test_parameters_are_current_after_a_step(trainers):
         with torch.inference_mode():
             values = [(p.T.reshape(-1).to(torch.float64), p.tolist()) for p in (trainer.weight, trainer.hidden.weight)]
         return values, copy.deepcopy(list(trainer.model.parameters())), torch.load(io.BytesIO(file.getvalue()))
+
+    assert_same_training(trainers, train_batch)
+
+
+def test_deep_copy_keeps_the_best_model(trainers):
+    assert_same_training(trainers)
+    copies = [copy.deepcopy(trainer.model) for trainer in trainers]
+    assert_same_training(trainers)
+    assert_close(*(pickle.loads(pickle.dumps(model))(ALL_IDS) for model in copies))
+    for trainer, model in zip(trainers, copies, strict=True):
+        trainer.model.load_state_dict(model.state_dict())
+    assert_same_training(trainers)
+
+
+def test_averaged_model(trainers):
+    averages = {trainer: swa_utils.AveragedModel(trainer.model) for trainer in trainers}
+
+    def train_batch(trainer, ids):
+        trainer.train_batch(ids)
+        averages[trainer].update_parameters(trainer.model)
+        return averages[trainer](ALL_IDS)
 
     assert_same_training(trainers, train_batch)
 
@@ -370,6 +399,8 @@ def test_huge_table_trains_and_refuses_its_whole_weight(client, name, id_count):
     for operation in (nn.init.normal_, torch.norm, lambda weight: weight.grad + 1):
         with pytest.raises(chainps.UnsupportedOperationError, match="num_embeddings"):
             operation(embedding.weight)
+    with pytest.raises(chainps.UnsupportedOperationError, match="state_dict"):
+        copy.deepcopy(embedding)
     assert_close(embedding(ids), -torch.ones(2, DIM))
 
 
@@ -386,11 +417,41 @@ def test_substituted_weight_is_refused(client, name, substitute_weight):
         substitute_weight(Embedding(ID_COUNT, DIM, client=client, name=name))(ALL_IDS)
 
 
+TRACERS = {
+    "trace": lambda model: torch.jit.trace(model, BATCHES),
+    "script": torch.jit.script,
+    "export": lambda model: torch.export.export(model, (BATCHES,), strict=False).module(),
+    "fx": torch.fx.symbolic_trace,
+    "vmap": torch.vmap,
+}
+
+
 @pytest.mark.filterwarnings("ignore")
-def test_tracing_and_max_norm_are_refused(client, name):
+@pytest.mark.parametrize("tracer", TRACERS)
+def test_tracing_is_refused_and_names_a_working_alternative(client, name, tracer):
+    model = nn.Sequential(Embedding(ID_COUNT, DIM, client=client, name=name), nn.Linear(DIM, 1))
+    with pytest.raises(chainps.UnsupportedOperationError, match="deepcopy"):
+        TRACERS[tracer](model)(BATCHES)
+    assert_close(TRACERS[tracer](copy.deepcopy(model))(BATCHES + 1), model(BATCHES + 1))
+
+
+def test_two_modules_of_one_table_must_be_tied(client, name):
+    options = {"client": client, "name": name, "initializer": chainps.Zeros()}
+    modules = nn.ModuleList([Embedding(None, DIM, **options), EmbeddingBag(None, DIM, **options)])
+
+    def compute_gradients():
+        modules.zero_grad()
+        sum(module([[1]]).sum() for module in modules).backward()
+
+    with pytest.raises(ValueError, match=r"second\.weight = first\.weight"):
+        Optimizer(modules, lr=1).step(compute_gradients)
+    modules[1].weight = modules[0].weight
+    Optimizer(modules, lr=1).step(compute_gradients)
+    assert modules[0](1).eq(-2).all()
+
+
+def test_max_norm_is_refused(client, name):
     embedding = Embedding(ID_COUNT, DIM, client=client, name=name)
-    with pytest.raises(chainps.UnsupportedOperationError, match="from_pretrained"):
-        torch.jit.trace(embedding, ALL_IDS)
     with pytest.raises(ValueError, match="max_norm"):
         embedding.max_norm = 1
 
@@ -400,6 +461,9 @@ def test_collection_with_tied_weights(client, name):
     collection["b"].weight = collection["a"].weight
     inputs = {"a": BATCHES[0], "b": BATCHES[2]}
     assert_close(collection(inputs), {key: collection["a"](ids) for key, ids in inputs.items()})
+    local_collection = copy.deepcopy(collection)
+    assert local_collection["b"].weight is local_collection["a"].weight
+    assert_close(local_collection(inputs), collection(inputs))
 
 
 def test_construction_on_the_meta_device(client, name):

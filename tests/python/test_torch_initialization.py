@@ -65,6 +65,23 @@ def test_closing_the_client_publishes_initial_values(cluster, client, name):
     assert read_values([Embedding.from_table(client.get_table(name)), dense]).eq(7).all()
 
 
+def test_exit_publishes_initial_values_unless_an_exception_caused_it(cluster, client, name, run_script):
+    source = """
+        import gc, sys, torch, chainps.torch
+        options = {"client": chainps.connect(sys.argv[1]), "name": sys.argv[2], "optimizer": chainps.SGD(1)}
+        embedding = chainps.torch.Embedding(6, 2, **options)
+        dense = chainps.torch.Dense(torch.nn.Linear(1, 1, bias=False), **options)
+        torch.nn.init.constant_(embedding.weight, int(sys.argv[3]))
+        torch.nn.init.constant_(dense.module.weight, int(sys.argv[3]))
+        assert sys.argv[3] == "7"
+        del options, embedding, dense
+        gc.collect()
+    """
+    run_script(source, cluster.cluster_file, name, "5", expected_exit_code=1)
+    run_script(source, cluster.cluster_file, name, "7")
+    assert read_values(build_model(client, name, 9)).eq(7).all()
+
+
 def test_initialization_after_a_forward_pass_cannot_erase_training(client, name):
     increment_values(build_model(client, name, 7))
     model = build_model(client, name, 7)

@@ -16,7 +16,7 @@ class EmbeddingCollection(torch.nn.ModuleDict):
     """A dictionary of `Embedding` and `EmbeddingBag` modules of one client, whose rows are pulled in one call.
 
     Inputs map some or all of its keys to the module's ids, or to a tuple of its arguments, such as `(ids, offsets)`.
-    A list of tensors, to which a DataLoader converts that tuple, has the same meaning.
+    A list of tensors, to which a DataLoader converts that tuple, has the same meaning. It may also hold local modules.
     """
 
     @run_eagerly
@@ -33,10 +33,10 @@ class EmbeddingCollection(torch.nn.ModuleDict):
         ids: dict[ServerModule, Ids] = {}
         for key, value in check_type("inputs", inputs, Mapping, "a dictionary").items():
             module = self._modules.get(key)
-            if not isinstance(module, ServerModule):
-                raise InvalidArgumentError(f"inputs has the key {key!r}, which names no chainps.torch module")
-            # A module with several keys pulls the others by itself.
-            ids.setdefault(module, _get_arguments(module, value)[0])
+            if module is None:
+                raise InvalidArgumentError(f"inputs has the key {key!r}, which names no module of the collection")
+            if isinstance(module, ServerModule):  # One with several keys pulls the others by itself.
+                ids.setdefault(module, _get_arguments(module, value)[0])
         return ids
 
 

@@ -1,5 +1,6 @@
 """Small dense modules whose parameters and buffers are on the servers."""
 
+import copy
 from typing import Any
 
 import torch
@@ -51,6 +52,13 @@ class Dense(ServerModule):
         register_load_hooks(module, self._store)
         self._register_state_dict_hook(Dense._record_saved_steps)  # type: ignore[no-untyped-call]
 
+    def __deepcopy__(self, memo: dict[int, Any]) -> "LocalDense":
+        self._prefetches.clear()
+        self.pull_parameters()
+        local_dense = LocalDense(copy.deepcopy(self.module, memo))
+        local_dense.training = self.training
+        return local_dense
+
     @property
     def tables(self) -> dict[str, Table]:
         """The tensor of each parameter and buffer of `module`."""
@@ -101,3 +109,14 @@ class Dense(ServerModule):
 
     def _record_saved_steps(self, destination: dict[str, Any], prefix: str, local_metadata: object) -> None:
         record_worker_steps(self._saved_steps, destination, prefix)
+
+
+class LocalDense(torch.nn.Module):
+    """The deep copy of a `Dense`. Its state dictionary has the same keys."""
+
+    def __init__(self, module: torch.nn.Module) -> None:
+        super().__init__()
+        self.module = module
+
+    def forward(self, *args: Any, **kwargs: Any) -> Any:
+        return self.module(*args, **kwargs)

@@ -18,7 +18,7 @@ from chainps.torch.buffers import decode_buffer, encode_buffer
 from chainps.torch.gradient import GradientRows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
-from chainps.torch.sessions import get_auxiliary_client, initialize_once, preserve_optimizer_state
+from chainps.torch.sessions import get_auxiliary_client, initialize_once, overwrite_rows
 from chainps.torch.tables import TableSettings
 
 _CHECKSUM_MODULUS = 1 << 32
@@ -102,7 +102,7 @@ class DenseStore:
             self.adopt_parameter(key, parameter)
         self.pull_parameters()
         self.pull_buffers()
-        self._client._deferred_writes["dense", name] = self.publish_writes
+        self._client._defer_write(("dense", name), self.publish_writes)
         self._hook_handles = [layer.register_forward_pre_hook(_begin_reading) for layer in module.modules()]
 
     def adopt_parameter(self, key: str, parameter: torch.nn.Parameter) -> None:
@@ -197,7 +197,6 @@ class DenseStore:
             self._phase = Phase.TRAINING
             for key in changed_keys:
                 self._overwrite_tensor(key, values[key])
-            get_auxiliary_client(self._client).flush()
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
             self._known_values |= values
@@ -248,12 +247,13 @@ class DenseStore:
             merged = np.where(values[key] == self._round_known_values(key), current, values[key])
             if not np.array_equal(merged, current):
                 self._overwrite_tensor(key, merged)
-        get_auxiliary_client(self._client).flush()
 
     def _overwrite_tensor(self, key: str, values: Rows) -> None:
         table = self._auxiliary_tables[key]
-        with preserve_optimizer_state(table, np.arange(math.ceil(values.size / table.dim))):
-            self._assign(self._auxiliary_tables, {key: values})
+        ids = np.arange(math.ceil(values.size / table.dim))
+        rows = table.pull(ids)  # The last row of a tensor may end with padding.
+        rows.flat[: values.size] = values
+        overwrite_rows(table, ids, rows)
 
     def _is_written_by_other_rank(self, key: str) -> bool:
         parameter = self.parameters.get(key)

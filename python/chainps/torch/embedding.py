@@ -1,8 +1,10 @@
 """Replacements for `torch.nn.Embedding` and `torch.nn.EmbeddingBag`.
 
-Both pull the distinct rows of a batch, and pass them to PyTorch's own function as a small weight matrix.
+Both pull the distinct rows of a batch, and pass them to PyTorch's own function as a small weight matrix. They derive
+from their namesakes, because programs select the modules to initialize with `isinstance(module, nn.Embedding)`.
 """
 
+import copy
 import dataclasses
 from collections.abc import Callable
 from typing import Any, Self
@@ -27,6 +29,8 @@ from chainps.torch.parameter import Phase
 from chainps.torch.tables import TableSettings
 from chainps.torch.weight import TableWeight
 from chainps.torch.weight_state import WeightState
+
+_SERVER_ATTRIBUTES = ("client", "_prefetches", "_forward_count", "_state")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -100,6 +104,21 @@ class _EmbeddingBase(ServerModule):
             raise InvalidArgumentError(f"embeddings must have 2 dimensions, got shape {tuple(embeddings.shape)}")
         return cls(len(embeddings), embeddings.shape[1], _weight=embeddings, **options).requires_grad_(not freeze)
 
+    def __deepcopy__(self, memo: dict[int, Any]) -> torch.nn.Module:
+        """Returns the torch.nn module with the current rows, as a best model or a moving average needs."""
+        local_class = {Embedding: torch.nn.Embedding, EmbeddingBag: torch.nn.EmbeddingBag}.get(type(self))
+        if local_class is None or not self.weight.matrix.can_materialize(len(self.weight)):
+            raise UnsupportedOperationError(
+                f"{self} has no local copy, because it is a subclass, or num_embeddings is None or too large; keep "
+                "model.state_dict() instead, and return to it with load_state_dict()"
+            )
+        module: torch.nn.Module = object.__new__(local_class)
+        memo[id(self)] = module
+        state = self.__getstate__()  # type: ignore[no-untyped-call]
+        attributes = {key: value for key, value in state.items() if key not in _SERVER_ATTRIBUTES}
+        module.__setstate__(copy.deepcopy(attributes, memo) | {"max_norm": None})  # type: ignore[no-untyped-call]
+        return module
+
     @property
     def table(self) -> Table:
         self.client._run_deferred_write(self._state)
@@ -147,8 +166,8 @@ class _EmbeddingBase(ServerModule):
         weight = self._parameters.get("weight")
         if type(weight) is not TableWeight:
             raise UnsupportedOperationError(
-                "the weight of a chainps.torch embedding was substituted, as by functional_call(), weight_norm() or "
-                "DataParallel; transform the module's output instead, or use DistributedDataParallel"
+                "the weight of a chainps.torch embedding was substituted, as by functional_call(), weight_norm(), FSDP "
+                "or DataParallel; transform the module's output instead, or use DistributedDataParallel"
             )
         return weight
 
@@ -214,7 +233,7 @@ class _EmbeddingBase(ServerModule):
             self._get_state().load_entry(key, entry, get_recorded_steps(local_metadata))
 
 
-class Embedding(_EmbeddingBase):
+class Embedding(_EmbeddingBase, torch.nn.Embedding):  # type: ignore[misc]
     """`torch.nn.Embedding` with its rows in the table `name`, which is created if it does not exist.
 
     With `num_embeddings=None`, every 64-bit integer is an id. `max_norm` is not supported, and `sparse` has no effect.
@@ -231,7 +250,7 @@ class Embedding(_EmbeddingBase):
         return rows if lookup.indices.dim() == 1 else rows.view(*lookup.indices.shape, self.embedding_dim)
 
 
-class EmbeddingBag(_EmbeddingBase):
+class EmbeddingBag(_EmbeddingBase, torch.nn.EmbeddingBag):  # type: ignore[misc]
     """`torch.nn.EmbeddingBag` with its rows in a table. `options` are the keyword-only arguments of `Embedding`."""
 
     def __init__(

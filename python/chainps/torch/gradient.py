@@ -91,6 +91,11 @@ class ServerGradient(VirtualTensor):
         kwargs = kwargs or {}
         if operator is aten._amp_foreach_non_finite_check_and_unscale_.default:
             return _check_and_unscale(*args)
+        if operator.namespace == "c10d":
+            raise UnsupportedOperationError(
+                f"after {operator.name()} on the gradient of a server parameter, every rank would push the result; use "
+                "DistributedDataParallel, or skip each chainps.torch.ServerParameter, whose pushes the servers combine"
+            )
         result = NotImplemented
         if isinstance(args[0], ServerGradient) and "out" not in kwargs:
             if handler := _HANDLERS.get(operator.overloadpacket):

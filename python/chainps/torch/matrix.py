@@ -19,7 +19,7 @@ from chainps.torch.parameter import Phase, make_ambiguous_write_error
 from chainps.torch.sessions import (
     get_auxiliary_client,
     initialize_once,
-    preserve_optimizer_state,
+    overwrite_rows,
     pull_rows,
     split_requests,
 )
@@ -31,7 +31,7 @@ _MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bit
 class TableMatrix:
     """Gives writes the meaning that `Phase` describes.
 
-    Initial writes go to a local draft, which is published before this client next uses the table, flushes or closes.
+    Initial writes go to a local draft, which is published before this client next uses the table, flushes or ends.
     Another worker therefore never starts from the result of half an initialization. A row is untrained if the servers
     do not store it, or if it still has the value that this module's initialization gave it.
     """
@@ -80,9 +80,12 @@ class TableMatrix:
             table.client.flush()
             self.write_count += 1
 
+    def can_materialize(self, row_count: int) -> bool:
+        """Returns whether `row_count` rows can be addressed by index and copied into this process."""
+        return self.is_bounded and row_count * self.table.dim <= MAX_MATERIALIZED_ELEMENT_COUNT
+
     def check_size(self, row_count: int) -> None:
-        """Raises unless `row_count` rows can be addressed by index and copied into this process."""
-        if not self.is_bounded or row_count * self.table.dim > MAX_MATERIALIZED_ELEMENT_COUNT:
+        if not self.can_materialize(row_count):
             raise UnsupportedOperationError(
                 f"the weight of {self.table.name!r}, with num_embeddings={self.row_count}, is too large for this "
                 "operation; pass initializer=chainps.Normal(...) or chainps.Uniform(...) instead of calling nn.init, "
@@ -115,7 +118,7 @@ class TableMatrix:
                 raise make_ambiguous_write_error(self.table.name)
             self.table.client._run_deferred_write(self.table.name)  # That of another module with this table.
             self._draft = self._published_rows.copy()
-            self.table.client._deferred_writes[self.table.name] = self._publish_draft
+            self.table.client._defer_write(self.table.name, self._publish_draft)
         yield self._draft[ids.start : ids.stop]
 
     def enter_phase(self, phase: Phase) -> None:
@@ -130,7 +133,7 @@ class TableMatrix:
         ids = np.flatnonzero((self._draft != self._published_rows).any(1))
         self._assign_once(lambda table: ids[self._test_untrained(table, ids)], self._draft.__getitem__)
         self._published_rows, self._draft = self._draft, None
-        del self.table.client._deferred_writes[self.table.name]
+        self.table.client._remove_deferred_write(self.table.name)
 
     def _test_untrained(self, table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:
         assert self._published_rows is not None
@@ -155,11 +158,7 @@ class TableMatrix:
         )
 
     def overwrite_rows(self, ids: NDArray[np.int64], rows: Rows) -> None:
-        table = self._auxiliary_table
-        for part in split_requests(len(ids), table.dim):
-            with preserve_optimizer_state(table, ids[part]):
-                table.assign(ids[part], rows[part])
-        table.client.flush()
+        overwrite_rows(self._auxiliary_table, ids, rows)
 
     def _compute_default_rows(self, ids: NDArray[np.int64]) -> Rows:
         rows = compute_initial_rows(self.table, ids)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from chainps._arguments import check_type, convert_ids
 from chainps.client import Client
-from chainps.errors import ArgumentTypeError, InvalidArgumentError
+from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.future import Future
 from chainps.table import Ids, Rows, Table
 
@@ -45,16 +45,19 @@ class ServerModule(torch.nn.Module):
     """A module whose forward pass pulls its parameters, unless they were prefetched."""
 
     def __init__(self, client: Client) -> None:
-        super().__init__()
+        torch.nn.Module.__init__(self)  # The constructor of an embedding's torch.nn base class would allocate a weight.
         self.client = check_type("client", client, Client, "the result of chainps.connect()")
         self._prefetches: collections.deque[_Prefetch] = collections.deque(maxlen=_MAX_PREFETCH_DEPTH)
         self._forward_count = 0
 
     def __reduce_ex__(self, protocol: Any) -> NoReturn:
         raise ArgumentTypeError(
-            f"a chainps.torch.{type(self).__name__} cannot be pickled or copied, because its parameters are on the "
-            "servers; copy its state_dict(), or construct a module with the same name in each process"
+            f"a chainps.torch.{type(self).__name__} cannot be pickled, because its parameters are on the servers; save "
+            "its state_dict() or copy.deepcopy(model), or construct a module with the same name in each process"
         )
+
+    def __prepare_scriptable__(self) -> NoReturn:
+        raise _make_tracing_error()
 
     def prefetch(self, input: Ids = None) -> None:
         """Calls `chainps.torch.prefetch` for this module alone."""
@@ -74,6 +77,7 @@ class ServerModule(torch.nn.Module):
         return bool(self._prefetches) and self._make_key(input) in (entry.key for entry in self._prefetches)
 
     def _fetch_rows(self, input: Ids) -> tuple[Selection, dict[Table, Rows]]:
+        refuse_tracing(input)
         if self._prefetches and (entry := self._take_prefetch(self._make_key(input))):
             return entry.selection, entry.future.result()
         selection = self._select_rows(input)
@@ -98,6 +102,7 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
     """
     if not inputs:
         return
+    refuse_tracing(next(iter(inputs.values())))
     inputs = {module: None if input is None else convert_ids(input) for module, input in inputs.items()}
     selections = {module: module._select_rows(input) for module, input in inputs.items()}
     ids: dict[Table, NDArray[np.int64] | None] = {}
@@ -112,6 +117,24 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
         key = module._make_key(inputs[module])
         module._prefetches.append(_Prefetch(key, selections[module], future, module._forward_count))
     prefetch(remaining_inputs)
+
+
+def refuse_tracing(input: object) -> None:
+    """Raises under a tracer, which either has no ids to pull, or would record one batch's rows as constants."""
+    if (
+        torch._C._is_tracing()
+        or torch._C._are_functorch_transforms_active()
+        or torch._C._get_dispatch_mode(torch._C._TorchDispatchModeKey.FAKE) is not None
+        or isinstance(input, torch.fx.Proxy)
+    ):
+        raise _make_tracing_error()
+
+
+def _make_tracing_error() -> UnsupportedOperationError:
+    return UnsupportedOperationError(
+        "torch.export, torch.fx, torch.jit and torch.func (vmap, grad) cannot capture a pull from the servers; apply "
+        "them to copy.deepcopy(model), whose parameters are local, or only to the layers after the embeddings"
+    )
 
 
 def get_common_client(tables: Iterable[Table]) -> Client:

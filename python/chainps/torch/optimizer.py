@@ -103,6 +103,7 @@ class Optimizer(torch.optim.Optimizer):
                     ids, values = parameter.prepare_push(rows)
                     updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
                     learning_rates[parameter.table] = group["lr"]
+        _check_distinct_tables(parameters)
         with self._order_ranks(averaged_parameters):
             self.client.push(updates, step, lr=learning_rates, timeout=timeout)
             for parameter in list_server_parameters(self):
@@ -156,6 +157,16 @@ def list_server_parameters(optimizer: torch.optim.Optimizer) -> list[ServerParam
 def _wait_for_ranks(groups: Iterable["distributed.ProcessGroup | None"]) -> None:
     for group in groups:
         distributed.barrier(group)
+
+
+def _check_distinct_tables(parameters: list[ServerParameter]) -> None:
+    parameters_by_name: dict[str, ServerParameter] = {}
+    for parameter in parameters:
+        if parameters_by_name.setdefault(parameter.table.name, parameter) is not parameter:
+            raise InvalidArgumentError(
+                f"two modules have gradients for the table {parameter.table.name!r}; give each its own name, or share "
+                "the table by calling one module twice or with `second.weight = first.weight`"
+            )
 
 
 def _check_options(group: dict[str, Any]) -> None:

@@ -13,6 +13,7 @@ from torch import distributed
 from chainps.errors import ConflictError
 from chainps.table import Ids, Table
 from chainps.torch.gradient import GradientRows, ServerGradient
+from chainps.torch.module import run_eagerly
 
 
 class Phase(enum.IntEnum):
@@ -108,6 +109,7 @@ def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]
     return [parameter for parameter in parameters if issubclass(type(parameter), ServerParameter)]
 
 
+@run_eagerly
 def _finish_accumulation(parameter: ServerParameter) -> None:
     parameter.enter_phase(Phase.TRAINING)
     parameter.get_gradient_rows()

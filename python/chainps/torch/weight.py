@@ -14,7 +14,7 @@ from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, find_distinct_ids
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
-from chainps.torch.module import run_eagerly
+from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors
 
@@ -68,6 +68,9 @@ class WeightView(VirtualTensor):
             return result
         if operator.overloadpacket in _FACTORIES:
             return _call_factory(operator, *args, **kwargs)
+        if operator.name() == "c10d::broadcast_" and distributed.ProcessGroup.unbox(args[1]).rank() != args[2]:
+            # The ranks share the table. Reading it here could publish this rank's initialization before the source's.
+            return operator(tree_map_only(WeightView, torch.empty_like, args[0]), *args[1:], **kwargs)
         if operator.is_view and operator is not aten.view.dtype:
             view = args[0]
             with torch.inference_mode(view.is_inference()):
@@ -106,6 +109,10 @@ class TableWeight(WeightView, ServerParameter):
         weight = cls(matrix, torch.empty(matrix.shape, dtype=template.dtype, device="meta"), device)
         weight.requires_grad = requires_grad
         return weight
+
+    def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
+        """Returns a local parameter."""
+        return torch.nn.Parameter(self.materialize(), self.requires_grad)
 
     def transfer_table(self, parameter: torch.nn.Parameter | None) -> None:
         """Writes `parameter` to the table, and makes it the table's weight in place, since modules may share it."""
@@ -149,17 +156,13 @@ class TableWeight(WeightView, ServerParameter):
 
     def attach_rows(self, ids: NDArray[np.int64], rows: Rows, padding_index: int | None = None) -> torch.Tensor:
         """Returns the pulled `rows` of distinct `ids` as a tensor whose gradient flows to this weight."""
-        if torch._C._is_tracing():
-            raise UnsupportedOperationError(
-                f"a trace would record this batch's rows of {self.table.name!r} as constants; trace a model with "
-                "torch.nn.Embedding.from_pretrained(module.weight.detach().clone()) instead"
-            )
         self.matrix.enter_phase(Phase.READING)
         return _AttachRows.apply(self, ids, rows, padding_index)  # type: ignore[no-any-return, no-untyped-call]
 
     def __getitem__(self, index: Any) -> torch.Tensor:
         """`weight[ids]` is a lookup, which transfers only those rows."""
         if isinstance(index, torch.Tensor) and index.dtype in (torch.int32, torch.int64):
+            refuse_tracing(index)
             ids, indices = find_distinct_ids(index.long().numpy(force=True))
             if self.matrix.row_count is None or ((ids >= 0) & (ids <= self.matrix.row_count - 1)).all():
                 return self.attach_rows(ids, self.table.pull(ids))[torch.from_numpy(indices.reshape(index.shape))]

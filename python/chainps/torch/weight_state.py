@@ -72,7 +72,7 @@ class WeightState:
             self._saved_entries.append(
                 _SavedEntry(destination, key, worker_steps, self._client._native.get_last_step())
             )
-            self._client._deferred_writes[self] = self.publish_writes
+            self._client._defer_write(self, self.publish_writes)
 
     def load_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
         self.discard_writes()
@@ -109,7 +109,7 @@ class WeightState:
         entries = [(saved, saved.take_written_entry()) for saved in self._saved_entries]
         self._saved_entries = [saved for saved in self._saved_entries if saved.is_alive()]
         if not self._saved_entries:
-            self._client._deferred_writes.pop(self, None)
+            self._client._remove_deferred_write(self)
         return [(saved, entry) for saved, entry in entries if entry is not None]
 
     def _expand_stored_rows(
