@@ -41,7 +41,8 @@ std::vector<HostPort> parse_manager_addresses(const std::vector<std::string>& ma
 }
 
 void configure_external_etcd(ClusterFile& cluster) {
-  for (auto* path : {&cluster.etcd_ca_file, &cluster.etcd_certificate_file, &cluster.etcd_key_file}) {
+  for (auto* path :
+       {&cluster.etcd_ca_file, &cluster.etcd_certificate_file, &cluster.etcd_key_file, &cluster.etcd_password_file}) {
     if (!path->empty()) *path = absolute(*path);
   }
   // Several clusters may share that etcd.
@@ -93,11 +94,15 @@ void add_init_command(CLI::App& app) {
           ->delimiter(',');
   const auto add_etcd_file_option = [&](const std::string& name, std::filesystem::path& path,
                                         const std::string& description) {
-    command.add_option(name, path, description)->type_name("FILE")->needs(etcd);
+    return command.add_option(name, path, description)->type_name("FILE")->needs(etcd);
   };
   add_etcd_file_option("--etcd-ca", cluster.etcd_ca_file, "Certificate authority of that etcd (default: the system's)");
   add_etcd_file_option("--etcd-certificate", cluster.etcd_certificate_file, "The managers' client certificate");
   add_etcd_file_option("--etcd-key", cluster.etcd_key_file, "The private key of that certificate");
+  CLI::Option* password_file =
+      add_etcd_file_option("--etcd-password-file", cluster.etcd_password_file, "Holds the password of --etcd-user");
+  CLI::Option* user = command.add_option("--etcd-user", cluster.etcd_user, "The managers' user in that etcd");
+  password_file->needs(user->type_name("NAME")->needs(password_file));
   command.callback([arguments] { run_init(*arguments); });
 }
 

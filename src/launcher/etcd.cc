@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "launcher/certificates.h"
+#include "launcher/process.h"
 #include "manager/etcd_connection.h"
 #include "net/address.h"
 #include "os/file.h"
@@ -39,8 +40,22 @@ std::filesystem::path find_etcd_executable() {
     if (access(candidate.c_str(), X_OK) == 0 && is_regular_file(candidate)) return absolute(candidate);
   }
   throw_error(StatusCode::kNotFound,
-              "etcd is not on PATH; install version 3.4 to 3.6 with 'apt install etcd-server', with "
+              "etcd is not on PATH; install version 3.4 or later with 'apt install etcd-server', with "
               "'conda install -c conda-forge etcd' or from https://github.com/etcd-io/etcd/releases");
+}
+
+std::pair<int, int> read_etcd_version() {
+  const std::string executable = find_etcd_executable();
+  const std::string output = read_process_output({executable, "--version"});
+  std::pair version(0, 0);
+  constexpr std::string_view kLabel = "etcd Version:";
+  if (const size_t offset = output.find(kLabel); offset != std::string::npos) {
+    std::istringstream stream(output.substr(offset + kLabel.size()));
+    (stream >> version.first).ignore() >> version.second;
+  }
+  if (version >= std::pair(3, 4)) return version;
+  throw_error(StatusCode::kInvalidArgument, "'{} --version' prints {:?}, but version 3.4 or later is required",
+              executable, output.substr(0, output.find('\n')));
 }
 
 void configure_etcd(const std::vector<EtcdAddresses>& members, const std::filesystem::path& directory,
@@ -91,7 +106,8 @@ std::vector<std::string> make_etcd_command(const ClusterFile& cluster, const Etc
           // The check delays each addition by 5 s, and protects nothing here: a learner does not count for the quorum.
           "--strict-reconfig-check=false",
           // A machine with several interfaces may connect from an address that the certificate does not name.
-          "--experimental-peer-skip-client-san-verification",
+          fmt::format("--{}peer-skip-client-san-verification",
+                      read_etcd_version() < std::pair(3, 6) ? "experimental-" : ""),
           "--snapshot-count=1000",  // Bounds the log in memory, whose entries hold whole cluster maps.
           "--heartbeat-interval=50", "--election-timeout=300", "--pre-vote", "--logger=zap", "--log-level=error",
           "--client-cert-auth", "--trusted-ca-file=" + cluster.etcd_ca_file.string(),

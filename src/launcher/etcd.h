@@ -21,6 +21,9 @@ struct EtcdAddresses {
 /// Searches PATH. Throws kNotFound with installation instructions.
 [[nodiscard]] std::filesystem::path find_etcd_executable();
 
+/// Returns the major and minor version of that executable. Throws if it is too old.
+std::pair<int, int> read_etcd_version();
+
 /// Writes new TLS credentials for `members` and their clients to private files in `directory`, and sets the etcd
 /// fields of `cluster`.
 void configure_etcd(const std::vector<EtcdAddresses>& members, const std::filesystem::path& directory,

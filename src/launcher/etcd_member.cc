@@ -22,6 +22,13 @@ constexpr Duration kJoinRetryInterval = 50ms;
 /// An etcd that has run for this long has opened its data.
 constexpr Duration kSuccessfulStartDuration = 2s;
 
+bool has_caught_up(const ClusterFile& cluster, size_t member_index) try {
+  EtcdMembership(cluster, member_index).list_members();
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 class MemberStarter {
  public:
   MemberStarter(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory)
@@ -101,8 +108,10 @@ class MemberStarter {
     std::vector<size_t> other_indexes;
     for (const EtcdMembership::Member& other : membership.list_members()) {
       if (other.index == member_index_) continue;
-      // Waits until that member has applied the addition. A joining etcd exits if it asks one that has not.
-      if (reports[other.index].is_running()) EtcdMembership(cluster_, other.index).list_members();
+      // A joining etcd exits if it asks a member that has not applied the addition. It cannot ask an unreachable one.
+      if (!has_caught_up(cluster_, other.index) && reports[other.index].is_running()) {
+        throw_error(StatusCode::kUnavailable, "member {} has not caught up", other.index);
+      }
       other_indexes.push_back(other.index);
     }
     log_change("joins as a learner");
@@ -131,13 +140,6 @@ bool try_promote_member(const ClusterFile& cluster, size_t member_index) {
       continue;
     }
   }
-  return false;
-}
-
-bool has_caught_up(const ClusterFile& cluster, size_t member_index) try {
-  EtcdMembership(cluster, member_index).list_members();
-  return true;
-} catch (const Error&) {
   return false;
 }
 
@@ -174,8 +176,8 @@ void prepare_etcd_process(const ClusterFile& cluster, size_t member_index) {
     throw_error(StatusCode::kInvalidArgument, "etcd member index is {}, but the cluster file lists {} etcd_peers",
                 member_index, cluster.etcd_peers.size());
   }
-  std::ignore = find_etcd_executable();
   clear_etcd_environment();
+  read_etcd_version();
 }
 
 }  // namespace

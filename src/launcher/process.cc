@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -140,6 +141,14 @@ ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime) {
     }
   }).detach();
   return process.get();
+}
+
+std::string read_process_output(const std::vector<std::string>& arguments) {
+  const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
+  if (!output) throw_errno("cannot create a file for the output of '{}'", arguments[0]);
+  const std::string path = fmt::format("/proc/self/fd/{}", output.get());
+  wait_for_exit(spawn_process({arguments, path}, ProcessLifetime::kEndsWithCaller));
+  return read_file(path);
 }
 
 void replace_current_process(const std::vector<std::string>& arguments) {

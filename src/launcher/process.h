@@ -28,6 +28,9 @@ enum class ProcessLifetime { kEndsWithCaller, kDetached };
 /// Starts a child process in a session of its own, and reaps it when it exits. Throws if it cannot be executed.
 ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime);
 
+/// Runs a command to its end, and returns its standard output and standard error.
+std::string read_process_output(const std::vector<std::string>& arguments);
+
 /// execv(3). The first argument is the executable's path.
 [[noreturn]] void replace_current_process(const std::vector<std::string>& arguments);
 

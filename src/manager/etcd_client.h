@@ -4,7 +4,7 @@
 #include <string>
 
 #include "chainps/status.h"
-#include "manager/etcd_connection.h"
+#include "manager/etcd_keyspace.h"
 
 namespace chainps {
 
@@ -22,18 +22,19 @@ class EtcdClient {
 
   StoreResult read_record(const std::string& key);
   StoreResult compare_and_swap(const std::string& key, const std::string& expected_value, const std::string& new_value);
-  /// etcd keeps every old value until it is compacted. Does nothing unless enough swaps have accumulated.
+  /// etcd keeps every old value until it is compacted. Does nothing unless enough swaps have accumulated, and
+  /// chainps runs this etcd: a compaction affects the keys of every application.
   void compact_history();
 
  private:
-  using ResponseParser = std::function<StoreResult(const nlohmann::json&)>;
+  using EtcdOperation = std::function<StoreResult(EtcdKeyspace&)>;
 
-  void open_connection(EtcdConnection& connection);
-  StoreResult call_with_retries(const std::string& path, const nlohmann::json& request, const ResponseParser& parse);
+  StoreResult call_with_retries(const EtcdOperation& operation);
   /// Tries each member once, starting with the one that answered last.
-  StoreResult call_any_member(const std::string& path, const nlohmann::json& request, const ResponseParser& parse);
+  StoreResult call_any_member(const EtcdOperation& operation);
 
   std::string key_prefix_;
+  bool owns_etcd_;
   Duration retry_duration_;
   std::deque<EtcdConnection> members_;
   size_t member_index_ = 0;

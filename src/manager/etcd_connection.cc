@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "net/cached_name.h"
 #include "net/openssl_setup.h"
+#include "os/file.h"
 
 namespace chainps {
 namespace {
@@ -47,6 +48,20 @@ asio::ssl::context create_tls_context(const ClusterFile& cluster) {
   load_file("etcd_key_file", cluster.etcd_key_file,
             [&](const auto& path) { context.use_private_key_file(path, asio::ssl::context::pem); });
   return context;
+}
+
+std::string make_login_request(const ClusterFile& cluster) {
+  if (cluster.etcd_user.empty()) return {};
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::string password = read_file(cluster.etcd_password_file);
+  if (password.starts_with(kByteOrderMark)) password.erase(0, kByteOrderMark.size());
+  password.erase(password.find_last_not_of("\r\n") + 1);
+  try {
+    return nlohmann::json{{"name", cluster.etcd_user}, {"password", password}}.dump();
+  } catch (const nlohmann::json::type_error&) {
+    throw_error(StatusCode::kInvalidArgument, "etcd_password_file '{}' is not UTF-8 text",
+                cluster.etcd_password_file.string());
+  }
 }
 
 /// Tries all `addresses` at once, because any of them may drop packets.
@@ -106,8 +121,9 @@ class EtcdConnection::HttpClient {
       auto content = nlohmann::json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
       if (response.result() == http::status::ok && content.is_structured())
         return {std::move(response), std::move(content)};
-      throw_error(StatusCode::kUnavailable, "etcd at {} answered with HTTP status {}: {:.200}", endpoint_,
-                  response.result_int(), content.is_object() ? content.value("message", "") : response.body());
+      const std::string reason = content.is_object() ? content.value("message", "") : response.body();
+      throw EtcdRefusal(response.result_int(), fmt::format("etcd at {} answered with HTTP status {}: {:.200}",
+                                                           endpoint_, response.result_int(), reason));
     } catch (const boost::system::system_error& error) {
       close_connection();
       name_.refresh_addresses();
@@ -117,7 +133,12 @@ class EtcdConnection::HttpClient {
 
   void prefetch_address() { name_.refresh_addresses(); }
   [[nodiscard]] bool is_open() const { return tcp_.socket().is_open(); }
-  void close_connection() { tcp_.close(); }
+  void close_connection() {
+    tcp_.close();
+    token.clear();  // The next connection may reach another etcd.
+  }
+
+  std::string token;  // Of the latest login.
 
  private:
   Response send_request(http::verb method, const std::string& path, std::string body, Duration timeout) {
@@ -127,6 +148,7 @@ class EtcdConnection::HttpClient {
     request.set(http::field::content_type, "application/json");
     // A member without a leader then fails the request instead of holding it.
     request.set("Grpc-Metadata-hasleader", "true");
+    if (!token.empty()) request.set(http::field::authorization, token);
     request.prepare_payload();
 
     const std::vector<SocketAddress> addresses = get_addresses();
@@ -180,14 +202,31 @@ class EtcdConnection::HttpClient {
 };
 
 EtcdConnection::EtcdConnection(const ClusterFile& cluster, const std::string& endpoint)
-    : client_(std::make_unique<HttpClient>(cluster, endpoint)) {}
+    : client_(std::make_unique<HttpClient>(cluster, endpoint)), login_request_(make_login_request(cluster)) {}
 
 EtcdConnection::~EtcdConnection() = default;
 
 void EtcdConnection::prefetch_address() { client_->prefetch_address(); }
 
 nlohmann::json EtcdConnection::post_request(const std::string& path, const nlohmann::json& request, Duration timeout) {
-  return client_->call(http::verb::post, path, request.dump(), timeout).second;
+  constexpr unsigned kServiceUnavailable = 503;
+  for (bool has_old_token = !client_->token.empty();; has_old_token = false) {
+    if (!has_old_token && !login_request_.empty()) log_in(timeout);
+    try {
+      return client_->call(http::verb::post, path, request.dump(), timeout).second;
+    } catch (const EtcdRefusal& refusal) {
+      // A token expires with time, and when users or roles change. The status depends on etcd's version.
+      if (!has_old_token || refusal.http_status >= kServiceUnavailable) throw;
+    }
+  }
+}
+
+void EtcdConnection::log_in(Duration timeout) {
+  constexpr Duration kPasswordHashDuration = 1s;
+  client_->token.clear();
+  const auto result =
+      client_->call(http::verb::post, "/v3/auth/authenticate", login_request_, timeout + kPasswordHashDuration);
+  client_->token = result.second.value("token", "");
 }
 
 std::pair<uint64_t, nlohmann::json> EtcdConnection::get_peer_resource(const std::string& path, Duration timeout) {

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <string>
 
-#include "manager/etcd_connection.h"
+#include "manager/etcd_keyspace.h"
 
 namespace chainps {
 
@@ -12,10 +11,8 @@ namespace chainps {
 /// falls, because a log entry adds at most one revision, unless a snapshot restore starts a new log for the old keys.
 inline constexpr const char* kEtcdIdentityKey = "etcd-identity";
 
-/// Detects that the keys under `key_prefix` have been restored into another etcd cluster, and so may lack writes. It
-/// then applies `mark_value` to the value of `marked_key`, atomically with recording the new identity.
-/// Call it first on every new connection, because a restore closes all of them. Throws kUnavailable.
-void check_etcd_identity(EtcdConnection& connection, const std::string& key_prefix, const std::string& marked_key,
-                         const std::function<std::string(std::string_view)>& mark_value, Duration timeout);
+/// Calls `handle_restore` if the keys have been restored into another etcd cluster, and so may lack writes. Only then
+/// does it record the new identity. Call it first on every new connection, because a restore closes all of them.
+void check_etcd_identity(EtcdKeyspace& keyspace, const std::function<void()>& handle_restore);
 
 }  // namespace chainps

@@ -14,6 +14,8 @@ constexpr size_t kLineageLength = 32;
 /// Heartbeats announce new maps sooner. This read detects an outage or a rollback of the store.
 constexpr Duration kReadInterval = 500ms;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kWriteCheckInterval = 2s;
+constexpr const char* kImpossibleRecord = "?";
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void MapPublisher::advance_recovery(const ServerViews& servers, const std::vecto
   if (map_.version < fence_->min_version || !missing_witnesses.empty()) {
     record_probe(missing_witnesses.empty() ? "map_recovered" : "map_recovered_by_operator");
     write_successor(decide_recovered_map(map_, *fence_, missing_witnesses),
-                    std::max(map_.version + 1, fence_->min_version), missing_witnesses.empty() ? fence_ : std::nullopt);
+                    std::max(map_.version + 1, fence_->min_version), fence_);
   } else {
     write_map(map_, std::nullopt);
   }
@@ -86,7 +88,14 @@ bool MapPublisher::Evidence::proves_rollback(const MapRecord& record) const {
 
 void MapPublisher::read_map() {
   is_busy_ = true;
-  store_.read_record(kMapKey, std::bind_front(&MapPublisher::handle_result, this, get_evidence()));
+  const auto callback = std::bind_front(&MapPublisher::handle_result, this, get_evidence());
+  if (!has_read_store_ || (store_status_.is_ok() && transport_.get_time() < next_write_check_time_)) {
+    store_.read_record(kMapKey, callback);
+    return;
+  }
+  // A swap that conflicts returns the record too and adds no history, but fails if the store refuses writes.
+  next_write_check_time_ = transport_.get_time() + kWriteCheckInterval;
+  store_.compare_and_swap(kMapKey, kImpossibleRecord, kImpossibleRecord, callback);
 }
 
 void MapPublisher::write_map(const ClusterMap& map, const std::optional<MapFence>& fence) {
@@ -113,7 +122,7 @@ void MapPublisher::write_new_fence() {
   record_probe("manager_writes_map_back");
   const Evidence evidence = get_evidence();
   const MapVersion min_version =
-      std::max(evidence.version + kRecoveryVersionGap, evidence.fences.rbegin()->min_version + 1);
+      std::max(evidence.version, evidence.fences.rbegin()->min_version) + kRecoveryVersionGap;
   write_map(map_, MapFence{min_version, transport_.generate_random()});
 }
 

@@ -65,6 +65,7 @@ class MapPublisher {
   ConfigStore& store_;
   std::function<void(bool)> on_new_map_;
   Timer read_timer_;
+  TimePoint next_write_check_time_;
   ClusterMap map_;
   std::map<ClusterId, Evidence> reports_;
   // The latest record read, and its map version and fence.

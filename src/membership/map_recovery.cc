@@ -38,6 +38,7 @@ bool has_confirmed_map(const ServerView& server, const ClusterMap& map, const Ma
 
 std::vector<ServerId> list_missing_witnesses(const ClusterMap& map, const MapFence& fence, const ServerViews& servers) {
   std::set<ServerId> witnesses = list_witnesses(map);
+  if (map.version >= fence.min_version) std::erase_if(witnesses, std::bind_front(&ClusterMap::is_removed, &map));
   for (const auto& entry : servers) {
     const ServerView& server = entry.second;
     if (!has_confirmed_map(server, map, fence)) continue;

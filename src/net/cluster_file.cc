@@ -27,6 +27,7 @@ constexpr std::array kPathKeys = {
     std::pair{"etcd_ca_file", &ClusterFile::etcd_ca_file},
     std::pair{"etcd_certificate_file", &ClusterFile::etcd_certificate_file},
     std::pair{"etcd_key_file", &ClusterFile::etcd_key_file},
+    std::pair{"etcd_password_file", &ClusterFile::etcd_password_file},
     std::pair{"secret_file", &ClusterFile::secret_file},
     std::pair{"servers_directory", &ClusterFile::servers_directory},
 };
@@ -66,6 +67,7 @@ ClusterFile ClusterFile::read(const Path& path) {
   cluster.etcd_endpoints = reader.read_strings("etcd_endpoints");
   cluster.etcd_peers = read_addresses(reader, "etcd_peers");
   cluster.etcd_prefix = reader.read_string("etcd_prefix", cluster.etcd_prefix);
+  cluster.etcd_user = reader.read_string("etcd_user", "");
   for (const auto& [key, member] : kCountKeys)
     cluster.*member = reader.read_integer(key, 1, UINT32_MAX, cluster.*member);
   cluster.shuffles_tokens = reader.read_boolean("shuffle_tokens", false);
@@ -83,6 +85,9 @@ ClusterFile ClusterFile::read(const Path& path) {
   if (cluster.managers.empty()) reader.reject_value("managers", "expected at least one address");
   if (!cluster.etcd_peers.empty() && cluster.etcd_peers.size() != cluster.etcd_endpoints.size()) {
     reader.reject_value("etcd_peers", "expected one address for each of etcd_endpoints");
+  }
+  if (!cluster.etcd_user.empty() && cluster.etcd_password_file.empty()) {
+    reader.reject_value("etcd_user", "expected etcd_password_file too");
   }
   if (cluster.checkpoint_directory.empty()) reader.reject_value("checkpoint_directory", "expected a path");
   if (cluster.secret_file.empty()) reader.reject_value("secret_file", "expected a path");
@@ -104,6 +109,7 @@ void ClusterFile::write(const Path& path) const {
     if (!(this->*member).empty()) table.insert(key, make_relative_if_inside(this->*member, directory).native());
   }
   for (const auto& [key, member] : kCountKeys) table.insert(key, this->*member);
+  if (!etcd_user.empty()) table.insert("etcd_user", etcd_user);
   if (shuffles_tokens) table.insert("shuffle_tokens", true);
   create_secret_file(directory / secret_file);
   std::ostringstream text;

@@ -23,9 +23,11 @@ struct ClusterFile {
   std::vector<std::string> etcd_endpoints;  // http://host:port or https://host:port
   std::vector<std::string> etcd_peers;      // host:port for each endpoint. Empty unless chainps runs etcd.
   std::string etcd_prefix = "/chainps/";    // Of every key.
-  std::filesystem::path etcd_ca_file;       // The three etcd paths may be empty.
+  std::filesystem::path etcd_ca_file;       // The etcd paths may be empty.
   std::filesystem::path etcd_certificate_file;
   std::filesystem::path etcd_key_file;
+  std::string etcd_user;  // Empty unless etcd has authentication.
+  std::filesystem::path etcd_password_file;
   std::filesystem::path secret_file = "cluster.secret";
   Encryption encryption = Encryption::kRemote;
   Durability durability = Durability::kMemory;

@@ -157,3 +157,19 @@ def test_etcd_ignores_proxies_and_options_in_the_environment(namespace_cluster):
     options = {"ETCD_VERSION": "v3.4.27", "ETCD_NAME": "other", "ETCD_CONFIG_FILE": "missing.yml"}
     cluster.start_nodes(*cluster.node_commands, env=os.environ | proxies | options)
     cluster.wait_until_ready()
+
+
+# Stands in for an etcd that has only the option's new name.
+ETCD_3_7_SCRIPT = """#!/bin/bash
+[[ $1 == --version ]] && echo "etcd Version: 3.7.0" && exit
+[[ $* != *--experimental-* ]] && exec "$REAL_ETCD" "${@/--peer-skip/--experimental-peer-skip}"
+"""
+
+
+def test_newer_etcd_gets_no_experimental_option(namespace_cluster, tmp_path):
+    (tmp_path / "etcd").write_text(ETCD_3_7_SCRIPT)
+    (tmp_path / "etcd").chmod(0o755)
+    variables = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "REAL_ETCD": shutil.which("etcd")}
+    namespace_cluster.configure_nodes()
+    namespace_cluster.start_nodes(*namespace_cluster.node_commands, env=os.environ | variables)
+    namespace_cluster.wait_until_ready()

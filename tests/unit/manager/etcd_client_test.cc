@@ -54,6 +54,30 @@ TEST_F(EtcdClientTest, SwapsOnlyTheExpectedValue) {
   EXPECT_TRUE(client.read_record("key").value == value + "y");
 }
 
+TEST_F(EtcdClientTest, StoresValuesBeyondTheRequestLimitAndDeletesTheirOldChunks) {
+  EtcdConnection connection(cluster, cluster.etcd_endpoints[0]);
+  EtcdKeyspace keyspace(connection, cluster.etcd_prefix, 10s);
+  const auto count_chunks = [&] {
+    const nlohmann::json request = {
+        {"key", keyspace.encode_key("chunks/")}, {"range_end", keyspace.encode_key("chunks0")}, {"count_only", true}};
+    return keyspace.post_request("/v3/kv/range", request).value("count", "0");
+  };
+  const std::string whole_value(700 * kKiB, 'w');  // As chainps 0.1.0 stored it.
+  keyspace.post_request("/v3/kv/put", {{"key", keyspace.encode_key("key")}, {"value", encode_base64(whole_value)}});
+  std::string large_value;
+  while (large_value.size() <= 9 * kMiB) large_value += std::to_string(large_value.size());
+  EXPECT_TRUE(keyspace.compare_and_swap("key1", "", "CHNK is also a value").has_swapped);
+
+  EXPECT_TRUE(keyspace.compare_and_swap("key", whole_value, large_value).has_swapped);
+  EXPECT_TRUE(keyspace.compare_and_swap("key", whole_value, whole_value + "x").current_value == large_value);
+  EXPECT_TRUE(keyspace.compare_and_swap("key", large_value, large_value + "y").has_swapped);
+  EXPECT_TRUE(keyspace.read_value("key") == large_value + "y");
+  EXPECT_EQ(count_chunks(), "20");
+  EXPECT_TRUE(keyspace.compare_and_swap("key", large_value + "y", "small").has_swapped);
+  EXPECT_EQ(count_chunks(), "1");
+  EXPECT_EQ(keyspace.read_value("key1"), "CHNK is also a value");
+}
+
 TEST_F(EtcdClientTest, SkipsADeadMemberAndTimesOutOnAPausedOne) {
   cluster.etcd_endpoints.insert(cluster.etcd_endpoints.begin(), "https://" + ports[2].get_address());
   EtcdClient client(cluster);
@@ -66,16 +90,22 @@ TEST_F(EtcdClientTest, SkipsADeadMemberAndTimesOutOnAPausedOne) {
   EXPECT_EQ(client.read_record("key").value, "value");
 }
 
-TEST_F(EtcdClientTest, CompactsOldValues) {
-  EtcdClient client(cluster);
+TEST_F(EtcdClientTest, CompactsOnlyAnEtcdThatChainpsRuns) {
   std::string value;
-  while (value.size() < 70) {
-    value = client.compare_and_swap("key", value, std::string(value.size() + 1, 'x')).value;
-    client.compact_history();
-  }
+  const auto write_values = [&](EtcdClient client) {
+    for (int count = 0; count < 70; ++count) {
+      value = client.compare_and_swap("key", value, value + "x").value;
+      client.compact_history();
+    }
+  };
   EtcdConnection connection(cluster, cluster.etcd_endpoints[0]);
-  EXPECT_THAT([&] { connection.post_request("/v3/kv/range", {{"key", "AA=="}, {"revision", 5}}, 10s); },
-              ThrowsMessage<Error>(HasSubstr("compacted")));
+  const auto read_history = [&] { connection.post_request("/v3/kv/range", {{"key", "AA=="}, {"revision", 5}}, 10s); };
+  ClusterFile guest_cluster = cluster;
+  guest_cluster.etcd_peers.clear();
+  write_values(EtcdClient(guest_cluster, 60s));
+  EXPECT_NO_THROW(read_history());
+  write_values(EtcdClient(cluster, 60s));
+  EXPECT_THAT(read_history, ThrowsMessage<Error>(HasSubstr("compacted")));
 }
 
 TEST_F(EtcdClientTest, RejectsAnUntrustedServer) {

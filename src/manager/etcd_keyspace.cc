@@ -1,0 +1,108 @@
+#include "manager/etcd_keyspace.h"
+
+#include <sstream>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/units.h"
+
+namespace chainps {
+namespace {
+
+/// A swap carries two values of this size.
+constexpr size_t kChunkBytes = 512 * kKiB;
+constexpr std::string_view kChunkedMagic = "CHNK ";
+
+bool needs_chunks(std::string_view value) { return value.size() > kChunkBytes || value.starts_with(kChunkedMagic); }
+
+size_t count_chunks(std::string_view value) {
+  return needs_chunks(value) ? round_up(value.size(), kChunkBytes) / kChunkBytes : 0;
+}
+
+std::string format_content_hash(std::string_view value) {
+  const auto bytes = std::as_bytes(std::span(value));
+  return fmt::format("{:016x}{:016x}", hash_bytes(bytes, 0), hash_bytes(bytes, 1));
+}
+
+/// Returns what the key of `value` holds.
+std::string make_entry(std::string_view value) {
+  if (!needs_chunks(value)) return std::string(value);
+  return fmt::format("{}{} {}", kChunkedMagic, format_content_hash(value), count_chunks(value));
+}
+
+std::string make_chunk_key(std::string_view key, std::string_view hash, size_t chunk_index) {
+  return fmt::format("chunks/{}/{}/{}", key, hash, chunk_index);
+}
+
+}  // namespace
+
+std::string EtcdKeyspace::encode_key(std::string_view key) const {
+  return encode_base64(std::string(key_prefix_).append(key));
+}
+
+std::string EtcdKeyspace::read_value(std::string_view key) {
+  const nlohmann::json response = post_request("/v3/kv/range", {{"key", encode_key(key)}});
+  return resolve_entry(key, get_range_value(response), response.at("header").at("revision"));
+}
+
+EtcdKeyspace::SwapResult EtcdKeyspace::compare_and_swap(std::string_view key, std::string_view expected_value,
+                                                        std::string_view new_value) {
+  for (std::string entry = make_entry(expected_value);;) {
+    const nlohmann::json response = post_request("/v3/kv/txn", prepare_swap(key, entry, new_value));
+    SwapResult result{.has_swapped = response.value("succeeded", false),
+                      .revision = response.at("header").at("revision")};
+    if (result.has_swapped) return result;
+    entry = get_range_value(response.at("responses").at(0).at("response_range"));
+    result.current_value = resolve_entry(key, entry, result.revision);
+    // The values are equal if another swap has deleted the new chunks, or if chainps 0.1.0 stored a large value whole.
+    if (result.current_value != expected_value) return result;
+  }
+}
+
+std::string EtcdKeyspace::resolve_entry(std::string_view key, const std::string& entry, const std::string& revision) {
+  if (!entry.starts_with(kChunkedMagic)) return entry;
+  std::string hash;
+  size_t chunk_count = 0;
+  std::istringstream(entry.substr(kChunkedMagic.size())) >> hash >> chunk_count;
+  std::string value;
+  for (size_t index = 0; index < chunk_count && value.size() == index * kChunkBytes; ++index) {
+    const nlohmann::json request = {{"key", encode_key(make_chunk_key(key, hash, index))}, {"revision", revision}};
+    value += get_range_value(post_request("/v3/kv/range", request));
+  }
+  if (make_entry(value) == entry) return value;
+  throw_error(StatusCode::kUnavailable, "the chunks of etcd record '{}' are missing or corrupt", key);
+}
+
+nlohmann::json EtcdKeyspace::prepare_swap(std::string_view key, std::string_view expected_entry,
+                                          std::string_view value) {
+  using nlohmann::json;
+  json transaction;
+  // A comparison of the value of an absent key always fails.
+  transaction["compare"][0] = expected_entry.empty()
+                                  ? json{{"target", "VERSION"}, {"version", 0}}
+                                  : json{{"target", "VALUE"}, {"value", encode_base64(expected_entry)}};
+  transaction["compare"][0]["key"] = encode_key(key);
+  transaction["success"][0]["request_put"] = {{"key", encode_key(key)}, {"value", encode_base64(make_entry(value))}};
+  transaction["failure"][0]["request_range"]["key"] = encode_key(key);
+
+  // Invariant: a key refers only to chunks that exist. The swap checks its own, and deletes all others of the key.
+  const std::string hash = format_content_hash(value);
+  for (size_t index = 0; index < count_chunks(value); ++index) {
+    post_request("/v3/kv/put", {{"key", encode_key(make_chunk_key(key, hash, index))},
+                                {"value", encode_base64(value.substr(index * kChunkBytes, kChunkBytes))}});
+    transaction["compare"].push_back({{"key", encode_key(make_chunk_key(key, hash, index))},
+                                      {"target", "VERSION"},
+                                      {"result", "GREATER"},
+                                      {"version", 0}});
+  }
+  const auto delete_keys = [&](const std::string& first, const std::string& end) {
+    transaction["success"].push_back(
+        {{"request_delete_range", {{"key", encode_key(first)}, {"range_end", encode_key(end)}}}});
+  };
+  // '0' is the character after '/'.
+  delete_keys(fmt::format("chunks/{}/", key), fmt::format("chunks/{}/{}/", key, hash));
+  delete_keys(fmt::format("chunks/{}/{}0", key, hash), fmt::format("chunks/{}0", key));
+  return transaction;
+}
+
+}  // namespace chainps

@@ -1,0 +1,97 @@
+"""Clusters that use an etcd which chainps does not run."""
+
+import shutil
+
+import pytest
+from counting_workers import check_counts, run_workers, wait_for_steps
+from harness import read_cluster_file, read_metrics, wait_until
+
+
+class ExternalEtcd:
+    """One etcd member with default options, on the host "etcd"."""
+
+    URL = "http://etcd:2379"
+
+    def __init__(self, cluster):
+        self.host = cluster.network.add_host("etcd")
+        self.data_directory = self.host.directory / "data"
+        self.restart()
+
+    def restart(self, *options):
+        self.host.kill_processes()
+        urls = ["--listen-client-urls=http://0.0.0.0:2379", f"--advertise-client-urls={self.URL}"]
+        self.host.start_process("etcd", "--data-dir", self.data_directory, *urls, *options, log_name="etcd")
+        self.run_etcdctl("get", "key")
+
+    def run_etcdctl(self, *arguments):
+        options = [f"--endpoints={self.URL}", "--dial-timeout=60s", "--command-timeout=60s"]
+        self.host.run_command("etcdctl", *options, *arguments)
+
+
+@pytest.fixture
+def etcd(namespace_cluster):
+    return ExternalEtcd(namespace_cluster)
+
+
+def wait_for_etcd_error(cluster, text):
+    cluster.wait_for_status(lambda status: text in (status["etcd_error"] or ""))
+
+
+def test_managers_log_in_as_a_user_with_access_to_only_their_prefix(namespace_cluster, etcd, tmp_path):
+    cluster = namespace_cluster
+    password_file = tmp_path / "password"
+    password_file.write_text("wrong\n")
+    cluster.configure_nodes("--etcd", etcd.URL, "--etcd-user", "trainer", "--etcd-password-file", password_file)
+    prefix = read_cluster_file(cluster.file)["etcd_prefix"]
+    etcd.run_etcdctl("user", "add", "root:root password")
+    etcd.run_etcdctl("user", "add", 'trainer:pass "word"')
+    etcd.run_etcdctl("role", "add", "chainps")
+    etcd.run_etcdctl("role", "grant-permission", "chainps", "--prefix", "readwrite", prefix)
+    etcd.run_etcdctl("user", "grant-role", "trainer", "chainps")
+    etcd.run_etcdctl("auth", "enable")
+    cluster.start_nodes(*cluster.node_commands)
+    wait_for_etcd_error(cluster, "invalid user ID or password")
+
+    password_file.write_bytes(b'\xef\xbb\xbfpass "word"\r\n')
+    cluster.restart_nodes(*cluster.managers)
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+    etcd.run_etcdctl("--user=root:root password", "auth", "disable")  # Invalidates every token.
+    etcd.run_etcdctl("auth", "enable")
+    assert (check_counts(cluster) >= steps).all()
+
+
+def test_status_and_metrics_report_an_etcd_that_refuses_writes(namespace_cluster, etcd):
+    cluster = namespace_cluster
+    cluster.configure_nodes("--etcd", etcd.URL)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_for_status(lambda status: status["healthy"])
+
+    def list_availability():
+        return [read_metrics(f"{name}:7101")["chainps_etcd_available"] for name in cluster.managers]
+
+    etcd.restart("--quota-backend-bytes=1")
+    wait_for_etcd_error(cluster, "database space exceeded")
+    etcd.restart()  # The alarm outlasts the restart, and reads succeed.
+    wait_for_etcd_error(cluster, "database space exceeded")
+    assert list_availability() == [0, 0, 0]
+    etcd.run_etcdctl("alarm", "disarm")
+    wait_until(list_availability, all)
+
+
+def test_managers_detect_a_snapshot_restore_that_keeps_the_cluster_id(namespace_cluster, etcd, tmp_path):
+    cluster = namespace_cluster
+    cluster.configure_nodes("--etcd", etcd.URL)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_for_status(lambda status: status["healthy"])
+    etcd.run_etcdctl("snapshot", "save", tmp_path / "snapshot")
+    cluster.kill_nodes(*cluster.managers)
+    cluster.pause_nodes("server-0")
+    etcd.host.kill_processes()
+    shutil.rmtree(etcd.data_directory)
+    etcd.run_etcdctl("snapshot", "restore", tmp_path / "snapshot", "--data-dir", etcd.data_directory)
+    etcd.restart()
+    cluster.start_nodes(*cluster.managers)
+    wait_for_etcd_error(cluster, "waiting for servers [server-0]")
+    cluster.resume_nodes("server-0")
+    cluster.wait_for_status(lambda status: status["healthy"] and not status["etcd_error"])
