@@ -10,14 +10,18 @@
 namespace chainps {
 namespace {
 
+/// Returns for how much of an even share of the ring `server` has memory, from 0 to 1.
+double get_memory_sufficiency(const ClusterMap& map, ServerId server, const ShareLimits& limits) {
+  const auto limit = limits.find(server);
+  if (limit == limits.end()) return 1;
+  return std::min(1.0, limit->second * static_cast<double>(map.ring.size()) / map.replica_count);
+}
+
 /// Prefers enough memory, then the failure domain of `replaced`, in which case no other chain changes, and then its
 /// name.
 ServerRecord* select_spare(ClusterMap& map, const ServerInfo& replaced, const ShareLimits& limits) {
-  const double even_share = map.replica_count / static_cast<double>(map.ring.size());
   const auto best = std::ranges::max_element(map.servers, {}, [&](const ServerRecord& record) {
-    const auto limit = limits.find(record.info.id);
-    return std::tuple(record.state == ServerState::kSpare,
-                      limit == limits.end() ? even_share : std::min(limit->second, even_share),
+    return std::tuple(record.state == ServerState::kSpare, get_memory_sufficiency(map, record.info.id, limits),
                       record.info.failure_domain == replaced.failure_domain, record.info.name == replaced.name);
   });
   return best->state == ServerState::kSpare ? &*best : nullptr;
@@ -40,11 +44,18 @@ std::vector<ServerId> list_new_servers(const ClusterMap& map) {
 
 void assign_spares(MapDecision& decision, const ShareLimits& limits) {
   ClusterMap& map = decision.map;
+  const bool lacks_participants = std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
+    return range.members.size() + range.joiners.size() < map.replica_count;
+  });
+  const auto is_too_small = [&](ServerId server) { return get_memory_sufficiency(map, server, limits) < 1; };
   for (ServerId& server : map.ring) {
-    const ServerRecord* replaced = map.find_server(server);
-    if (replaced == nullptr || replaced->state == ServerState::kServing) continue;
+    ServerRecord* replaced = map.find_server(server);
+    if (replaced == nullptr) continue;
+    const bool is_serving = replaced->state == ServerState::kServing;
+    if (is_serving && !(lacks_participants && is_too_small(server))) continue;
     ServerRecord* spare = select_spare(map, replaced->info, limits);
-    if (spare == nullptr) return;
+    if (spare == nullptr || (is_serving && is_too_small(spare->info.id))) continue;
+    if (is_serving) replaced->state = ServerState::kSpare;
     spare->state = ServerState::kServing;
     transfer_tokens(map, server, spare->info.id);
     server = spare->info.id;

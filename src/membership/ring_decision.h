@@ -5,7 +5,8 @@
 // Decides which servers are in the ring, and which tokens they own. decide_range() then moves the replicas.
 namespace chainps {
 
-/// Gives the tokens of failed and restarting servers to spares.
+/// Gives the tokens of failed and restarting servers to spares. While a range lacks a participant, it does the
+/// same for a server that has too little memory for its share.
 void assign_spares(MapDecision& decision, const ShareLimits& limits);
 
 /// Adds the idle servers to the ring, except as many as were started as spares. Waits for running copies.

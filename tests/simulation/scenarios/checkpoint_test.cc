@@ -62,6 +62,25 @@ TEST(Checkpoint, HoldsAPushThatASyncPutBeforeAnIncludedOne) {
   run_scenario({.cluster = {.range_count = 2}, .workload = {.worker_count = 0}}, script);
 }
 
+TEST(Checkpoint, ItsManifestMayBeLargerThanARequest) {
+  const auto script = [](Scenario& scenario) {
+    std::vector<SessionRecord> records(2 * kMaxRequestBytes / sizeof(WorkerCommit));
+    for (uint64_t id = 0; SessionRecord& record : records) record = {.worker = WorkerId{++id}, .commit = {1, 1}};
+    for (const ChainPosition position : {kHead, kMiddle, kTail}) {
+      SessionTable& sessions =
+          scenario.get_member(position).find_role(scenario.get_range())->get_log()->get_state().sessions;
+      sessions.restore_records(records, sessions.get_owner_floor(), sessions.get_deleted_bounds());
+    }
+    scenario.hold_frames([](const Buffer& frame) {
+      return get_frame_type(frame) == FrameType::kCheckpointRequest && frame.size() > kMaxRequestBytes;
+    });
+    const Checkpointer& checkpointer = scenario.start_checkpoint({});
+    EXPECT_EQ(wait_for_checkpoint(scenario, checkpointer), StatusCode::kOk);
+    EXPECT_GE(checkpointer.coordinator.get_manifest().cut.size(), records.size());
+  };
+  run_scenario({.cluster = {.range_count = 1}}, script, 1);
+}
+
 TEST(Checkpoint, FailsOnAFullDiskOrACrashWithoutHarmingTrainingOrThePreviousOne) {
   run_scenario({.checks_latency = true}, [](Scenario& scenario) {
     VirtualDisk& disk = scenario.cluster.checkpoint_disk;

@@ -140,6 +140,20 @@ TEST(MemoryLimit, ASpareReplacesAServerThatWasAtItsLimit) {
                });
 }
 
+TEST(MemoryLimit, ARestartedServerRelievesASpareThatIsTooSmall) {
+  run_scenario({.cluster = {.server_count = 3, .spare_count = 1}}, [](Scenario& scenario) {
+    SimulatedServer& crashed = scenario.get_member(kTail);
+    scenario.exhaust_memory(*scenario.cluster.list_live_servers().back(), crashed.memory.get_allocated_bytes() / 2);
+    scenario.train_for(200ms);
+    crashed.crash();
+    scenario.train_for(2s);
+    EXPECT_FALSE(scenario.cluster.is_repaired());
+    scenario.expect_progress();
+    scenario.cluster.restart_server(crashed);
+    scenario.wait_for_repair();
+  });
+}
+
 TEST(MemoryLimit, AReturningServerWithoutMemoryForACopyBesideItsStandbyRejoins) {
   run_scenario({.cluster = {.server_count = 3, .range_count = 1}, .workload = {.worker_count = 0}},
                [](Scenario& scenario) {
