@@ -49,6 +49,8 @@ bool ClientRegistry::record_activity(ConnectionId connection) {
 void ClientRegistry::record_activity(ClientId client) {
   if (const auto found = clients_.find(client); found != clients_.end()) {
     found->second.last_frame_time = transport_.get_time();
+  } else {
+    relayed_clients_.insert(client);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "range/outcome.h"
 #include "wire/control_messages.h"
@@ -30,6 +31,8 @@ class ClientRegistry {
   bool record_activity(ConnectionId connection);
   /// The same for a client whose request has come through a gateway.
   void record_activity(ClientId client);
+  /// Returns the unconnected clients whose requests have come through a gateway since the previous call.
+  boost::unordered_flat_set<ClientId> take_relayed_clients() { return std::exchange(relayed_clients_, {}); }
   /// Whether `client` is connected and has sent a frame within kOwnerSilenceTimeout.
   [[nodiscard]] bool is_active(ClientId client) const;
   [[nodiscard]] bool is_connected(ClientId client) const { return clients_.contains(client); }
@@ -67,6 +70,7 @@ class ClientRegistry {
   uint64_t reply_count_ = 0;
   uint64_t refusal_count_ = 0;
   boost::unordered_flat_map<ClientId, Client> clients_;
+  boost::unordered_flat_set<ClientId> relayed_clients_;
   boost::unordered_flat_map<ConnectionId, ClientId> connections_;
 };
 

@@ -8,8 +8,10 @@ std::vector<WorkerId> SessionExpiry::sweep_sessions(const SessionTable& sessions
   constexpr size_t kMaxReportedCount = 1024;
   const TimePoint now = server_.transport.get_time();
   std::vector<std::pair<WorkerId, TimePoint>> disconnected;
+  const auto relayed_clients = server_.clients.take_relayed_clients();
   for (const SessionRecord& record : sessions.list_deletable_records(arc)) {
-    if (server_.clients.is_connected(ClientId{record.owner})) continue;
+    const ClientId client{record.owner};
+    if (server_.clients.is_connected(client) || relayed_clients.contains(client)) continue;
     disconnected.emplace_back(*disconnection_times_.try_emplace(record.worker, now).first);
   }
   disconnection_times_ = {disconnected.begin(), disconnected.end()};

@@ -62,6 +62,26 @@ TEST(SessionExpiry, AnotherManagerFinishesAPartialDeletion) {
       5);
 }
 
+TEST(SessionExpiry, SparesAWorkerThatReachesTheHeadThroughAGateway) {
+  SimulationOptions options = make_expiry_options(0);
+  options.cluster.range_count = 1;
+  run_scenario(
+      options,
+      [](Scenario& scenario) {
+        Worker& worker = scenario.open_worker("");
+        worker.pause();
+        scenario.network.reset_connections(worker.get_host(), {}, 100);
+        scenario.scheduler.run_for(10ms);
+        scenario.hold_frames(worker, scenario.get_member(kHead));
+        worker.resume();
+        for (Duration elapsed{}; elapsed < 2 * kExpiryDelay; elapsed += 1s) {
+          scenario.wait_for_success(worker.push({scenario.create_row()}));
+          scenario.scheduler.run_for(1s);
+        }
+      },
+      3);
+}
+
 TEST(SessionExpiry, WorkerThatReturnsGetsAnError) {
   run_scenario(
       make_expiry_options(0),
