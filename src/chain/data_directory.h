@@ -59,6 +59,7 @@ class DataDirectory {
   /// Returns this cluster's inherited files whose arcs contain `arc`, oldest first. With durability = "memory", a
   /// process that crashed has left only a part of its data, so its files are not among them.
   [[nodiscard]] std::vector<DataFileName> list_inherited_files(const Arc& arc) const;
+  [[nodiscard]] bool has_own_files() const { return !own_files_.empty(); }
   [[nodiscard]] bool has_inherited_files(ClusterId cluster) const;
   /// Whether an inherited stop marker remains, so that the next process would start from the stored map.
   [[nodiscard]] bool has_stop_marker() const { return !stop_markers_.empty(); }

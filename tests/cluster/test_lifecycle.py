@@ -47,7 +47,7 @@ def test_foreground_cluster_ends_with_up(cluster, stop_signal):
 def test_closing_the_terminal_of_up_saves_the_model(cluster):
     controller, terminal = pty.openpty()
     command = ["setsid", "--ctty", "chainps", "up", "--data-dir", cluster.data_directory]
-    with subprocess.Popen(command, stdin=terminal, stdout=terminal, stderr=terminal), open(controller) as output:
+    with subprocess.Popen(command, stdin=terminal, stdout=terminal, stderr=terminal), os.fdopen(controller) as output:
         os.close(terminal)
         assert "serving" in output.readline()
         assert push_row(cluster) == 1

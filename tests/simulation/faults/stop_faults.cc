@@ -45,6 +45,7 @@ void force_rebuild_from_stop_files(FaultContext& context) {
   const RangeConfig range = context.get_focus_range();
   for (const ServerId joiner : range.joiners) stop_and_restart_server(context, context.cluster.get_server(joiner));
   std::vector<Task> undo_tasks;
+  undo_tasks.reserve(range.members.size());
   for (const ServerId id : range.members) undo_tasks.push_back(context.silence_server(context.cluster.get_server(id)));
   scheduler.run_until([&] { return context.get_focus_range().members.empty(); }, 5s);
   for (Task& undo : undo_tasks) context.schedule_undo(std::move(undo));
