@@ -9,10 +9,10 @@
 
 namespace chainps {
 
-/// The message is one line without control characters, whatever names or paths it includes.
+/// The message has no control characters except line breaks, whatever names or paths it includes.
 template <class... Arguments>
 Status make_status(StatusCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return {code, replace_control_characters(fmt::format(format, std::forward<Arguments>(arguments)...))};
+  return {code, replace_control_characters_in_lines(fmt::format(format, std::forward<Arguments>(arguments)...))};
 }
 
 template <class... Arguments>

@@ -1,6 +1,10 @@
 #include "base/text.h"
 
+#include <boost/algorithm/string/join.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/split.hpp>
+
+#include <vector>
 
 namespace chainps {
 
@@ -12,6 +16,13 @@ std::string replace_control_characters(std::string line) {
     if (byte < ' ' || byte == 0x7f || is_c1_control) line.replace(index, is_c1_control ? 2 : 1, "?");
   }
   return line;
+}
+
+std::string replace_control_characters_in_lines(const std::string& text) {
+  std::vector<std::string> lines;
+  boost::split(lines, text, [](char character) { return character == '\n'; });
+  for (std::string& line : lines) line = replace_control_characters(line);
+  return boost::join(lines, "\n");
 }
 
 std::string quote_shell_word(const std::string& word) {

@@ -27,7 +27,7 @@ StoredConfiguration load_configuration(const DataDirectoryOptions& directory,
     const std::string path = directory.path + "/" + name;
     std::optional<StoredConfiguration> stored = decode_configuration(read_file(path));
     if (!stored) {
-      write_log("ignoring {}: it is corrupt or has another format version", path);
+      write_warning("ignoring {}: it is corrupt or has another format version", path);
     } else if (newest.map.version == 0) {
       newest = *std::move(stored);
     } else if (stored->map.cluster_id == newest.map.cluster_id) {

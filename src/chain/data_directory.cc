@@ -111,7 +111,7 @@ void DataDirectory::remove_obsolete_inherited_files() {
 }
 
 void DataDirectory::record_write_error(const Status& status) {
-  if (get_write_error().empty()) write_log("{}", status.message);
+  if (get_write_error().empty()) write_error("{}", status.message);
   write_error_ = status.message;
   write_error_time_ = transport_.get_time();
 }

@@ -17,7 +17,7 @@ constexpr int kUsageExitCode = 2;
 
 int report_error(const std::exception& error, int exit_code) {
   constexpr std::string_view kPrefix = "chainps: ";
-  const std::string message = replace_control_characters(error.what());
+  const std::string message = replace_control_characters_in_lines(error.what());
   flush_log();
   fmt::print(stderr, "{}{}\n", message.starts_with(kPrefix) ? "" : kPrefix, message);
   return exit_code;

@@ -43,7 +43,7 @@ void try_drain_server(ServerId server, const ClusterFile& cluster, const Termina
     drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server}}, kStopDrainTimeouts,
                   check_drain);
   } catch (const Error& error) {
-    write_log("stopping without a complete drain: {}", error.get_status().message);
+    write_warning("stopping without a complete drain: {}", error.get_status().message);
   }
 }
 

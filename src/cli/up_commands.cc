@@ -52,7 +52,7 @@ void stop_on_signal(LocalCluster& cluster) {
       return save_and_stop(cluster);
     } catch (const Error& error) {
       if (!std::filesystem::exists(cluster.get_cluster_file_path())) throw;
-      write_log("{}", error.what());
+      write_error("{}", error.what());
     }
   }
 }

@@ -160,7 +160,7 @@ Client::~Client() {
   try {
     if (core_) core_->close(std::min(core_->get_options().timeout, kMaxDestructorTimeout));
   } catch (const std::exception& error) {
-    write_log("closing a client failed: {}", error.what());
+    write_warning("closing a client failed: {}", error.what());
   }
 }
 

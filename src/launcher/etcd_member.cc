@@ -76,7 +76,7 @@ class MemberStarter {
       } catch (const Error& error) {
         if (error.get_status().code != StatusCode::kUnavailable) throw;
         if (std::exchange(logged_errors_[index], error.what()) != error.what()) {
-          write_log("etcd member {} cannot join yet: {}", member_index_, error.what());
+          write_warning("etcd member {} cannot join yet: {}", member_index_, error.what());
         }
       }
     }

@@ -105,7 +105,7 @@ LocalCluster::~LocalCluster() {
     // Not so in a forked child, or if the directory has been reused since.
     if (read_record(data_directory_).owner == get_current_process()) stop();
   } catch (const std::exception& error) {
-    write_log("cannot stop the local cluster: {}", error.what());
+    write_error("cannot stop the local cluster: {}", error.what());
   }
 }
 

@@ -19,7 +19,7 @@ std::jthread supervise_process(std::string name, ProcessSpec spec) {
           write_log("started {} with pid {}", name, process.pid);
         }
       } catch (const Error& error) {
-        write_log("{}", error.what());
+        write_error("{}", error.what());
       }
       sleep_unless_stopped(stop_token, kCheckInterval);
     }

@@ -73,7 +73,7 @@ void CheckpointScheduler::take_checkpoint(const std::string& directory, const st
     manifest = save_checkpoint(cluster_, directory, CheckpointKind::kLive, kCheckpointTimeout, stop_token);
     write_log("saved checkpoint {:?}: {} bytes", directory, manifest->count_bytes());
   } catch (const Error& error) {
-    write_log("cannot save checkpoint {:?}: {}", directory, error.what());
+    write_error("cannot save checkpoint {:?}: {}", directory, error.what());
   }
   const auto history = update_record<CheckpointHistory>(
       etcd_, CheckpointHistory::kKey, [&](CheckpointHistory& value) { record_outcome(value, directory, manifest); });

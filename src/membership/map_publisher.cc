@@ -157,7 +157,7 @@ void MapPublisher::handle_result(const Evidence& evidence, const Status& status,
 
 void MapPublisher::set_store_status(Status status) {
   if (status.code != store_status_.code) {
-    write_log("{}", status.is_ok() ? "etcd is available" : "cannot reconfigure: " + status.message);
+    status.is_ok() ? write_log("etcd is available") : write_error("cannot reconfigure: {}", status.message);
   }
   store_status_ = std::move(status);
 }

@@ -33,7 +33,7 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
 
 void ServerChannels::reject_connection(ConnectionId connection, std::string_view reason) {
   Channel& channel = channels_[connection];
-  if (!std::exchange(channel.is_rejected, true)) write_log("ignoring server {}: {}", channel.server_name, reason);
+  if (!std::exchange(channel.is_rejected, true)) write_error("ignoring server {}: {}", channel.server_name, reason);
 }
 
 bool ServerChannels::is_rejected(ConnectionId connection) const {

@@ -14,7 +14,7 @@ Status compare_specs(const TableSpec& existing, const TableSpec& requested) {
   Status status;
   const auto compare_field = [&](std::string_view field, const auto& existing_value, const auto& requested_value) {
     if (!status.is_ok() || existing_value == requested_value) return;
-    status = make_status(StatusCode::kConflict, "table '{}' exists with {} = {}, but the request has {}", existing.name,
+    status = make_status(StatusCode::kConflict, "table {:?} exists with {} = {}, but the request has {}", existing.name,
                          field, existing_value, requested_value);
   };
   const auto get_initializer_name = [](const TableSpec& spec) -> std::string_view {
@@ -84,7 +84,7 @@ void TableCatalog::handle_page(size_t page_index, const Status& status, const st
   }
   const size_t first_index = page_index * kChangesPerPage;
   if (is_rolled_back(first_index, page)) {
-    write_log("etcd has lost table definitions; restoring them");
+    write_warning("etcd has lost table definitions; restoring them");
     stored_count_ = 0;
     stored_keys_.clear();
     read_page(0);
@@ -181,7 +181,7 @@ TableResponse TableCatalog::make_response(const TableRequest& request) const {
   // A repeated drop succeeds, because its caller may not have learned the table's id the first time.
   const TableRecord* table = find_table(request.spec.name);
   if (table == nullptr || (is_dropped(*table) && request.action != TableAction::kDrop)) {
-    return {.status = make_status(StatusCode::kNotFound, "table '{}' does not exist", request.spec.name)};
+    return {.status = make_status(StatusCode::kNotFound, "table {:?} does not exist", request.spec.name)};
   }
   if (request.action == TableAction::kCreate) response.status = compare_specs(table->spec, request.spec);
   if (response.status.is_ok()) response.tables = {*table};

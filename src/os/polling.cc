@@ -34,7 +34,7 @@ std::jthread start_polling_thread(const char* activity, std::function<void(const
         last_code = StatusCode::kOk;
       } catch (const Error& error) {
         if (std::exchange(last_code, error.get_code()) != error.get_code())
-          write_log("cannot {}: {}", activity, error.what());
+          write_warning("cannot {}: {}", activity, error.what());
       }
     }
   });

@@ -107,7 +107,7 @@ Outcome TableSet::import_rows(const Buffer& request) {
   if (table == nullptr) return {ReplyCode::kUnknownTable, std::vector{header.table}};
   if (header.record_bytes != table->get_record_bytes()) {
     return {ReplyCode::kInvalidRequest,
-            fmt::format("record_bytes is {}, but table '{}' expects {}", header.record_bytes, table->get_spec().name,
+            fmt::format("record_bytes is {}, but table {:?} expects {}", header.record_bytes, table->get_spec().name,
                         table->get_record_bytes())};
   }
   bool has_new_row = false;
@@ -133,7 +133,7 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
     const uint32_t expected_dim = get_section_dim(spec, header.kind);
     if (header.dim != expected_dim) {
       outcome = {ReplyCode::kInvalidRequest,
-                 fmt::format("dim is {}, but table '{}' expects {}", header.dim, spec.name, expected_dim)};
+                 fmt::format("dim is {}, but table {:?} expects {}", header.dim, spec.name, expected_dim)};
     } else if (header.kind == SectionKind::kAssignState) {
       Status status = validate_optimizer_states(spec, section.values);
       if (!status.is_ok()) outcome = {ReplyCode::kInvalidRequest, std::move(status.message)};

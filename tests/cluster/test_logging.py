@@ -34,7 +34,7 @@ def test_levels_and_the_python_logger(cluster, tmp_path):
 
 
 def test_errors_have_no_control_characters(tmp_path):
-    assert "a?[2J?b" in get_error("status", "--cluster", tmp_path / "a\x1b[2J\nb")
+    assert "a?[2J?b" in get_error("status", "--cluster", tmp_path / "a\x1b[2J\rb")
 
 
 def test_openssl_configuration_is_not_read(tmp_path):

@@ -59,8 +59,8 @@ TEST_F(TableCatalogTest, UndetectedWipeChangesNoId) {
 TEST_F(TableCatalogTest, ErrorsNameTheirCause) {
   first.call_catalog(TableAction::kCreate, "item");
   EXPECT_EQ(second.call_catalog(TableAction::kCreate, "item", 8).status.message,
-            "table 'item' exists with dim = 4, but the request has 8");
-  EXPECT_EQ(second.call_catalog(TableAction::kGet, "user").status.message, "table 'user' does not exist");
+            "table \"item\" exists with dim = 4, but the request has 8");
+  EXPECT_EQ(second.call_catalog(TableAction::kGet, "user").status.message, "table \"user\" does not exist");
   EXPECT_EQ(second.call_catalog(TableAction::kCreate, "user", 0).status.code, StatusCode::kInvalidArgument);
 }
 
