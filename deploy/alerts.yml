@@ -15,7 +15,7 @@ groups:
         expr: min by (job) (chainps_ranges_stalled and chainps:current_managers) > 0
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} ranges cannot serve, so training waits."}
+        annotations: {summary: "{{ $value }} ranges make no progress, so training waits."}
 
       - alert: ChainpsRangeUnderReplicated
         expr: max by (job) (chainps_ranges_under_replicated and chainps:current_managers) > 0
@@ -34,6 +34,13 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      # A crashed server is no longer a scrape target, so ChainpsNodeDown misses it.
+      - alert: ChainpsServerFailed
+        expr: max by (job) (chainps_servers_failed and chainps:current_managers) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} servers have crashed or are out of service."}
 
       - alert: ChainpsSpareUsed
         expr: >

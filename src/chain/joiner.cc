@@ -14,6 +14,17 @@ Joiner::Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog
       tail_(server.acquire_link(config, config.members.back(), LinkDirection::kUpstream)),
       echo_timer_(server.transport, [this] { send_echo(); }) {}
 
+Joiner::~Joiner() {
+  if (log_ && !is_caught_up_ && !is_copy_abandoned_) log_copy_end("was interrupted");
+}
+
+void Joiner::log_copy_end(std::string_view outcome) const {
+  const TableSet& tables = log_->get_state().tables;
+  write_log("range {}: the copy from {} {} after {} ms, with {} rows and {} bytes", to_underlying(config_.id),
+            source_name_, outcome, (server_.transport.get_time() - start_time_) / 1ms, tables.get_row_count(),
+            tables.get_state_bytes());
+}
+
 ReplicaPhase Joiner::get_phase() const {
   if (is_caught_up_) return ReplicaPhase::kCaughtUp;
   if (server_.map.has_crashed(config_.members.back())) return ReplicaPhase::kSourceCrashed;
@@ -75,6 +86,7 @@ void Joiner::handle_store_sync() {
   echo_timer_.fire_within(0s);
   if (is_caught_up_ || log_->get_durable_index() < echoed_index_) return;
   is_caught_up_ = true;
+  log_copy_end("is complete");
   server_.report_timer.fire_within(0s);
 }
 

@@ -14,6 +14,9 @@ class Joiner final : public Role {
  public:
   /// `config` and `joiner_log` outlive the role.
   Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog& joiner_log);
+  ~Joiner() override;
+  Joiner(const Joiner&) = delete;
+  Joiner& operator=(const Joiner&) = delete;
 
   void handle_link_frame(Link& link, Buffer frame) override;
   [[nodiscard]] ReplicaPhase get_phase() const override;
@@ -30,12 +33,15 @@ class Joiner final : public Role {
   void check_memory();
   void abandon_copy();
   void send_echo();
+  void log_copy_end(std::string_view outcome) const;
 
   const ServerContext& server_;
   const RangeConfig& config_;
   JoinerLog& joiner_log_;
   std::shared_ptr<Link> tail_;
   Timer echo_timer_;
+  TimePoint start_time_ = server_.transport.get_time();
+  std::string source_name_ = server_.map.format_names({config_.members.back()});
   std::unique_ptr<RangeLog> log_;
   std::unique_ptr<LogWriter> log_file_;  // This epoch's part of the joiner log, once that is on disk.
   LogIndex echoed_index_ = 0;

@@ -101,6 +101,8 @@ void RebuildTarget::start_step() {
     request_batch(/*is_first=*/true);
     return;
   }
+  write_log("range {}: rebuilt {} rows, up to index {}", to_underlying(config_.id),
+            standby_->get_state().tables.get_row_count(), standby_->get_last_index());
   if (ReplicaStore* store = standby_->get_store()) store->start_snapshot();
   server_.attach_store(*standby_, config_.arc);
   if (ReplicaStore* store = standby_->get_store()) store->record_epoch(config_.epoch);

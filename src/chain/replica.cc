@@ -4,11 +4,23 @@
 
 #include "base/check.h"
 #include "base/containers.h"
+#include "base/log.h"
 #include "base/test_hooks.h"
 #include "chain/joiner.h"
 #include "chain/rebuild.h"
 
 namespace chainps {
+namespace {
+
+std::string_view get_role_name(const RangeConfig& config, ServerId server) {
+  if (config.has_member(server)) return "a member";
+  if (config.has_joiner(server)) return "a joiner";
+  if (config.rebuild && config.rebuild->target == server) return "the target of a rebuild";
+  if (config.rebuild && contains_value(config.rebuild->sources, server)) return "a source of a rebuild";
+  return config.find_standby(server) != nullptr ? "a standby" : "a former joiner";
+}
+
+}  // namespace
 
 bool Replica::is_needed(const RangeConfig& config, ServerId server) {
   return contains_value(config.list_referenced_servers(), server);
@@ -75,6 +87,11 @@ void Replica::start_epoch(const RangeConfig& config) {
   CHAINPS_CHECK(standby_ || !keeps_log);
   if (keeps_log) server_.attach_store(*standby_, config.arc);
   config_ = config;
+  if (config.epoch > 1) {
+    write_log("range {} epoch {}: this server is {}; members [{}], joiners [{}]", to_underlying(config.id),
+              config.epoch, get_role_name(config, server_.id), server_.map.format_names(config.members),
+              server_.map.format_names(config.joiners));
+  }
   role_ = create_role();  // The old role holds its links until the new one has acquired them.
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/log.h"
 #include "base/test_hooks.h"
 
 namespace chainps {
@@ -31,7 +32,10 @@ void ReplicaSet::adopt_map() {
     replica->adopt_config(config);
   }
   for (const auto& [id, replica] : previous) {
-    if (replica) replica->leave_chain();
+    if (!replica) continue;
+    replica->leave_chain();
+    if (!replicas_.contains(id))
+      write_log("range {}: this server drops its data in map {}", to_underlying(id), server_.map.version);
   }
   has_adopted_ranges_ = !server_.map.ranges.empty();
   separation_timer_.fire_within(0s);

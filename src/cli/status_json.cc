@@ -29,6 +29,7 @@ Json describe_server(const StatusResponse& response, const ServerStatus& server)
           {"metrics_address", info.metrics_address},
           {"pid", info.pid},
           {"state", get_state_name(response.map, server)},
+          {"fault", server.fault.empty() ? Json() : Json(server.fault)},
           {"failure_domain", info.failure_domain},
           {"rows", count_rows(server)},
           {"allocated_bytes", server.allocated_bytes},

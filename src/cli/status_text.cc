@@ -84,6 +84,12 @@ std::string format_warnings(const StatusReport& report) {
   if (const Status& store = report.response.store_status; !store.is_ok()) {
     text += fmt::format("Warning: failures cannot be repaired while etcd is unavailable: {}\n", store.message);
   }
+  for (const ServerStatus& server : report.response.servers) {
+    if (const std::string failure = describe_server_failure(report.response, server); !failure.empty()) {
+      text += replace_control_characters(fmt::format("Warning: {} is out of service: {}", server.info.name, failure)) +
+              '\n';
+    }
+  }
   for (const LocalNode& node : report.local_nodes) {
     if (node.role != NodeRole::kServer && !is_running(node.process)) {
       text += fmt::format("Warning: {} is not running\n", node.name);

@@ -22,12 +22,15 @@ std::string format_manager_metrics(const StatusResponse& status) {
     const auto get_state = [&](const ServerStatus& server) { return get_state_name(map, server); };
     writer.add_sample({{"state", state}}, std::ranges::count(status.servers, state, get_state));
   }
+  const auto has_failed = [&](const ServerStatus& server) { return !describe_server_failure(status, server).empty(); };
+  writer.add_metric("chainps_servers_failed", "Crashed, evicted or faulty servers that were not restarted or removed.",
+                    std::ranges::count_if(status.servers, has_failed));
 
   const auto lacks_members = [&](const RangeConfig& range) { return range.members.size() < map.replica_count; };
   writer.add_metric("chainps_ranges", "Ranges.", map.ranges.size());
   writer.add_metric("chainps_ranges_under_replicated", "Ranges that lack a member.",
                     std::ranges::count_if(map.ranges, lacks_members));
-  writer.add_metric("chainps_ranges_stalled", "Ranges that cannot serve, lost ones included.",
+  writer.add_metric("chainps_ranges_stalled", "Ranges that cannot serve or make no progress, lost ones included.",
                     status.stalled_ranges.size());
   writer.add_metric("chainps_ranges_lost", "Ranges whose every replica is gone.",
                     std::ranges::count_if(map.ranges, &RangeConfig::is_lost));

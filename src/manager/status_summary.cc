@@ -17,6 +17,18 @@ std::string_view get_state_name(const ClusterMap& map, const ServerStatus& serve
   return record != nullptr ? kServerStateNames.at(to_underlying(record->state)) : "starting";
 }
 
+std::string describe_server_failure(const StatusResponse& status, const ServerStatus& server) {
+  if (!server.fault.empty()) return server.fault;
+  const ServerRecord* record = status.map.find_server(server.info.id);
+  const auto is_successor = [&](const ServerRecord& other) {
+    return other.is_available() && other.info.name == server.info.name;
+  };
+  if (record == nullptr || record->is_drain_requested || std::ranges::any_of(status.map.servers, is_successor))
+    return {};
+  if (record->state == ServerState::kCrashed) return "it has crashed";
+  return record->state == ServerState::kEvicted ? "it was evicted; the managers' logs say why" : "";
+}
+
 CopyProgress get_copy_progress(const StatusResponse& status, std::span<const RangeConfig> ranges) {
   CopyProgress progress;
   for (const RangeConfig& range : ranges) {

@@ -15,6 +15,10 @@ inline constexpr auto kServerStateNames = std::to_array<std::string_view>(
 
 std::string_view get_state_name(const ClusterMap& map, const ServerStatus& server);
 
+/// Returns why `server` needs an operator's attention, or an empty string. A restart under its name or a removal ends
+/// that.
+std::string describe_server_failure(const StatusResponse& status, const ServerStatus& server);
+
 /// Returns 0 unless the server has reported a replica of `range`.
 uint64_t get_state_bytes(const StatusResponse& status, ServerId server_id, RangeId range);
 

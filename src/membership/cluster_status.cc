@@ -79,8 +79,8 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
 
 }  // namespace
 
-StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ManagerSettings& settings,
-                                TimePoint now) {
+StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ProgressMonitor& progress,
+                                const ManagerSettings& settings, TimePoint now) {
   StatusResponse response{
       .is_healthy = !map.ranges.empty(), .expected_server_count = settings.server_count, .map = map};
   for (const ServerRecord& record : map.servers) {
@@ -91,9 +91,11 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
       response.servers.push_back(describe_server(server, settings.failure_timeout, now));
     }
   }
+  for (ServerStatus& server : response.servers) server.fault = progress.describe_fault(servers.at(server.info.id));
   const StoredReplicas stored_replicas = collect_stored_replicas(servers);
   for (const RangeConfig& range : map.ranges) {
     std::string reason = describe_stall(map, range, servers, stored_replicas, settings.failure_timeout, now);
+    if (reason.empty()) reason = progress.describe_stall(range);
     if (!reason.empty() || range.members.size() < map.replica_count || !range.joiners.empty())
       response.is_healthy = false;
     if (!reason.empty()) response.stalled_ranges.push_back({range.id, std::move(reason)});

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "membership/manager_settings.h"
+#include "membership/progress_monitor.h"
 #include "membership/server_view.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {
 
 /// Returns a StatusResponse without `call_id` and `store_status`.
-StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ManagerSettings& settings,
-                                TimePoint now);
+StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ProgressMonitor& progress,
+                                const ManagerSettings& settings, TimePoint now);
 
 }  // namespace chainps

@@ -16,6 +16,14 @@ bool is_thread_connected(const ThreadView& thread, Duration timeout, TimePoint n
 
 MapVersion get_adopted_version(const ServerView& server) { return server.threads.front().heartbeat.map_version; }
 
+/// A data directory is locked, so a second process on it has replaced the first, even at another address.
+bool is_data_directory_taken(const ServerViews& servers, const ServerView& server, Duration timeout, TimePoint now) {
+  return server.info.disk_id != DiskId{} && std::ranges::any_of(servers, [&](const auto& entry) {
+           const ServerView& other = entry.second;
+           return &other != &server && other.info.disk_id == server.info.disk_id && other.is_heard_within(timeout, now);
+         });
+}
+
 }  // namespace
 
 void CrashDetector::record_votes(const SuspectList& list, TimePoint now) {
@@ -59,7 +67,9 @@ void CrashDetector::update_verdict(const ServerViews& servers, ServerView& serve
   const bool is_connected = hears_server(server, now);
   const bool is_refused = !is_connected && server.probe_state == ProbeState::kRefused;
   const bool is_replaced = !is_connected && server.probe_state == ProbeState::kWrongServer;
-  const bool has_evidence = is_refused || is_replaced;
+  const bool has_moved = !is_connected && server.state == ServerState::kEvicted &&
+                         is_data_directory_taken(servers, server, failure_timeout_ / 2, now);
+  const bool has_evidence = is_refused || is_replaced || has_moved;
   if (!has_evidence) server.crash_doubt_time = now;
   if (!has_evidence && std::ranges::none_of(peer_votes, &CrashVote::has_evidence)) return;
 
@@ -75,6 +85,8 @@ void CrashDetector::update_verdict(const ServerViews& servers, ServerView& serve
     server.crash_reason = "it closed its connections and its port refuses a new one";
   } else if (is_replaced && (is_witnessed || has_current_view)) {
     server.crash_reason = "a new process has its address";
+  } else if (has_moved && is_witnessed) {
+    server.crash_reason = "a new process has its data directory";
   }
 }
 

@@ -154,7 +154,8 @@ Status ManagerNode::get_store_status() const {
 }
 
 StatusResponse ManagerNode::get_status() const {
-  StatusResponse response = describe_cluster(get_map(), detector_.get_servers(), settings_, transport_.get_time());
+  StatusResponse response =
+      describe_cluster(get_map(), detector_.get_servers(), progress_, settings_, transport_.get_time());
   response.store_status = get_store_status();
   if (!checkpoint_directory_.empty())
     response.checkpoint = {checkpoint_directory_, transport_.get_time() - checkpoint_time_};
@@ -203,6 +204,7 @@ void ManagerNode::set_checkpoint_status(CheckpointStatus status) {
 void ManagerNode::handle_tick() {
   tick_timer_.fire_within(kHeartbeatInterval);
   detector_.handle_tick(transport_.get_time());
+  progress_.handle_tick(transport_.get_time());
   peers_.send_suspects(detector_.list_suspects(transport_.get_time()), detector_.get_crash_votes());
   update_probes();
   recoveries_.handle_tick();
@@ -259,6 +261,10 @@ void ManagerNode::reconfigure_cluster() {
   if (publisher_.get_fence()) publisher_.advance_recovery(detector_.get_servers());
   if (!can_reconfigure()) return;
   Observations observations = detector_.get_observations(get_map(), transport_.get_time());
+  progress_.remove_faulty_candidates(observations.candidates);
+  // Another failure may be the cause of a stall.
+  if (observations.failures.empty() && detector_.is_witness(transport_.get_time()))
+    observations.failures = progress_.list_failures();
   if (observations == settled_observations_) return;
   if (auto decision = decide_map(get_map(), observations, settings_)) {
     publisher_.propose_map(std::move(*decision));

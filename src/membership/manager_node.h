@@ -13,6 +13,7 @@
 #include "membership/manager_settings.h"
 #include "membership/map_publisher.h"
 #include "membership/owner_allocator.h"
+#include "membership/progress_monitor.h"
 #include "membership/recovery_scheduler.h"
 #include "membership/server_channels.h"
 #include "membership/table_catalog.h"
@@ -84,6 +85,7 @@ class ManagerNode : public ConnectionHandler {
   OwnerAllocator owners_;
   TableCatalog catalog_;
   FailureDetector detector_;
+  ProgressMonitor progress_{get_map(), detector_.get_servers(), settings_.failure_timeout};
   ServerChannels channels_;
   ManagerPeers peers_;
   RecoveryScheduler recoveries_;

@@ -71,6 +71,11 @@ struct ServerView {
   [[nodiscard]] bool is_heard_within(Duration timeout, TimePoint now) const {
     return stop.phase == StopPhase::kRunning && !is_presumed_dead() && has_reported() && get_silence(now) < timeout;
   }
+  [[nodiscard]] Duration get_disk_delay() const {
+    Duration delay{};
+    for (const ThreadView& thread : threads) delay = std::max(delay, thread.heartbeat.disk_delay);
+    return delay;
+  }
   /// Returns its latest report about `range`, which may be of another epoch, or null.
   [[nodiscard]] const ReplicaReport* find_report(const RangeConfig& range) const {
     const std::vector<ReplicaReport>& reports = threads[range.get_thread_index(info)].heartbeat.replicas;

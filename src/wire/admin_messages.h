@@ -26,9 +26,10 @@ struct ServerStatus {
   std::vector<ReplicaReport> replicas;
   StopPhase stop_phase{};
   std::string stop_error;
+  std::string fault;  // Not empty if its configuration or its disk keeps it from taking part.
 };
 
-/// A range that cannot serve requests.
+/// A range that cannot serve requests, or makes no progress on them.
 struct StalledRange {
   RangeId range{};
   std::string reason;

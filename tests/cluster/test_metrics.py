@@ -67,6 +67,7 @@ def test_promtool_accepts_every_page_whatever_the_labels(cluster, start_process)
         ("ChainpsRangeUnderReplicated", {"chainps_ranges_under_replicated": "1x30"}),
         ("ChainpsEtcdUnavailable", {"chainps_etcd_available": "0x30"}),
         ("ChainpsNodeDown", {"up": "0x30"}),
+        ("ChainpsServerFailed", {"chainps_servers_failed": "1x30"}),
         ("ChainpsSpareUsed", {"chainps_servers": "2x14 1x15"}),
         ("ChainpsMemoryHigh", {"chainps_server_allocated_bytes": "8x30"}),
         ("ChainpsCheckpointOld", {"chainps_checkpoint_age_seconds": "120+60x30"}),

@@ -134,10 +134,8 @@ void Simulation::end_faults() {
   network.remove_all_rules();
   cluster.restore_addresses();
   for (VirtualProcess* process : network.list_processes()) process->end_faults();
-  for (SimulatedServer* server : cluster.list_live_servers()) {
-    server->memory.set_limit_bytes(SIZE_MAX);
-    server->data_disk.capacity_bytes = SIZE_MAX;
-  }
+  for (SimulatedServer* server : cluster.list_live_servers()) server->memory.set_limit_bytes(SIZE_MAX);
+  cluster.end_disk_faults();
   cluster.get_store().is_available = true;
   cluster.get_store().ambiguous_percent = 0;
   for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {

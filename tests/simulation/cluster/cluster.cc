@@ -93,6 +93,22 @@ SimulatedServer& Cluster::add_server(bool is_spare) {
   return start_server(host, host.address, is_spare);
 }
 
+SimulatedServer& Cluster::add_misconfigured_server() {
+  Host& host = add_host();
+  return start_server(host, host.address, /*is_spare=*/false, /*is_misconfigured=*/true);
+}
+
+SimulatedServer& Cluster::move_disk(SimulatedServer& server) {
+  Host& host = add_host();
+  data_disks_[host.address].restore_image(server.data_disk.take_image());
+  server.data_disk.restore_image({});
+  return start_server(host, host.address, server.info.starts_as_spare);
+}
+
+void Cluster::end_disk_faults() {
+  for (auto& [host_name, disk] : data_disks_) disk.end_faults();
+}
+
 SimulatedServer& Cluster::clone_server(const SimulatedServer& server) {
   return start_server(add_host(), server.info.address, server.info.starts_as_spare);
 }
@@ -109,7 +125,7 @@ SimulatedServer& Cluster::restart_server(SimulatedServer& server) {
   return start_server(server.get_host(), server.info.address, server.info.starts_as_spare);
 }
 
-SimulatedServer& Cluster::start_server(Host& host, const std::string& address, bool is_spare) {
+SimulatedServer& Cluster::start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured) {
   Random& random = network_.get_scheduler().get_random();
   ServerInfo info{.id = ServerId{random.draw_bits()},
                   .name = address,
@@ -120,7 +136,8 @@ SimulatedServer& Cluster::start_server(Host& host, const std::string& address, b
     info.failure_domain = fmt::format("rack{}", random.draw_integer(1, options_.failure_domain_count));
   }
   VirtualDisk& disk = data_disks_[host.address];
-  if (options_.durability == Durability::kDisk) info.disk_id = DiskId{hash_string(host.address) + disk.format_count};
+  if (disk.id == DiskId{}) disk.id = DiskId{to_underlying(info.id)};
+  if ((options_.durability == Durability::kDisk) != is_misconfigured) info.disk_id = disk.id;
   disk.users.push_back(info.id);
   SimulatedServer& server = servers_.emplace_back(network_, host, disk, checkpoint_disk,
                                                   ServerNodeOptions{info, 0, manager_addresses_, options_.limits});

@@ -73,6 +73,11 @@ class Cluster {
 
   /// Starts a server on a new host.
   SimulatedServer& add_server(bool is_spare = false);
+  /// Its cluster file names the other durability, so it refuses every map.
+  SimulatedServer& add_misconfigured_server();
+  /// Starts a server on a new host with the data disk of `server`, which has crashed. Its host gets an empty disk.
+  SimulatedServer& move_disk(SimulatedServer& server);
+  void end_disk_faults();
   /// Crashes the process at the address of `server` if it is alive, and starts an empty one there.
   SimulatedServer& restart_server(SimulatedServer& server);
   /// Starts a server on a new host under the name and the address of `server`, which keeps running.
@@ -99,7 +104,7 @@ class Cluster {
   VirtualDisk checkpoint_disk;  // Shared by all servers.
 
  private:
-  SimulatedServer& start_server(Host& host, const std::string& address, bool is_spare);
+  SimulatedServer& start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured = false);
   Host& add_host() { return network_.get_host(fmt::format("s{}", current_servers_.size())); }
   void store_initial_records();
 

@@ -86,13 +86,24 @@ void fill_data_disk(FaultContext& context) {
   context.schedule_undo([&disk] { disk.capacity_bytes = SIZE_MAX; });
 }
 
+void hang_data_disk(FaultContext& context) {
+  VirtualDisk& disk = context.draw_server().data_disk;
+  disk.is_hung = true;
+  if (context.random.draw_boolean(70)) context.schedule_undo([&disk] { disk.resume_operations(); });
+}
+
+void slow_data_disk(FaultContext& context) {
+  VirtualDisk& disk = context.draw_server().data_disk;
+  disk.added_latency = context.random.draw_duration(10ms, 1s);
+  if (context.random.draw_boolean(70)) context.schedule_undo([&disk] { disk.added_latency = {}; });
+}
+
 }  // namespace
 
 std::vector<Fault> list_disk_faults() {
-  return {{"cut_all_power", 15, cut_all_power},
-          {"cut_some_power", 15, cut_some_power},
-          {"take_disk_images", 8, take_disk_images},
-          {"replace_data_disk", 15, replace_data_disk},
+  return {{"cut_all_power", 15, cut_all_power},      {"cut_some_power", 15, cut_some_power},
+          {"take_disk_images", 8, take_disk_images}, {"replace_data_disk", 15, replace_data_disk},
+          {"hang_data_disk", 6, hang_data_disk},     {"slow_data_disk", 4, slow_data_disk},
           {"fill_data_disk", 6, fill_data_disk}};
 }
 

@@ -8,7 +8,7 @@
 namespace chainps::simulation {
 
 VirtualDisk::Image VirtualDisk::take_image() const {
-  Image image{.format_count = format_count};
+  Image image{.id = id};
   for (const auto& [path, file] : files) {
     if (file->is_name_synced) (image.files[path] = *file).content.resize(file->synced_bytes);
   }
@@ -16,7 +16,7 @@ VirtualDisk::Image VirtualDisk::take_image() const {
 }
 
 void VirtualDisk::restore_image(const Image& image) {
-  format_count = image.format_count ? *image.format_count : ++max_format_count;
+  id = image.id;
   files.clear();
   for (const auto& [path, file] : image.files) files[path] = std::make_shared<File>(file);
 }
@@ -32,6 +32,17 @@ void VirtualDisk::lose_power(Random& random) {
     file->synced_bytes = content.size();
     file->is_name_synced = true;
   }
+}
+
+void VirtualDisk::resume_operations() {
+  is_hung = false;
+  for (const Task& operation : std::exchange(hung_operations, {})) operation();
+}
+
+void VirtualDisk::end_faults() {
+  capacity_bytes = SIZE_MAX;
+  added_latency = {};
+  resume_operations();
 }
 
 size_t VirtualDisk::count_used_bytes() const {
@@ -111,8 +122,12 @@ class VirtualFileSystem::Input final : public InputFile {
 void VirtualFileSystem::schedule_operation(const std::string& path, Task operation) {
   const TimePoint now = scheduler_.get_time();
   TimePoint& time = last_operation_times_[path];
-  time = std::max(time, now + scheduler_.get_random().draw_duration(disk_.min_latency, disk_.max_latency));
-  scheduler_.schedule_task(time - now, [this, operation = std::move(operation)] { loop_.post_task(operation); });
+  time = std::max(
+      time, now + disk_.added_latency + scheduler_.get_random().draw_duration(disk_.min_latency, disk_.max_latency));
+  scheduler_.schedule_task(time - now, [this, operation = std::move(operation)] {
+    if (!disk_.is_hung) return loop_.post_task(operation);
+    disk_.hung_operations.emplace_back([this, operation] { loop_.post_task(operation); });
+  });
 }
 
 Status VirtualFileSystem::check_capacity(const std::string& path, size_t byte_count) const {

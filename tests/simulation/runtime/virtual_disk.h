@@ -1,10 +1,10 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "runtime/virtual_loop.h"
 #include "wire/file_system.h"
 
@@ -21,7 +21,7 @@ struct VirtualDisk {
   /// What a snapshot of the block device holds: the synced bytes of each file, by path.
   struct Image {
     std::map<std::string, File> files;
-    std::optional<uint32_t> format_count;
+    DiskId id{};
   };
 
   [[nodiscard]] Image take_image() const;
@@ -29,15 +29,21 @@ struct VirtualDisk {
   void restore_image(const Image& image);
   /// Drops, truncates or corrupts what was not synced. Crash the processes that use the disk first.
   void lose_power(Random& random);
+  /// Clears `is_hung`, and completes the operations that were waiting.
+  void resume_operations();
+  /// Gives it free space and its normal speed.
+  void end_faults();
   [[nodiscard]] size_t count_used_bytes() const;
 
   std::map<std::string, std::shared_ptr<File>> files;  // By path.
-  uint32_t format_count = 0;                           // Determines the disk id.
-  uint32_t max_format_count = 0;
-  std::vector<ServerId> users;  // Every server process that has started on it.
+  DiskId id{};                                         // 0 until a server starts on it.
+  std::vector<ServerId> users;                         // Every server process that has started on it.
   size_t capacity_bytes = SIZE_MAX;
   Duration min_latency = 50us;
   Duration max_latency = 2ms;
+  Duration added_latency{};
+  bool is_hung = false;
+  std::vector<Task> hung_operations;
 };
 
 /// One thread's access to a VirtualDisk. Operations on different paths are reordered, and a crash cancels them.

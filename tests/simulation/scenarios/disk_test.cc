@@ -62,17 +62,20 @@ TEST(JoinerLog, ARebuildReadsTheSpilledEntries) {
   });
 }
 
-TEST(JoinerLog, AFullDiskMeansRetryUntilTheCopyEnds) {
+TEST(JoinerLog, AJoinerWithAFullDiskConfirmsNothingAndIsReplaced) {
   run_scenario(kSpillOptions, [](Scenario& scenario) {
-    for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->data_disk.capacity_bytes = 0;
+    Worker& worker = scenario.open_worker("writer");
     SimulatedServer& standby = scenario.get_member(kMiddle);
     standby.pause();
     scenario.wait_for_eviction(standby);
     stall_copies(scenario);
-    scenario.train_for(2s);
-    const Buffer request = make_request({.operation = Operation::kBarrier});
-    EXPECT_EQ(scenario.raw_client.call_head(scenario.cluster.get_map(), scenario.get_range(), request),
-              ReplyCode::kRetry);
+    SimulatedServer& joiner = scenario.get_joiner();
+    joiner.data_disk.capacity_bytes = 0;
+    const Call* last_pull = nullptr;
+    for (int count = 0; count < 5; ++count) last_pull = &worker.pull({scenario.create_row()});
+    scenario.scheduler.run_until([&] { return last_pull->status.has_value(); }, 2s);
+    EXPECT_TRUE(last_pull->status && last_pull->status->is_ok());
+    EXPECT_FALSE(scenario.cluster.get_map().is_available(joiner.info.id));
     for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->memory.set_limit_bytes(SIZE_MAX);
     scenario.wait_for_repair();
   });

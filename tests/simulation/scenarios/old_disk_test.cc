@@ -106,6 +106,15 @@ TEST(OldDisk, TheJoinerLogsCompleteTheFilesOfASoleMember) {
   });
 }
 
+TEST(OldDisk, LosesNothingIfAllDisksReturnAtOtherAddresses) {
+  run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
+    cut_power_with_old_disk(scenario, scenario.get_member(kTail));
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) scenario.cluster.move_disk(*server);
+    scenario.wait_for_repair();
+  });
+}
+
 TEST(EmptyDisk, OfTheLastServerToStopBlocksNothing) {
   run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
     const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();

@@ -1,0 +1,181 @@
+#include "membership/progress_monitor.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "membership/stall_diagnosis.h"
+
+namespace chainps {
+namespace {
+
+/// A disk is faulty only if it is this many times slower than the median of the others.
+constexpr int kDiskOutlierFactor = 8;
+constexpr Duration kDiskTimeConstant = 4s;
+constexpr Duration kEvictionRetention = 30s;
+constexpr uint32_t kMaxCopyRestartCount = 10;
+
+MapVersion get_adopted_version(const ThreadView& thread) {
+  return thread.heartbeat.is_map_inherited ? 0 : thread.heartbeat.map_version;
+}
+
+/// Returns the participants of all ranges and, while one is being rebuilt, every server of the ring.
+std::set<ServerId> list_busy_servers(const ClusterMap& map) {
+  std::set<ServerId> servers;
+  bool needs_rebuild = false;
+  for (const RangeConfig& range : map.ranges) {
+    servers.insert(range.members.begin(), range.members.end());
+    servers.insert(range.joiners.begin(), range.joiners.end());
+    needs_rebuild =
+        needs_rebuild || std::ranges::none_of(range.members, std::bind_front(&ClusterMap::is_available, &map));
+  }
+  if (needs_rebuild) servers.insert(map.ring.begin(), map.ring.end());
+  return servers;
+}
+
+/// Whether an eviction would leave every range with a replacement and with two members.
+bool has_redundant_server(const ClusterMap& map) {
+  const auto is_replicated = [&](const RangeConfig& range) { return range.members.size() == map.replica_count; };
+  return std::ranges::all_of(map.ranges, is_replicated) &&
+         std::ranges::count_if(map.servers, &ServerRecord::is_available) > map.replica_count;
+}
+
+}  // namespace
+
+void ProgressMonitor::handle_tick(TimePoint now) {
+  std::erase_if(eviction_times_, [&](TimePoint time) { return now - time > kEvictionRetention; });
+  update_servers(now);
+  update_ranges(now);
+}
+
+void ProgressMonitor::update_servers(TimePoint now) {
+  std::map<ServerId, ServerProgress> previous = std::exchange(heard_servers_, {});
+  for (const auto& [id, server] : servers_) {
+    if (!server.is_heard_within(failure_timeout_ / 2, now)) continue;
+    ServerProgress& progress = heard_servers_[id] = previous[id];
+    if (std::exchange(progress.is_available, server.is_available()) && !server.is_available())
+      eviction_times_.push_back(now);
+
+    const MapVersion version = get_adopted_version(*std::ranges::min_element(server.threads, {}, get_adopted_version));
+    const bool is_stuck = std::exchange(progress.map_version, version) == version && version < map_.version;
+    progress.map_lag = is_stuck ? progress.map_lag + kHeartbeatInterval : 0s;
+
+    progress.disk_delay = server.get_disk_delay();
+    progress.smoothed_disk_delay += (std::min(progress.disk_delay, failure_timeout_) - progress.smoothed_disk_delay) /
+                                    (kDiskTimeConstant / kHeartbeatInterval);
+  }
+}
+
+void ProgressMonitor::update_ranges(TimePoint now) {
+  std::map<RangeId, RangeProgress> previous = std::exchange(busy_ranges_, {});
+  for (const RangeConfig& range : map_.ranges) {
+    const ReplicaReport* head = range.members.empty() ? nullptr : servers_.at(range.members.front()).find_report(range);
+    if (head == nullptr) continue;
+    const bool has_work = head->phase == ReplicaPhase::kSyncing || head->last_index > head->applied_index;
+    if (!has_work && range.joiners.empty()) continue;
+    RangeProgress& progress = busy_ranges_[range.id] = {range.list_participants(), head->applied_index, range.epoch};
+    const RangeProgress& earlier = previous[range.id];
+    if (earlier.participants != progress.participants) continue;
+    progress.restart_count = earlier.restart_count + (earlier.epoch != range.epoch ? 1 : 0);
+    if (!has_work || earlier.applied_index != progress.applied_index) continue;
+    progress.stall = earlier.stall + kHeartbeatInterval;
+    if (has_short_queues(range, servers_, failure_timeout_ / 2, now)) {
+      progress.unexplained_stall = earlier.unexplained_stall + kHeartbeatInterval;
+    }
+  }
+}
+
+// An eviction adds the load of its copies. If that made the next server seem faulty, no repair would ever end.
+Duration ProgressMonitor::get_progress_timeout() const {
+  return 2 * failure_timeout_ * std::max<int64_t>(1, std::ssize(eviction_times_));
+}
+
+std::string ProgressMonitor::describe_map_fault(const ServerView& server, const ServerProgress& progress) const {
+  const std::string& error = std::ranges::min_element(server.threads, {}, get_adopted_version)->heartbeat.map_error;
+  if (progress.map_lag < (error.empty() ? get_progress_timeout() : failure_timeout_ / 2)) return {};
+  // If most servers lack the map, this manager is the faulty one.
+  int64_t vote_balance = 0;
+  for (const auto& [id, other] : heard_servers_) {
+    if (other.is_available && &other != &progress) vote_balance += other.map_version > progress.map_version ? 1 : -1;
+  }
+  if (vote_balance <= 0) return {};
+  return error.empty() ? "it adopts no new cluster map" : "it refuses the cluster map: " + error;
+}
+
+std::string ProgressMonitor::describe_disk_fault(const ServerProgress& progress) const {
+  const bool is_hung = progress.disk_delay >= (progress.is_available ? get_progress_timeout() : failure_timeout_);
+  const Duration delay = is_hung ? progress.disk_delay : std::min(progress.disk_delay, progress.smoothed_disk_delay);
+  // A slow disk still makes progress, so its replacement must cost no redundancy.
+  if (!is_hung && (delay < failure_timeout_ * 2 / 5 || !has_redundant_server(map_))) return {};
+  const std::set<ServerId> busy_servers = list_busy_servers(map_);  // An idle disk is always fast.
+  std::vector<Duration> other_delays;
+  for (const auto& [id, other] : heard_servers_) {
+    if (&other == &progress || !other.is_available || !busy_servers.contains(id)) continue;
+    other_delays.push_back(std::max(other.disk_delay, other.smoothed_disk_delay));
+  }
+  std::ranges::sort(other_delays);
+  if (other_delays.empty() || delay < kDiskOutlierFactor * other_delays[(other_delays.size() - 1) / 2]) return {};
+  return fmt::format("an operation on its data directory takes {} ms", delay / 1ms);
+}
+
+std::string ProgressMonitor::describe_fault(const ServerView& server) const {
+  const auto progress = heard_servers_.find(server.info.id);
+  if (progress == heard_servers_.end()) return {};
+  const std::string map_fault = describe_map_fault(server, progress->second);
+  return map_fault.empty() ? describe_disk_fault(progress->second) : map_fault;
+}
+
+std::string ProgressMonitor::describe_stall(const RangeConfig& range) const {
+  const auto progress = busy_ranges_.find(range.id);
+  if (progress == busy_ranges_.end() || progress->second.stall < 2 * failure_timeout_ ||
+      progress->second.participants != range.list_participants()) {
+    return {};
+  }
+  const StallDiagnosis diagnosis = diagnose_stall(range, servers_);
+  return fmt::format("no progress for {} s: {} {}", progress->second.stall / 1s,
+                     map_.format_names({diagnosis.receiver}), diagnosis.symptom);
+}
+
+std::optional<ServerFailure> ProgressMonitor::find_unexplained_failure() const {
+  const RangeConfig* stalled_range = nullptr;
+  StallDiagnosis diagnosis;
+  std::map<ServerId, std::set<ServerId>> stalled_peers;
+  for (const auto& [id, progress] : busy_ranges_) {
+    const bool is_stalled = progress.unexplained_stall >= get_progress_timeout();
+    if (!is_stalled && progress.restart_count < kMaxCopyRestartCount) continue;
+    const RangeConfig* range = map_.find_range(id);
+    if (range == nullptr || range->list_participants() != progress.participants) continue;
+    stalled_range = range;
+    diagnosis = is_stalled
+                    ? diagnose_stall(*range, servers_)
+                    : StallDiagnosis{progress.participants.back(), range->members.back(), "loses every copy stream"};
+    stalled_peers[diagnosis.receiver].insert(diagnosis.sender);
+    stalled_peers[diagnosis.sender].insert(diagnosis.receiver);
+  }
+  if (stalled_range == nullptr) return std::nullopt;
+  record_probe("unexplained_stall");
+  // Either end of the hop may be faulty. A faulty sender fails with several receivers.
+  const bool is_sender_faulty = stalled_peers[diagnosis.sender].size() > stalled_peers[diagnosis.receiver].size() &&
+                                stalled_range->members.size() > 1;
+  return ServerFailure{is_sender_faulty ? diagnosis.sender : diagnosis.receiver, ServerState::kEvicted,
+                       fmt::format("range {} makes no progress: {} {}", to_underlying(stalled_range->id),
+                                   map_.format_names({diagnosis.receiver}), diagnosis.symptom)};
+}
+
+std::vector<ServerFailure> ProgressMonitor::list_failures() const {
+  std::vector<ServerFailure> failures;
+  for (const auto& [id, server] : servers_) {
+    std::string fault = server.is_available() ? describe_fault(server) : "";
+    if (!fault.empty()) failures.push_back({id, ServerState::kEvicted, std::move(fault)});
+  }
+  if (!failures.empty()) return failures;
+  if (auto failure = find_unexplained_failure()) failures.push_back(*std::move(failure));
+  return failures;
+}
+
+void ProgressMonitor::remove_faulty_candidates(std::vector<ServerInfo>& candidates) const {
+  std::erase_if(candidates, [this](const ServerInfo& info) { return !describe_fault(servers_.at(info.id)).empty(); });
+}
+
+}  // namespace chainps

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "membership/observations.h"
+#include "membership/server_view.h"
+
+namespace chainps {
+
+/// Finds the servers that hold up their ranges although their heartbeats arrive and their links work.
+///
+///   Fault                                  Told from overload by
+///   it adopts no new map                   most other servers have adopted that map
+///   its disk hangs or is slow              the other servers' disks are several times faster
+///   a range stops at it for another cause  nothing is queued in the range's links or disks
+///   its copy breaks again and again        overload closes no connection
+///
+/// It counts time in ticks, so a pause of the manager is no evidence.
+class ProgressMonitor {
+ public:
+  /// `map` and `servers` are the manager's current ones.
+  ProgressMonitor(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout)
+      : map_(map), servers_(servers), failure_timeout_(failure_timeout) {}
+
+  /// Call it every kHeartbeatInterval.
+  void handle_tick(TimePoint now);
+  [[nodiscard]] std::vector<ServerFailure> list_failures() const;
+  void remove_faulty_candidates(std::vector<ServerInfo>& candidates) const;
+
+  /// Returns an empty string unless the configuration or the disk of `server` keeps it from taking part.
+  [[nodiscard]] std::string describe_fault(const ServerView& server) const;
+  /// Returns an empty string unless `range` has had work but has made no progress for twice the failure timeout.
+  [[nodiscard]] std::string describe_stall(const RangeConfig& range) const;
+
+ private:
+  struct ServerProgress {
+    MapVersion map_version = 0;  // Of the thread that is furthest behind.
+    Duration map_lag{};          // How long that thread has kept an outdated map.
+    Duration disk_delay{};
+    Duration smoothed_disk_delay{};
+    bool is_available = false;
+  };
+
+  struct RangeProgress {
+    std::vector<ServerId> participants;
+    LogIndex applied_index = 0;  // Of the head.
+    Epoch epoch = 0;
+    uint32_t restart_count = 0;  // New epochs with these participants. Each restarts the copies.
+    Duration stall{};
+    Duration unexplained_stall{};  // The end of `stall` in which nothing was queued.
+  };
+
+  void update_servers(TimePoint now);
+  void update_ranges(TimePoint now);
+  [[nodiscard]] Duration get_progress_timeout() const;
+  [[nodiscard]] std::string describe_map_fault(const ServerView& server, const ServerProgress& progress) const;
+  [[nodiscard]] std::string describe_disk_fault(const ServerProgress& progress) const;
+  [[nodiscard]] std::optional<ServerFailure> find_unexplained_failure() const;
+
+  const ClusterMap& map_;
+  const ServerViews& servers_;
+  Duration failure_timeout_;
+  std::map<ServerId, ServerProgress> heard_servers_;
+  std::map<RangeId, RangeProgress> busy_ranges_;  // Those with a joiner or with pending work.
+  std::deque<TimePoint> eviction_times_;          // Recent ones, by any manager, of servers that were heard.
+};
+
+}  // namespace chainps
