@@ -33,11 +33,12 @@ chainps_add_module(membership chainps_session)
 chainps_add_module(os chainps_base)
 chainps_add_module(net chainps_os chainps_wire OpenSSL::SSL)
 chainps_add_module(metrics chainps_net)
+chainps_add_module(etcd chainps_net)
 chainps_add_module(client chainps_session chainps_net)
 chainps_add_module(checkpoint chainps_chain chainps_client)
 chainps_add_module(safetensors chainps_checkpoint)
 chainps_add_module(server chainps_checkpoint chainps_metrics)
-chainps_add_module(manager chainps_membership chainps_checkpoint chainps_metrics)
+chainps_add_module(manager chainps_etcd chainps_membership chainps_checkpoint chainps_metrics)
 chainps_add_module(launcher chainps_manager)
 chainps_add_module(bench chainps_launcher)
 
@@ -55,12 +56,13 @@ chainps_use_precompiled_headers(chainps chainps_common_headers)
 
 # Boost.Beast and CLI11 take the longest to compile, and neither is on the data path.
 target_compile_options(chainps_cli11 PRIVATE -O1)
-target_compile_options(chainps_manager PRIVATE -O1)
-set_target_properties(chainps_manager PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
-set_source_files_properties(src/base/fmt_library.cc src/manager/etcd_connection.cc
+foreach(target chainps_etcd chainps_manager)
+  # GCC warns that ThreadSanitizer ignores the fence around each Asio handler. No data here depends on those fences.
+  target_compile_options(${target} PRIVATE -O1 $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+  set_target_properties(${target} PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
+endforeach()
+set_source_files_properties(src/base/fmt_library.cc src/etcd/connection.cc
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
-# GCC warns that ThreadSanitizer ignores the fence around each Asio handler. No data here depends on those fences.
-target_compile_options(chainps_manager PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 
 include(cmake/install.cmake)
 add_subdirectory(python)

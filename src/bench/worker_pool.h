@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "bench/shared_run_state.h"
-#include "launcher/process.h"
+#include "os/process.h"
 
 namespace chainps::bench {
 

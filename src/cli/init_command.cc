@@ -4,7 +4,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "launcher/etcd.h"
+#include "etcd/configuration.h"
 #include "manager/etcd_client.h"
 #include "manager/manager_process.h"
 #include "net/address.h"

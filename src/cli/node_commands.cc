@@ -9,11 +9,11 @@
 #include "cli/options.h"
 #include "cli/server_stop.h"
 #include "cli/termination.h"
-#include "launcher/etcd.h"
-#include "launcher/etcd_member.h"
-#include "launcher/supervisor.h"
+#include "etcd/configuration.h"
+#include "etcd/member.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
+#include "os/supervisor.h"
 #include "server/server_process.h"
 
 namespace chainps {

@@ -4,7 +4,7 @@
 #include "cli/commands.h"
 #include "cli/drain.h"
 #include "cli/options.h"
-#include "launcher/etcd_membership.h"
+#include "etcd/membership.h"
 #include "launcher/local_cluster.h"
 #include "membership/ring_decision.h"
 

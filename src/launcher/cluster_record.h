@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "launcher/process.h"
 #include "net/cluster_file.h"
 #include "os/file.h"
+#include "os/process.h"
 
 namespace chainps {
 

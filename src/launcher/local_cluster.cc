@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "chain/data_directory.h"
-#include "launcher/etcd.h"
+#include "etcd/configuration.h"
 #include "launcher/readiness.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"

@@ -1,6 +1,6 @@
 #include "launcher/node_planner.h"
 
-#include "launcher/etcd.h"
+#include "etcd/configuration.h"
 #include "net/address.h"
 #include "os/resources.h"
 

@@ -6,7 +6,7 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "client/blocking_calls.h"
-#include "launcher/etcd_membership.h"
+#include "etcd/membership.h"
 #include "os/polling.h"
 #include "wire/admin_messages.h"
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "manager/etcd_identity.h"
+#include "etcd/identity.h"
 #include "membership/map_record.h"
 
 namespace chainps {

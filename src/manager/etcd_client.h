@@ -4,7 +4,7 @@
 #include <string>
 
 #include "chainps/status.h"
-#include "manager/etcd_keyspace.h"
+#include "etcd/keyspace.h"
 
 namespace chainps {
 

@@ -86,7 +86,7 @@ enum class FrameType : uint32_t {
   kCheckpointStop = 156,
   kCheckpointManifest = 157,
 
-  // launcher/etcd_survey.cc
+  // etcd/survey.cc
   kEtcdMemberState = 192,
 };
 

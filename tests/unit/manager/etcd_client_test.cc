@@ -5,10 +5,11 @@
 #include <array>
 #include <csignal>
 
-#include "launcher/etcd.h"
+#include "etcd/configuration.h"
+#include "etcd/write_ahead_log.h"
 #include "launcher/port_reservation.h"
-#include "launcher/process.h"
 #include "os/polling.h"
+#include "os/process.h"
 #include "os/temporary_directory.h"
 
 namespace chainps {
@@ -106,6 +107,24 @@ TEST_F(EtcdClientTest, CompactsOnlyAnEtcdThatChainpsRuns) {
   EXPECT_NO_THROW(read_history());
   write_values(EtcdClient(cluster, 60s));
   EXPECT_THAT(read_history, ThrowsMessage<Error>(HasSubstr("compacted")));
+}
+
+TEST_F(EtcdClientTest, TheLogOfAStoppedMemberEndsWhereEtcdReportedIt) {
+  EtcdConnection connection(cluster, cluster.etcd_endpoints[0]);
+  const std::filesystem::path wal_directory = directory / "data/member/wal";
+  const nlohmann::json request = {{"key", "YQ=="}, {"value", encode_base64(std::string(kMiB, 'x'))}};
+  for (int count = 0; count < 63; ++count)
+    connection.post_request("/v3/kv/put", request, 60s);  // Fills the first file.
+  const nlohmann::json status = connection.post_request("/v3/maintenance/status", nlohmann::json::object(), 60s);
+  TearDown();
+
+  const EtcdLogSummary summary = read_etcd_log(wal_directory);
+  EXPECT_EQ(std::to_string(summary.cluster_id), status.at("header").value("cluster_id", ""));
+  EXPECT_EQ(std::to_string(summary.member_id), status.at("header").value("member_id", ""));
+  EXPECT_EQ(std::to_string(summary.last_position.term), status.value("raftTerm", ""));
+  EXPECT_EQ(std::to_string(summary.last_position.index), status.value("raftIndex", ""));
+  ASSERT_TRUE(remove(wal_directory / "0000000000000000-0000000000000000.wal"));
+  EXPECT_EQ(read_etcd_log(wal_directory).last_position, summary.last_position);
 }
 
 TEST_F(EtcdClientTest, RejectsAnUntrustedServer) {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "manager/etcd_keyspace.h"
+#include "etcd/keyspace.h"
 
 namespace chainps {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "manager/etcd_connection.h"
+#include "etcd/connection.h"
 
 namespace chainps {
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "manager/etcd_connection.h"
+#include "etcd/connection.h"
 
 namespace chainps {
 

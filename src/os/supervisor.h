@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "launcher/process.h"
+#include "os/process.h"
 
 namespace chainps {
 

@@ -1,4 +1,4 @@
-#include "manager/etcd_connection.h"
+#include "etcd/connection.h"
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>

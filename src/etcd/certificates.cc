@@ -1,4 +1,4 @@
-#include "launcher/certificates.h"
+#include "etcd/certificates.h"
 
 #include <fmt/ranges.h>
 #include <openssl/ec.h>

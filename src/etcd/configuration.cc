@@ -1,4 +1,4 @@
-#include "launcher/etcd.h"
+#include "etcd/configuration.h"
 
 #include <unistd.h>
 
@@ -11,11 +11,11 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "launcher/certificates.h"
-#include "launcher/process.h"
-#include "manager/etcd_connection.h"
+#include "etcd/certificates.h"
+#include "etcd/connection.h"
 #include "net/address.h"
 #include "os/file.h"
+#include "os/process.h"
 
 namespace chainps {
 namespace {

@@ -1,4 +1,4 @@
-#include "launcher/etcd_member.h"
+#include "etcd/member.h"
 
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,11 +9,11 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
-#include "launcher/etcd.h"
-#include "launcher/etcd_membership.h"
-#include "launcher/etcd_recreation.h"
-#include "launcher/etcd_survey.h"
-#include "launcher/process.h"
+#include "etcd/configuration.h"
+#include "etcd/membership.h"
+#include "etcd/recreation.h"
+#include "etcd/survey.h"
+#include "os/process.h"
 
 namespace chainps {
 namespace {

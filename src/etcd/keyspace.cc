@@ -1,4 +1,4 @@
-#include "manager/etcd_keyspace.h"
+#include "etcd/keyspace.h"
 
 #include <sstream>
 

@@ -1,4 +1,4 @@
-#include "launcher/supervisor.h"
+#include "os/supervisor.h"
 
 #include <csignal>
 

@@ -1,4 +1,4 @@
-#include "launcher/process.h"
+#include "os/process.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>

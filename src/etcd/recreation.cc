@@ -1,15 +1,15 @@
-#include "launcher/etcd_recreation.h"
+#include "etcd/recreation.h"
 
 #include <csignal>
 #include <functional>
 #include <map>
 
-#include "launcher/etcd.h"
-#include "launcher/process.h"
-#include "manager/etcd_identity.h"
+#include "etcd/configuration.h"
+#include "etcd/identity.h"
 #include "net/socket.h"
 #include "os/file.h"
 #include "os/polling.h"
+#include "os/process.h"
 
 namespace chainps {
 namespace {

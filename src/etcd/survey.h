@@ -1,6 +1,6 @@
 #pragma once
 
-#include "launcher/etcd_start_decision.h"
+#include "etcd/start_decision.h"
 #include "net/cluster_file.h"
 #include "net/listener.h"
 

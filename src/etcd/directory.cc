@@ -1,4 +1,4 @@
-#include "launcher/etcd_directory.h"
+#include "etcd/directory.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

@@ -1,7 +1,7 @@
-#include "launcher/etcd_membership.h"
+#include "etcd/membership.h"
 
 #include "base/error.h"
-#include "launcher/etcd.h"
+#include "etcd/configuration.h"
 
 namespace chainps {
 namespace {

@@ -1,4 +1,4 @@
-#include "launcher/etcd_start_decision.h"
+#include "etcd/start_decision.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "manager/etcd_identity.h"
+#include "etcd/identity.h"
 
 #include <optional>
 #include <sstream>

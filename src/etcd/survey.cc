@@ -1,9 +1,9 @@
-#include "launcher/etcd_survey.h"
+#include "etcd/survey.h"
 
 #include <map>
 #include <set>
 
-#include "launcher/etcd_membership.h"
+#include "etcd/membership.h"
 #include "wire/codec.h"
 
 namespace chainps {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "launcher/etcd_directory.h"
+#include "etcd/directory.h"
 #include "net/cluster_file.h"
 
 namespace chainps {

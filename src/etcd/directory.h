@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "launcher/etcd_log.h"
+#include "etcd/write_ahead_log.h"
 
 namespace chainps {
 

@@ -1,4 +1,4 @@
-#include "launcher/etcd_log.h"
+#include "etcd/write_ahead_log.h"
 
 #include <boost/crc.hpp>
 

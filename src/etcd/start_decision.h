@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "launcher/etcd_directory.h"
+#include "etcd/directory.h"
 
 namespace chainps {
 
