@@ -183,12 +183,23 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
     publisher_.advance_recovery(detector_.get_servers(), request.servers);
   }
   if (const Status status = get_store_status(); !status.is_ok()) return {StatusCode::kUnavailable, status.message};
-  if (!can_reconfigure()) return {StatusCode::kUnavailable, "the manager is loading the latest map"};
+  // After a restart in which too few disks return to prove the map current, only an operator can accept it.
+  const bool waives_missing_disks = request.action == ServerAction::kRemove && request.accepts_data_loss &&
+                                    publisher_.can_propose() && !hears_listed_server() &&
+                                    transport_.get_time() - start_time_ >= kStartupPeriod;
+  if (!can_reconfigure() && !waives_missing_disks)
+    return {StatusCode::kUnavailable, "the manager is loading the latest map"};
   std::vector<ServerId> heard_servers;
   for (const auto& [id, server] : detector_.get_servers()) {
     if (server.is_heard_within(settings_.failure_timeout, transport_.get_time())) heard_servers.push_back(id);
   }
   MapDecision decision{get_map()};
+  if (waives_missing_disks && !heard_servers.empty()) {  // A manager that hears no new server either may be cut off.
+    for (ServerRecord& record : decision.map.servers) {
+      if (record.is_available() && contains_value(request.servers, record.info.id))
+        record.state = ServerState::kEvicted;
+    }
+  }
   const ShareLimits limits = compute_share_limits(get_map(), detector_.get_servers());
   Status status = apply_server_action(decision, request, limits, heard_servers);
   if (!status.is_ok() || decision.map == get_map()) return status;

@@ -19,6 +19,10 @@ void stop_every_manager(Scenario& scenario) {
   for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.get_manager(index).crash();
 }
 
+void start_every_manager(Scenario& scenario) {
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+}
+
 bool has_live_member(Scenario& scenario) {
   return std::ranges::any_of(scenario.get_range().members,
                              [&](ServerId member) { return scenario.cluster.get_server(member).is_alive(); });
@@ -101,7 +105,7 @@ TEST(OrderlyStop, ADataDirectoryFromAnEarlierStopIsNotServed) {
     stop_every_server(scenario);
     server.data_disk.files = old_files;
     scenario.cluster.restart_server(server);
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    start_every_manager(scenario);
     scenario.train_for(5s);
     EXPECT_FALSE(has_live_member(scenario));
   });
@@ -123,8 +127,29 @@ TEST(OrderlyStop, RestartsWithoutAMachineThatDoesNotReturn) {
     for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
       if (server != &scenario.get_member(kTail)) scenario.cluster.restart_server(*server);
     }
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    start_every_manager(scenario);
     scenario.wait_for_repair();
+  });
+}
+
+TEST(OrderlyStop, HalfOfTheMachinesServeOnceAnOperatorHasRemovedTheOthers) {
+  run_scenario({.cluster = {.server_count = 4}}, [](Scenario& scenario) {
+    stop_every_manager(scenario);
+    stop_every_server(scenario);
+    ServerActionRequest request{.action = ServerAction::kRemove, .accepts_data_loss = true};
+    for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
+      if (request.servers.size() == 2) {
+        scenario.cluster.restart_server(*server);
+      } else {
+        scenario.isolate_process(*server);
+        request.servers.push_back(server->info.id);
+      }
+    }
+    start_every_manager(scenario);
+    scenario.train_for(5s);
+    EXPECT_FALSE(has_live_member(scenario));
+    scenario.raw_client.send_to_manager(scenario.cluster.get_manager_addresses()[0], encode_message(request));
+    scenario.expect_progress(5s);
   });
 }
 
