@@ -5,6 +5,7 @@
 #include "session/range_call.h"
 #include "session/worker_recoverer.h"
 #include "wire/listing_messages.h"
+#include "wire/manager_messages.h"
 
 namespace chainps {
 namespace {

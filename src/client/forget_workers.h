@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/time.h"
 #include "net/cluster_file.h"
 
 // Calls for tools. Each throws kTimeout if it makes no progress for `timeout`.
