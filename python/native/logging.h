@@ -15,7 +15,7 @@ inline void write_to_python_logger(LogLevel level, std::string_view message) {
     const PyGILState_STATE gil_state = PyGILState_Ensure();
     PyObject* logging = PyImport_ImportModule("logging");
     PyObject* logger = PyObject_CallMethod(logging, "getLogger", "s", "chainps");
-    PyObject* text = PyUnicode_DecodeUTF8(message.data(), std::ssize(message), "replace");
+    PyObject* text = PyUnicode_DecodeUTF8(message.data(), static_cast<Py_ssize_t>(message.size()), "replace");
     PyObject* result = PyObject_CallMethod(logger, kMethodNames.at(to_underlying(level)), "O", text);
     if (result == nullptr) PyErr_WriteUnraisable(logger);
     for (PyObject* object : {result, text, logger, logging}) Py_XDECREF(object);
