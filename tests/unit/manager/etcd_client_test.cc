@@ -95,7 +95,7 @@ TEST_F(EtcdClientTest, CompactsOnlyAnEtcdThatChainpsRuns) {
   std::string value;
   const auto write_values = [&](EtcdClient client) {
     for (int count = 0; count < 70; ++count) {
-      value = client.compare_and_swap("key", value, value + "x").value;
+      value = client.compare_and_swap("key", value, std::string(value.size() + 1, 'x')).value;
       client.compact_history();
     }
   };
