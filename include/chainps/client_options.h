@@ -37,6 +37,10 @@ struct ClientOptions {
   /// popular row crosses the chain once per batch. It is off because it requires Atomicity::kRange. Turn it on if the
   /// links between servers are the limit and workers push mostly the same rows. See journal/wire-trade-offs.md.
   bool merge_pushes = false;
+  /// Sends a call's small requests for several ranges to one of their common members, which saves up to two thirds of
+  /// the socket writes. Turn it off if the links between servers are the limit: relaying adds up to half to their
+  /// traffic. See journal/range-groups.md.
+  bool group_ranges = true;
   /// While incomplete calls hold more than this, a new call waits. One call of any size is always admitted.
   size_t max_pending_bytes = size_t{256} << 20;
   /// The result of another client's get_io_thread(), for the same cluster. Null: the client starts its own thread.

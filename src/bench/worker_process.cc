@@ -44,7 +44,8 @@ void run_worker_process(const WorkerProcessOptions& options) {
   ClientOptions client_options{.coalesce = workload.coalesce,
                                .atomicity = workload.atomicity,
                                .bfloat16 = workload.bfloat16,
-                               .merge_pushes = workload.merge_pushes};
+                               .merge_pushes = workload.merge_pushes,
+                               .group_ranges = workload.group_ranges};
   std::vector<BenchTable> tables;
   std::vector<std::vector<float>> gradients;
   std::deque<Worker> workers;

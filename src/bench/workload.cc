@@ -101,6 +101,7 @@ void read_worker_keys(TomlReader& reader, Workload& workload) {
   workload.coalesce = reader.read_boolean("coalesce", workload.coalesce);
   workload.atomicity = reader.read_enum<Atomicity>("atomicity", kAtomicityNames, workload.atomicity);
   workload.bfloat16 = reader.read_boolean("bfloat16", workload.bfloat16);
+  workload.group_ranges = reader.read_boolean("group_ranges", workload.group_ranges);
   workload.merge_pushes = reader.read_boolean("merge_pushes", workload.merge_pushes);
   if (workload.merge_pushes && workload.atomicity != Atomicity::kRange) {
     reader.reject_value("merge_pushes", "requires atomicity = \"range\"");

@@ -71,6 +71,7 @@ struct Workload {
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
   bool merge_pushes = false;
+  bool group_ranges = true;
 
   double duration_s = 0;
   double step_interval_ms = 200;

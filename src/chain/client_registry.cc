@@ -83,18 +83,24 @@ bool ClientRegistry::try_send_reply(const Buffer& reply) {
   Client& client = found->second;
   const ConnectionId connection = client.get_reply_connection();
   ++client.reply_count;
-  ++reply_count_;
+  Buffer frame = reply;
+  send_replies(connection, {&frame, 1});
+  return true;
+}
+
+void ClientRegistry::send_replies(ConnectionId connection, std::span<Buffer> replies) {
+  reply_count_ += replies.size();
   const size_t queued_bytes = transport_.get_queued_bytes(connection);
   if (queued_bytes > queue_limit_bytes_ + 2 * kMaxRequestBytes) {
     transport_.close_connection(connection);
-    remove_connection(connection);
-    return true;
+    return remove_connection(connection);
   }
-  Buffer frame = is_read_reply(reply) && is_backlog_excessive(queued_bytes) ? make_retry_reply(reply) : reply;
-  total_queued_bytes_ += frame.size();
-  // A small frame in a backlog would pin a whole block.
-  transport_.send_frame(connection, queued_bytes > Buffer::kBlockBytes ? frame.compact() : std::move(frame));
-  return true;
+  for (Buffer& reply : replies) {
+    if (is_read_reply(reply) && is_backlog_excessive(queued_bytes)) reply = make_retry_reply(reply);
+    total_queued_bytes_ += reply.size();
+    if (queued_bytes > Buffer::kBlockBytes) reply = reply.compact();  // In a backlog, it would pin a whole block.
+  }
+  transport_.send_frames(connection, replies);
 }
 
 Buffer ClientRegistry::build_refusal(const Buffer& request, const Outcome& outcome) {

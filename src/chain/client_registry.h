@@ -43,6 +43,8 @@ class ClientRegistry {
   /// Returns false if the reply's client is not connected. A client that does not read gets RETRY instead of rows,
   /// and finally loses its connection.
   bool try_send_reply(const Buffer& reply);
+  /// The same for `replies` that share one write on `connection`, which may have closed.
+  void send_replies(ConnectionId connection, std::span<Buffer> replies);
   /// Counts a request that gets no log entry, and returns its reply.
   Buffer build_refusal(const Buffer& request, const Outcome& outcome);
   void refuse_request(const Buffer& request, const Outcome& outcome) {

@@ -8,11 +8,14 @@
 namespace chainps {
 namespace {
 
-bool is_gateway_of(const RequestHeader& request, const RangeConfig& range, ServerId server) {
-  const std::optional<GatewayAddress> gateway = request.get_gateway();
+/// Returns the member index with which `server` can be the gateway of `request`.
+std::optional<uint32_t> find_gateway_index(const RequestHeader& request, const RangeConfig& range, ServerId server) {
+  const auto index = static_cast<uint32_t>(std::ranges::find(range.members, server) - range.members.begin());
+  if (request.arc != range.arc || index >= range.members.size() || index > GatewayAddress::kMaxMemberIndex) {
+    return std::nullopt;
+  }
   // A request of a newer epoch could be relayed to a deposed head, and no further map would make its client resend it.
-  return gateway && request.arc == range.arc && request.epoch <= range.epoch &&
-         gateway->member_index < range.members.size() && range.members[gateway->member_index] == server;
+  return request.epoch <= range.epoch ? std::optional(index) : std::nullopt;
 }
 
 }  // namespace
@@ -72,15 +75,26 @@ void ReplicaSet::separate_rows() {
   }
 }
 
-void ReplicaSet::route_request(Buffer request) {
+void ReplicaSet::route_gateway_request(Buffer request, uint32_t gateway_thread_index) {
   auto& header = get_header<RequestHeader>(request);
   const Replica* replica = find_replica(header.range);
-  if (replica != nullptr && is_gateway_of(header, replica->get_config(), server_.id)) {
-    header.epoch = replica->get_config().epoch;
-    header.index = 0;
-    replica->get_role()->relay_request(std::move(request));
-  } else if (replica != nullptr && replica->get_head() != nullptr && replica->get_config().arc == header.arc) {
-    header.set_gateway(std::nullopt);
+  const auto index = replica != nullptr ? find_gateway_index(header, replica->get_config(), server_.id) : std::nullopt;
+  if (!index) {
+    const Buffer refusal = server_.clients.build_refusal(request, {ReplyCode::kWrongRoute, server_.map.version});
+    return server_.gateway.send_reply(gateway_thread_index, refusal);
+  }
+  header.set_gateway(GatewayAddress{*index, gateway_thread_index});
+  header.epoch = replica->get_config().epoch;
+  header.index = 0;
+  replica->get_role()->relay_request(std::move(request));
+}
+
+void ReplicaSet::route_request(Buffer request) {
+  const auto& header = get_header<RequestHeader>(request);
+  if (const auto gateway = header.get_gateway())
+    return route_gateway_request(std::move(request), gateway->thread_index);
+  const Replica* replica = find_replica(header.range);
+  if (replica != nullptr && replica->get_head() != nullptr && replica->get_config().arc == header.arc) {
     replica->get_head()->handle_request(std::move(request));
   } else if (is_bug_seeded("pull_straight_to_tail") && header.operation == Operation::kPull && replica != nullptr &&
              replica->get_config().has_member(server_.id)) {

@@ -43,6 +43,7 @@ class ReplicaSet {
   /// Takes the replica for `config` from `previous`, splits it off from one of those, or creates it.
   std::unique_ptr<Replica> obtain_replica(Replicas& previous, const RangeConfig& config) const;
   void separate_rows();
+  void route_gateway_request(Buffer request, uint32_t gateway_thread_index);
 
   const ServerContext& server_;
   Replicas replicas_;

@@ -45,10 +45,7 @@ void ReplyPath::handle_relayed_reply(const Buffer& message) const {
 
 void ReplyPath::route_reply(const GatewayAddress& exit, const Buffer& reply) const {
   Link* link = find_link_toward(exit);
-  if (link == nullptr) {
-    server_.clients.try_send_reply(reply);
-    return;
-  }
+  if (link == nullptr) return server_.gateway.send_reply(exit.thread_index, reply);
   record_probe("reply_sent_along_chain");
   // Upstream, small replies need no limit: acknowledgements queue behind them, so the head stops admitting requests.
   if (link == successor_ &&

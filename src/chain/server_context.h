@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "chain/client_registry.h"
+#include "chain/gateway.h"
 #include "chain/link_set.h"
 #include "chain/range_log.h"
 #include "chain/server_limits.h"
@@ -25,6 +26,7 @@ struct ServerContext {
   MemorySource& memory;
   LinkSet& links;
   ClientRegistry& clients;
+  Gateway& gateway;
   Timer& report_timer;  // Sends a heartbeat. Fire it when the managers wait for a new phase.
   DataDirectory& directory;
   /// With durability = "disk", the latest map that is durable in `directory`.

@@ -29,11 +29,14 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
       configuration_file_(directory_, options_.thread_index, std::bind_front(&ServerNode::handle_stored_map, this)),
       links_(transport, *this, options_.info.id, options_.thread_index),
       clients_(transport, options_.limits.client_queue_bytes),
+      siblings_(transport, options_.info.thread_count, options_.limits.retained_bytes, options_.post_batch),
+      gateway_(transport, clients_, siblings_, options_.thread_index,
+               [this](Buffer request) { replicas_.route_request(std::move(request)); }),
       managers_(transport, options_.manager_addresses, std::bind_front(&ServerNode::handle_manager_frame, this)),
       tick_timer_(transport, [this] { handle_tick(); }),
       last_tick_time_(transport.get_time()),
-      context_{options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, links_,
-               clients_,         tick_timer_,           directory_} {
+      context_{options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, links_, clients_,
+               gateway_,         tick_timer_,           directory_} {
   tick_timer_.fire_within(0s);
 }
 
@@ -56,6 +59,16 @@ void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
   // The client may have replaced this connection long ago, and then does not know that replies were lost on it.
   if (reason == CloseReason::kBroken) clients_.disconnect_client(connection);
   clients_.remove_connection(connection);
+}
+
+void ServerNode::handle_sibling_frames(const FrameBatch& batch) {
+  for (const Buffer& frame : batch.frames) {
+    if (get_frame_type(frame) == FrameType::kRequest) {
+      replicas_.route_request(frame);
+    } else {
+      gateway_.send_reply(options_.thread_index, frame);
+    }
+  }
 }
 
 OrderlyStop& ServerNode::begin_stop() {
@@ -86,12 +99,7 @@ Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
 
 Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
   if (get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader)) {
-    const auto& header = get_header<RequestHeader>(frame);
-    if (const Replica* replica = replicas_.find_replica(header.range);
-        replica && header.epoch < replica->get_config().epoch) {
-      transport_.send_frame(connection, encode_message(MapNotice{map_.version}));
-    }
-    replicas_.route_request(std::move(frame));
+    gateway_.handle_request(connection, std::move(frame));
   } else if (const auto request = decode_message<MapRequest>(frame)) {
     if (request->known_version >= map_.version) map_subscribers_.insert(connection);
     answer_map_request(connection, *request);
@@ -181,7 +189,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   if (const Status status = validate_map(update->map); !status.is_ok()) {
     map_error_ = status.message;
     if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
-      write_log("refused cluster map version {}: {}", update->map.version, status.message);
+      write_error("refused cluster map version {}: {}", update->map.version, status.message);
     }
     return;
   }
@@ -198,6 +206,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
   links_.broadcast_frame(map_frame_);
   replicas_.adopt_map();
+  gateway_.adopt_map(map_, options_.info);
   file_survey_.adopt_map();
   for (const ConnectionId subscriber : std::exchange(map_subscribers_, {}))
     transport_.send_frame(subscriber, map_frame_);
@@ -227,6 +236,7 @@ void ServerNode::handle_tick() {
   links_.handle_tick(std::max<Duration>(pause, 0s));
   file_system_.handle_tick();
   replicas_.handle_tick();
+  gateway_.handle_tick();
   peer_survey_.handle_tick();
   directory_.remove_released_files();
   if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{})) {

@@ -22,10 +22,12 @@ struct ServerNodeOptions {
   DataDirectoryOptions data_directory;
   StoredConfiguration inherited_configuration;
   std::function<void()> on_stop_request = [] {};
+  BatchPoster post_batch;  // Required if the server has several threads.
 };
 
 /// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,
-/// reports to the managers and dispatches frames. The threads of a server share only `memory`.
+/// reports to the managers and dispatches frames. The threads of a server share only `memory`, and pass frames to each
+/// other.
 class ServerNode final : public ConnectionHandler, private LinkObserver {
  public:
   ServerNode(Transport& transport, MemorySource& memory, FileSystem& file_system, ServerNodeOptions options);
@@ -33,6 +35,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   void handle_frame(ConnectionId connection, Buffer frame) override;
   void handle_close(ConnectionId connection, CloseReason reason) override;
   [[nodiscard]] size_t get_max_frame_bytes() const override { return kMaxRequestBytes; }
+  void handle_sibling_frames(const FrameBatch& batch);
 
   /// The first call makes the thread stop for good: it ends its roles, and adopts no further map.
   OrderlyStop& begin_stop();
@@ -76,6 +79,8 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   ConfigurationFile configuration_file_;
   LinkSet links_;
   ClientRegistry clients_;
+  SiblingThreads siblings_;
+  Gateway gateway_;
   ManagerConnections managers_;
   PeerSurvey peer_survey_{transport_};
   Timer tick_timer_;

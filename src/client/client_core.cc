@@ -27,8 +27,8 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
     throw Error(StatusCode::kInvalidArgument, R"(merge_pushes requires atomicity "range", got "push")");
   }
   if (!options.io_thread) options.io_thread = std::make_shared<EventLoopThread>(cluster.read_credentials());
-  const SessionOptions session_options{cluster.managers,  options.worker_id, options.coalesce,
-                                       options.atomicity, options.bfloat16,  options.merge_pushes};
+  const SessionOptions session_options{cluster.managers, options.worker_id,    options.coalesce,    options.atomicity,
+                                       options.bfloat16, options.merge_pushes, options.group_ranges};
   std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
     if (!core->io_thread_.is_inherited()) delete core;
   });

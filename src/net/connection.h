@@ -22,7 +22,7 @@ class Connection {
   /// number of bytes read, and throws a ConnectionFailure.
   size_t receive_frames(size_t byte_budget);
   /// Returns true if the caller must schedule flush_frames().
-  [[nodiscard]] bool send_frame(Buffer frame);
+  [[nodiscard]] bool send_frames(std::span<Buffer> frames);
   /// Writes what the socket accepts, and watches for EPOLLOUT while anything remains.
   void flush_frames();
 

@@ -147,9 +147,9 @@ void EventLoop::set_send_mode(ConnectionId id, SendMode mode) {
   }
 }
 
-void EventLoop::send_frame(ConnectionId id, Buffer frame) {
+void EventLoop::send_frames(ConnectionId id, std::span<Buffer> frames) {
   Connection* connection = find_connection(id);
-  if (connection != nullptr && connection->send_frame(std::move(frame))) unflushed_connections_.push_back(id);
+  if (connection != nullptr && connection->send_frames(frames)) unflushed_connections_.push_back(id);
   stall_timer_.fire_within(StallDetector::kCheckInterval);
 }
 

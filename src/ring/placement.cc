@@ -57,6 +57,25 @@ std::vector<size_t> list_clockwise_indexes(const ClusterMap& map, const RangeCon
   return indexes;
 }
 
+void assign_thread_keys(ClusterMap& map, uint32_t thread_count) {
+  // If whole rounds of tokens fill the threads evenly, each round has one key. A range group then stays on one thread,
+  // and a thread has few links.
+  const size_t round_count = map.ranges.size() / map.ring.size();
+  const bool are_rounds_even =
+      map.ranges.size() % (map.ring.size() * thread_count) == 0 || round_count >= size_t{4} * thread_count;
+  if (round_count > 1 && are_rounds_even && !map.shuffles_tokens) {
+    for (RangeConfig& range : map.ranges) range.thread_key = to_underlying(range.id) / map.ring.size();
+    return;
+  }
+  // A server holds the ranges of consecutive owners, so its thread keys are consecutive and fill its threads evenly.
+  uint32_t thread_key = 0;
+  for (const ServerId owner : map.ring) {
+    for (RangeConfig& range : map.ranges) {
+      if (range.owner == owner) range.thread_key = thread_key++;
+    }
+  }
+}
+
 }  // namespace
 
 ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_count, uint32_t replica_count,
@@ -80,13 +99,7 @@ ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_co
                           .owner = owner,
                           .is_reversed = is_reversed});
   }
-  // A server holds the ranges of consecutive owners, so its thread keys are consecutive and fill its threads evenly.
-  uint32_t thread_key = 0;
-  for (const ServerId owner : map.ring) {
-    for (RangeConfig& range : map.ranges) {
-      if (range.owner == owner) range.thread_key = thread_key++;
-    }
-  }
+  assign_thread_keys(map, std::ranges::max(servers, {}, &ServerInfo::thread_count).thread_count);
   for (RangeConfig& range : map.ranges) range.members = get_target_chain(map, range);
   return map;
 }

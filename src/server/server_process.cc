@@ -3,8 +3,8 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <deque>
 #include <future>
-#include <list>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -84,7 +84,7 @@ struct ServerThread {
   ServerNode node;
   ThreadedFileSystem checkpoint_files{loop};
   CheckpointService checkpoints;
-  LoopThread thread{loop};
+  std::optional<LoopThread> thread{loop};
 };
 
 }  // namespace
@@ -108,7 +108,8 @@ class ServerProcess::State {
                                                                      {},
                                                                      directory_->get_options(),
                                                                      directory_->get_configuration(),
-                                                                     options.on_stop_request});
+                                                                     options.on_stop_request,
+                                                                     std::bind_front(&State::post_batch, this)});
       targets.push_back({&thread.loop, &thread.checkpoints});
     }
     listener_.start(std::move(targets), id_);
@@ -117,6 +118,10 @@ class ServerProcess::State {
         std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType, [this] { return render_metrics(); }},
                               {"/ready", "text/plain", [this] { return render_readiness(); }}});
     write_log("server '{}' (id {:016x}) listens on {}", info.name, to_underlying(info.id), listener_.get_address());
+  }
+
+  ~State() {
+    for (ServerThread& thread : threads_) thread.thread.reset();  // A running thread may post to any other.
   }
 
   [[nodiscard]] ServerId get_id() const { return id_; }
@@ -143,6 +148,11 @@ class ServerProcess::State {
   }
 
  private:
+  void post_batch(uint32_t thread_index, FrameBatch batch) {
+    ServerThread& thread = threads_[thread_index];
+    thread.loop.post([&thread, batch = std::move(batch)] { thread.node.handle_sibling_frames(batch); });
+  }
+
   std::string render_readiness() {
     throw_if_error(query_loop(threads_.front().loop, [&node = threads_.front().node, id = id_] {
       if (node.is_stopping()) return Status{StatusCode::kUnavailable, "the server is stopping"};
@@ -162,7 +172,7 @@ class ServerProcess::State {
   ServerId id_{};
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;
-  std::list<ServerThread> threads_;
+  std::deque<ServerThread> threads_;
   Listener listener_;
   std::optional<HttpServer> metrics_server_;
 };

@@ -46,6 +46,7 @@ PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts) {
 void PullCall::send_requests() {
   const RowPartition& partition = plan_.partition;
   const auto rows = partition.get_rows();
+  const Router::Batch batch(get_router());
   while (next_row_ < rows.size() && requested_bytes_ < kWindowBytes) {
     const RowPartition::Fragment& fragment = partition.get_fragments()[next_fragment_];
     const size_t fragment_end = fragment.first_row + fragment.row_count;

@@ -95,6 +95,9 @@ void PushPipeline::send_push(Push& push) {
   // Until every range has resolved, one may still hold an aborted fragment with the sequence that this push reuses.
   CHAINPS_CHECK(is_open_ && !recovery_.has_pending_requests());
   push.sequence = ++last_sequence_;
+  // Fragments that are applied on arrival take one route, so that those of successive pushes stay in order.
+  std::optional<Router::Batch> batch;
+  if (atomicity_ == Atomicity::kPush) batch.emplace(router_);
   for (const Buffer& fragment : push.fragments) send_fragment(push, fragment);
   heartbeat_timer_.fire_within(kClientHeartbeatInterval);
 }

@@ -3,6 +3,7 @@
 #include <iterator>
 
 #include "base/containers.h"
+#include "session/range_groups.h"
 #include "wire/codec.h"
 
 namespace chainps {
@@ -27,22 +28,25 @@ RouteTable::RouteTable(Transport& transport, ConnectionHandler& handler, const C
 void RouteTable::adopt_map(const ClusterMap& map) {
   const bool has_split = map.ranges.size() != routes_.size();  // Ranges never merge.
   std::map<PeerKey, Peer> unused_peers = std::exchange(peers_, {});
-  const auto obtain_peer = [&](const RangeConfig& range, ServerId id) {
-    const ServerInfo& server = map.find_server(id)->info;
-    const PeerKey key{id, range.get_thread_index(server)};
+  const auto obtain_peer = [&](const ServerInfo& server, uint32_t thread_index, bool is_urgent) {
+    const PeerKey key{server.id, thread_index};
     peers_.insert(unused_peers.extract(key));  // Pointers to the peer stay valid.
     const auto [position, is_new] = peers_.try_emplace(key);
     Peer& peer = position->second;
-    if (is_new) peer.endpoint = make_endpoint(server, key.second);
-    if (is_new && range.has_joiner(id)) peer.reconnect_time = draw_connect_time();
+    if (is_new) peer.endpoint = make_endpoint(server, thread_index);
+    if (is_new && !is_urgent) peer.reconnect_time = draw_connect_time();
     return &peer;
+  };
+  const auto obtain_participant = [&](const RangeConfig& range, ServerId id) {
+    const ServerInfo& server = map.find_server(id)->info;
+    return obtain_peer(server, range.get_thread_index(server), range.has_member(id));
   };
   std::vector<Route> routes;
   routes.reserve(map.ranges.size());
   for (const RangeConfig& range : map.ranges) {
     Route& route = routes.emplace_back();
-    for (const ServerId member : range.members) route.members.push_back(obtain_peer(range, member));
-    for (const ServerId joiner : range.joiners) route.joiners.push_back(obtain_peer(range, joiner));
+    for (const ServerId member : range.members) route.members.push_back(obtain_participant(range, member));
+    for (const ServerId joiner : range.joiners) route.joiners.push_back(obtain_participant(range, joiner));
     if (routes_.empty()) continue;
 
     Route& previous = routes_[range_index_->find_range_index(range.arc.first)];
@@ -55,6 +59,20 @@ void RouteTable::adopt_map(const ClusterMap& map) {
     } else {
       release_head_connection(route);
     }
+  }
+
+  groups_.clear();
+  for (const RangeGroup& plan : plan_range_groups(map, hello_.client, hello_.coalesce)) {
+    Group group{obtain_peer(map.find_server(plan.gateway)->info, plan.thread_index, routes_.empty())};
+    for (const uint32_t range_index : plan.range_indexes) {
+      const std::vector<ServerId>& members = map.ranges[range_index].members;
+      Route& route = routes[range_index];
+      route.group_index = groups_.size();
+      route.group_gateway = {static_cast<uint32_t>(std::ranges::find(members, plan.gateway) - members.begin()),
+                             plan.thread_index};
+      if (route.members.front() == group.gateway) group.headed_range_index = range_index;
+    }
+    groups_.push_back(group);
   }
 
   for (auto& [key, peer] : unused_peers) close_peer(peer);
@@ -79,22 +97,35 @@ RouteTable::EntryPoint RouteTable::select_entry_point(Route& route, bool needs_g
   return {connect_head(route)};
 }
 
+ConnectionId RouteTable::connect_group(const Route& route) {
+  const auto& [gateway, headed_range_index] = groups_[route.group_index];
+  connect_peer(*gateway);
+  if (is_silent(*gateway) || gateway->connections.empty()) return {};
+  const ConnectionId connection =
+      headed_range_index ? connect_head(routes_[*headed_range_index]) : gateway->connections.front();
+  return is_open(connection) ? connection : ConnectionId{};
+}
+
 void RouteTable::probe_members(const Route& route) {
-  for (Peer* member : route.members) {
-    if (member->silence_deadline != TimePoint::max()) continue;
-    member->silence_deadline = transport_.get_time() + kProbeTimeout;
-    if (member->connections.empty()) continue;
-    transport_.send_frame(member->connections.front(), encode_message(ClientHeartbeat{}));
-    transport_.expect_input(member->connections.front());
-  }
+  for (Peer* member : route.members) probe_peer(*member);
+  if (!route.members.empty()) probe_peer(*groups_[route.group_index].gateway);
+}
+
+void RouteTable::probe_peer(Peer& peer) {
+  if (peer.silence_deadline != TimePoint::max()) return;
+  peer.silence_deadline = transport_.get_time() + kProbeTimeout;
+  if (peer.connections.empty()) return;
+  transport_.send_frame(peer.connections.front(), encode_message(ClientHeartbeat{}));
+  transport_.expect_input(peer.connections.front());
 }
 
 void RouteTable::connect_participants(const Route& route) {
-  const auto connect_peer = [this](Peer* peer) {
-    if (peer->connections.empty() && peer->reconnect_time <= transport_.get_time()) open_connection(*peer);
-  };
-  std::ranges::for_each(route.members, connect_peer);
-  std::ranges::for_each(route.joiners, connect_peer);
+  for (Peer* member : route.members) connect_peer(*member);
+  for (Peer* joiner : route.joiners) connect_peer(*joiner);
+}
+
+void RouteTable::connect_peer(Peer& peer) {
+  if (peer.connections.empty() && peer.reconnect_time <= transport_.get_time()) open_connection(peer);
 }
 
 ConnectionId RouteTable::connect_head(Route& route) {

@@ -35,7 +35,15 @@ class RouteTable {
     bool has_aborted_handshake = false;             // Since a connection last opened.
   };
 
+  /// The connection state of a RangeGroup.
+  struct Group {
+    Peer* gateway = nullptr;
+    std::optional<uint32_t> headed_range_index;  // The gateway heads this range, whose connection the group uses.
+  };
+
   struct Route {
+    uint32_t group_index = 0;  // Valid if there are members.
+    GatewayAddress group_gateway;
     std::vector<Peer*> members;  // Head first.
     std::vector<Peer*> joiners;
     ConnectionId head_connection{};
@@ -60,6 +68,7 @@ class RouteTable {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() const { return range_index_; }
   [[nodiscard]] Route& get_route(size_t range_index) { return routes_[range_index]; }
+  [[nodiscard]] bool has_connection(ConnectionId connection) const { return connections_.contains(connection); }
   [[nodiscard]] Peer& get_peer(ConnectionId connection) { return *connections_.at(connection).peer; }
 
   /// Calls `visitor` with the index of each range that overlaps `arc`.
@@ -74,7 +83,11 @@ class RouteTable {
   /// Prefers the head and the tail, unless `needs_gateway`. If either is silent, chooses another member as a gateway.
   /// `route` must have members.
   EntryPoint select_entry_point(Route& route, bool needs_gateway = false);
-  /// Asks each member for a frame, and treats it as silent unless one arrives soon.
+  /// Returns the connection to the gateway of the route's group, or 0 if that cannot take requests now.
+  ConnectionId connect_group(const Route& route);
+  /// Any member may have to reply, and a new epoch should not wait for new connections.
+  void connect_participants(const Route& route);
+  /// Asks each member, and the group's gateway, for a frame, and treats it as silent unless one arrives soon.
   void probe_members(const Route& route);
   void mark_open(ConnectionId connection);
   /// Closes `connection` if its handshake is overdue: a firewall that resets the peer's answer leaves this end waiting.
@@ -99,8 +112,8 @@ class RouteTable {
 
   [[nodiscard]] bool is_open(ConnectionId connection) const { return connections_.at(connection).is_open; }
   [[nodiscard]] bool is_silent(const Peer& peer) const { return peer.silence_deadline <= transport_.get_time(); }
-  /// Any member may have to reply, and a new epoch should not wait for new connections.
-  void connect_participants(const Route& route);
+  void connect_peer(Peer& peer);
+  void probe_peer(Peer& peer);
   ConnectionId connect_head(Route& route);
   ConnectionId open_connection(Peer& peer);
   TimePoint draw_connect_time();
@@ -114,6 +127,7 @@ class RouteTable {
   ClusterMap map_;
   std::shared_ptr<const RangeIndex> range_index_;
   std::vector<Route> routes_;  // Parallel to map_.ranges.
+  std::vector<Group> groups_;
   std::map<PeerKey, Peer> peers_;
   std::unordered_map<ConnectionId, Connection> connections_;
 };

@@ -1,5 +1,8 @@
 #include "session/router.h"
 
+#include <boost/container/small_vector.hpp>
+
+#include "base/containers.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
 #include "session/backoff.h"
@@ -17,6 +20,8 @@ constexpr Duration kMaxTimeout = 5s;
 constexpr size_t kMaxQueuedBytes = 256 * kKiB;
 /// A request that is unanswered for this long makes the client poll for a newer map, and probe the members.
 constexpr Duration kStallThreshold = 100ms;
+/// Relaying this much costs a server as much as the socket write and read that a range group saves.
+constexpr size_t kMaxGroupedBytesPerWrite = 32 * kKiB;
 /// One timer serves all requests. It scans them at least this often, and at most once per kMinScanInterval.
 constexpr Duration kMaxScanInterval = 50ms;
 constexpr Duration kMinScanInterval = 1ms;
@@ -28,6 +33,8 @@ ClientId select_client_id(Transport& transport, ClientId client) {
 bool has_sections(Operation operation) { return operation == Operation::kStage || operation == Operation::kPull; }
 
 bool carries_commit(Operation operation) { return has_sections(operation) || operation == Operation::kCommit; }
+
+bool is_serving(const RangeConfig& range) { return !range.is_lost && !range.members.empty(); }
 
 void count_transmission(const PendingRequest& request, ClientCounters& counters) {
   if (request.was_sent) {
@@ -49,6 +56,7 @@ Router::Router(Transport& transport, const ClusterMap& map, RouterOptions option
       worker_(options.worker),
       uses_bfloat16_(options.bfloat16),
       permits_merging_(options.merge_pushes),
+      groups_ranges_(options.group_ranges),
       routes_(transport, *this, {map.cluster_id, select_client_id(transport, options.client), options.coalesce}, map),
       map_fetcher_(transport, routes_, options.managers),
       timer_(transport, [this] { handle_timer(); }) {}
@@ -100,6 +108,7 @@ void Router::insert_request(PendingRequest request, Duration delay) {
 
   PendingRequest& inserted = requests_.insert_request(std::move(request));
   if (delay > Duration{}) return delay_request(inserted, delay);
+  if (is_batching_ && is_serving(routes_.get_map().ranges[inserted.range_index])) return batch_.push_back(&inserted);
   transmit_request(inserted);
 }
 
@@ -114,6 +123,9 @@ void Router::reroute_request(PendingRequest& request) {
   } else if (range.epoch != request.epoch) {
     request.epoch = range.epoch;
     request.refusal_count = request.timeout_count = 0;
+    transmit_request(request);
+  } else if (request.is_in_flight() && !routes_.has_connection(request.entry_point.connection)) {
+    record_probe("gateway_replaced");
     transmit_request(request);
   }
 }
@@ -130,11 +142,59 @@ void Router::abandon_request(PendingRequest& request) {
   requests_.erase_request(request);
 }
 
-void Router::transmit_request(PendingRequest& request) {
-  const RangeConfig& range = routes_.get_map().ranges[request.range_index];
-  RouteTable::Route& route = routes_.get_route(request.range_index);
-  if (range.is_lost || route.members.empty()) return schedule_retry(request);
+void Router::transmit_batch() {
+  is_batching_ = false;
+  const auto get_group_index = [this](const PendingRequest* request) {
+    return routes_.get_route(request->range_index).group_index;
+  };
+  std::ranges::stable_sort(batch_, {}, get_group_index);
+  for (auto first = batch_.begin(); first != batch_.end();) {
+    const auto last = std::ranges::upper_bound(first, batch_.end(), get_group_index(*first), {}, get_group_index);
+    const std::span requests(std::exchange(first, last), last);
+    if (try_transmit_group(requests)) continue;
+    for (PendingRequest* request : requests) transmit_request(*request);
+  }
+  batch_.clear();
+}
 
+bool Router::try_transmit_group(std::span<PendingRequest* const> requests) {
+  boost::container::small_vector<const RouteTable::Peer*, 8> direct_writes;
+  size_t byte_count = 0;
+  for (const PendingRequest* request : requests) {
+    const RouteTable::Route& route = routes_.get_route(request->range_index);
+    routes_.connect_participants(route);
+    const RouteTable::Peer* head = route.members.front();
+    if (!routes_.get_hello().coalesce || !contains_value(direct_writes, head)) direct_writes.push_back(head);
+    byte_count += request->frame.size() + request->value_bytes;
+  }
+  if (direct_writes.size() < 2 || byte_count > kMaxGroupedBytesPerWrite * direct_writes.size()) return false;
+  const ConnectionId connection = routes_.connect_group(routes_.get_route(requests.front()->range_index));
+  if (connection == ConnectionId{}) return false;
+
+  boost::container::small_vector<Buffer, 3> frames;
+  for (PendingRequest* request : requests) {
+    frames.push_back(
+        prepare_transmission(*request, {connection, routes_.get_route(request->range_index).group_gateway}));
+    if (request != requests.back()) get_header<RequestHeader>(frames.back()).flags |= kGroupContinues;
+  }
+  transport_.send_frames(connection, {frames.data(), frames.size()});
+  return true;
+}
+
+void Router::transmit_request(PendingRequest& request) {
+  if (!is_serving(routes_.get_map().ranges[request.range_index])) return schedule_retry(request);
+  RouteTable::Route& route = routes_.get_route(request.range_index);
+  const bool needs_gateway = request.timeout_count > 0 || request.operation == Operation::kDigest;
+  RouteTable::EntryPoint entry_point = routes_.select_entry_point(route, needs_gateway);
+  if (is_bug_seeded("pull_straight_to_tail") && request.value_bytes > 0 && !route.members.back()->connections.empty()) {
+    request.minimum_index = 0;
+    entry_point = {route.members.back()->connections.front()};
+  }
+  transport_.send_frame(entry_point.connection, prepare_transmission(request, entry_point));
+}
+
+Buffer Router::prepare_transmission(PendingRequest& request, const RouteTable::EntryPoint& entry_point) {
+  const RangeConfig& range = routes_.get_map().ranges[request.range_index];
   count_transmission(request, counters_);
   // The transport may still hold the earlier transmission.
   const bool is_retransmission = std::exchange(request.was_sent, true);
@@ -148,20 +208,15 @@ void Router::transmit_request(PendingRequest& request) {
   header.epoch = range.epoch;
   header.client = routes_.get_hello().client;
   header.request_id = request.id;
-  request.entry_point =
-      routes_.select_entry_point(route, request.timeout_count > 0 || request.operation == Operation::kDigest);
-  header.set_gateway(request.entry_point.gateway);
-  header.flags &= ~kMergeable;
+  request.entry_point = entry_point;
+  header.set_gateway(entry_point.gateway);
+  header.flags &= ~(kMergeable | kGroupContinues);
   if (permits_merging_ && !is_retransmission && header.flags == kApplyOnArrival) header.flags |= kMergeable;
   if (carries_commit(request.operation)) {
     header.worker = worker_;
     header.commit = commit_;
   }
-  if (is_bug_seeded("pull_straight_to_tail") && request.value_bytes > 0 && !route.members.back()->connections.empty()) {
-    request.minimum_index = 0;
-    return transport_.send_frame(route.members.back()->connections.front(), request.frame);
-  }
-  transport_.send_frame(request.entry_point.connection, request.frame);
+  return request.frame;
 }
 
 void Router::delay_request(PendingRequest& request, Duration delay) {

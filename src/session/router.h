@@ -16,6 +16,7 @@ struct RouterOptions {
   bool coalesce = true;
   bool bfloat16 = false;
   bool merge_pushes = false;
+  bool group_ranges = true;
   ManagerCaller* managers = nullptr;  // The fallback source of maps. Its owner passes them to update_map().
   /// Called when the servers turn out to belong to another cluster. It must not destroy the router.
   std::function<void(const Status&)> handle_failure = [](const Status&) {};
@@ -28,6 +29,18 @@ struct RouterOptions {
 /// cluster receives no duplicates.
 class Router final : private ConnectionHandler {
  public:
+  /// While it exists, new requests wait. They are then sent together, as range groups where that saves work.
+  class Batch {
+   public:
+    explicit Batch(Router& router) : router_(router) { router.is_batching_ = router.groups_ranges_; }
+    ~Batch() { router_.transmit_batch(); }
+    Batch(const Batch&) = delete;
+    Batch& operator=(const Batch&) = delete;
+
+   private:
+    Router& router_;
+  };
+
   /// `map` must have ranges.
   Router(Transport& transport, const ClusterMap& map, RouterOptions options);
 
@@ -63,7 +76,12 @@ class Router final : private ConnectionHandler {
   void reroute_request(PendingRequest& request);
   void cancel_requests(const RequestGroup& group);
   void abandon_request(PendingRequest& request);
+  void transmit_batch();
+  /// `requests` are of one range group. Returns false if they should be sent singly.
+  bool try_transmit_group(std::span<PendingRequest* const> requests);
   void transmit_request(PendingRequest& request);
+  /// Returns the frame to send.
+  Buffer prepare_transmission(PendingRequest& request, const RouteTable::EntryPoint& entry_point);
   void delay_request(PendingRequest& request, Duration delay);
   void schedule_retry(PendingRequest& request);
   void restart_timeout(PendingRequest& request);
@@ -87,7 +105,10 @@ class Router final : private ConnectionHandler {
   WorkerId worker_;
   bool uses_bfloat16_;
   bool permits_merging_;
+  bool groups_ranges_;
+  bool is_batching_ = false;
   bool is_stopped_ = false;
+  std::vector<PendingRequest*> batch_;
   RouteTable routes_;
   MapFetcher map_fetcher_;
   RequestTable requests_;

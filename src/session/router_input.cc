@@ -60,9 +60,9 @@ void Router::handle_close(ConnectionId connection, CloseReason /*reason*/) {
     if (!request.is_in_flight()) return;
     const RouteTable::Route& route = routes_.get_route(request.range_index);
     const auto& [entry_connection, gateway] = request.entry_point;
-    const bool may_answer = gateway ? route.members[gateway->member_index] == peer
-                                    : route.members.front() == peer || route.members.back() == peer;
-    if (entry_connection == connection || (was_open && may_answer)) schedule_retry(request);
+    if (entry_connection == connection) return schedule_retry(request);
+    const bool may_answer = &routes_.get_peer(entry_connection) == peer || (!gateway && route.members.back() == peer);
+    if (was_open && may_answer) schedule_retry(request);
   });
 }
 

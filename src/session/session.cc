@@ -128,6 +128,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                                    .coalesce = options_.coalesce,
                                                    .bfloat16 = options_.bfloat16,
                                                    .merge_pushes = options_.merge_pushes,
+                                                   .group_ranges = options_.group_ranges,
                                                    .managers = &managers_,
                                                    .handle_failure = [this](const Status& status) { stop(status); }});
   pipeline_ =

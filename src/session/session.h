@@ -20,6 +20,7 @@ struct SessionOptions {
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
   bool merge_pushes = false;
+  bool group_ranges = true;
 };
 
 enum class CallId : uint64_t {};

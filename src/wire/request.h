@@ -56,6 +56,8 @@ struct GatewayAddress {
   bool operator==(const GatewayAddress&) const = default;
 };
 
+/// RequestHeader::flags: the next request on this connection belongs to the same range group.
+inline constexpr uint16_t kGroupContinues = 1;
 /// RequestHeader::flags, for atomicity = "range": the fragment is applied on arrival, and only its header is staged.
 inline constexpr uint16_t kApplyOnArrival = 2;
 /// RequestHeader::flags: the request comes from a CommitNotice, and nobody awaits it.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <string>
 #include <utility>
 
@@ -42,7 +43,7 @@ enum class CloseReason : uint8_t {
 
 enum class SendMode : uint8_t {
   kBatched,    // The default. The frames of one loop iteration share a socket write.
-  kImmediate,  // Each frame is its own socket write (coalesce = false).
+  kImmediate,  // Each send_frame() or send_frames() is its own socket write (coalesce = false).
   kChainLink,  // Batched, and served before other connections, because it carries the traffic of many clients.
 };
 
@@ -76,6 +77,10 @@ class Transport {
   virtual void set_send_mode(ConnectionId connection, SendMode mode) = 0;
   /// Queues one whole frame without copying it. The caller must not modify the bytes afterwards.
   virtual void send_frame(ConnectionId connection, Buffer frame) = 0;
+  /// Like send_frame() for each of `frames`, which it moves. They share a socket write in every SendMode.
+  virtual void send_frames(ConnectionId connection, std::span<Buffer> frames) {
+    for (Buffer& frame : frames) send_frame(connection, std::move(frame));
+  }
   /// States that the peer owes an immediate answer. If no input follows within 2 s of the output's delivery, the
   /// connection may close with kBroken: a proxy acknowledges bytes even while it forwards none.
   virtual void expect_input(ConnectionId /*connection*/) {}

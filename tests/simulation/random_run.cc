@@ -50,7 +50,8 @@ WorkloadOptions draw_workload_options(Random& random) {
           .operation_mask = random.draw_bits() | kPushAndPullMask,
           .coalesce = random.draw_boolean(85),
           .atomicity = random.draw_boolean(90) ? Atomicity::kPush : Atomicity::kRange,
-          .bfloat16 = random.draw_boolean(20)};
+          .bfloat16 = random.draw_boolean(20),
+          .group_ranges = random.draw_boolean(80)};
 }
 
 SimulationOptions draw_options(Random random) {

@@ -20,6 +20,9 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDis
     options.inherited_configuration = load_configuration(
         directory, [&](const std::string& path) { return Buffer::copy_from(data_disk.files.at(path)->content); });
   }
+  options.post_batch = [this](uint32_t thread_index, const FrameBatch& batch) {
+    get_loop(thread_index).post_task([this, thread_index, batch] { nodes[thread_index].handle_sibling_frames(batch); });
+  };
   for (; options.thread_index < info.thread_count; ++options.thread_index) {
     VirtualLoop& loop = get_loop(options.thread_index);
     FileSystem& data_files = data_file_systems.emplace_back(data_disk, network.get_scheduler(), loop);

@@ -20,6 +20,7 @@ struct WorkloadOptions {
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
   bool merge_pushes = false;
+  bool group_ranges = false;  // Many scenarios stall the connection to one range, which a group would share.
 
   [[nodiscard]] std::string get_table_name(size_t index) const {
     return (merge_pushes ? "sgd" : "table") + std::to_string(index);

@@ -203,7 +203,7 @@ TEST_F(RouterTest, UsesOneConnectionPerRangeOnlyWithoutCoalescing) {
 }
 
 TEST_F(RouterTest, SharesAConnectionAfterAFailoverAndLaterOpensOnePerRange) {
-  open_session({.worker_name = "worker", .coalesce = false});
+  open_session({.worker_name = "worker", .coalesce = false, .group_ranges = false});
   advance_epoch().members = {ServerId{2}, ServerId{3}};
   send_message("s1", MapUpdate{map_});
   for (const bool is_shared : {true, true, false}) {

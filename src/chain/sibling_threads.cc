@@ -1,0 +1,36 @@
+#include "chain/sibling_threads.h"
+
+#include "base/test_hooks.h"
+
+namespace chainps {
+
+SiblingThreads::SiblingThreads(Transport& transport, uint32_t thread_count, size_t queue_limit_bytes,
+                               BatchPoster post_batch)
+    : queues_(thread_count),
+      queue_limit_bytes_(queue_limit_bytes),
+      post_batch_(std::move(post_batch)),
+      timer_(transport, [this] { post_batches(); }) {}
+
+bool SiblingThreads::try_send_frame(uint32_t thread_index, const Buffer& frame) {
+  if (thread_index >= queues_.size()) return false;
+  Queue& queue = queues_[thread_index];
+  if (queue.unposted_bytes + queue.posted_bytes->load(std::memory_order_relaxed) > queue_limit_bytes_) return false;
+  record_probe("frame_to_sibling_thread");
+  queue.unposted_bytes += frame.size();
+  queue.unposted_frames.push_back(frame);
+  timer_.fire_within(0s);
+  return true;
+}
+
+void SiblingThreads::post_batches() {
+  for (uint32_t thread_index = 0; thread_index < queues_.size(); ++thread_index) {
+    Queue& queue = queues_[thread_index];
+    if (queue.unposted_frames.empty()) continue;
+    const size_t byte_count = std::exchange(queue.unposted_bytes, 0);
+    *queue.posted_bytes += byte_count;
+    const auto release_bytes = [posted_bytes = queue.posted_bytes, byte_count](void*) { *posted_bytes -= byte_count; };
+    post_batch_(thread_index, {std::exchange(queue.unposted_frames, {}), {nullptr, release_bytes}});
+  }
+}
+
+}  // namespace chainps

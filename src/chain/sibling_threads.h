@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "wire/transport.h"
+
+namespace chainps {
+
+/// The requests and replies that one loop iteration passes to another thread of the server.
+struct FrameBatch {
+  std::vector<Buffer> frames;
+  std::shared_ptr<void> receipt;  // Its destruction tells the sender that the frames have been handled.
+};
+
+/// Makes the thread `thread_index` call ServerNode::handle_sibling_frames(), in the order of posting.
+using BatchPoster = std::function<void(uint32_t thread_index, FrameBatch batch)>;
+
+/// One thread's bounded queues to the other threads of its server.
+class SiblingThreads {
+ public:
+  SiblingThreads(Transport& transport, uint32_t thread_count, size_t queue_limit_bytes, BatchPoster post_batch);
+
+  /// Returns false if the thread does not exist, or has more than `queue_limit_bytes` from this one to handle.
+  bool try_send_frame(uint32_t thread_index, const Buffer& frame);
+
+ private:
+  struct Queue {
+    std::vector<Buffer> unposted_frames;
+    size_t unposted_bytes = 0;
+    std::shared_ptr<std::atomic<size_t>> posted_bytes = std::make_shared<std::atomic<size_t>>();
+  };
+
+  void post_batches();
+
+  std::vector<Queue> queues_;
+  size_t queue_limit_bytes_;
+  BatchPoster post_batch_;
+  Timer timer_;
+};
+
+}  // namespace chainps

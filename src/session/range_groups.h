@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "ring/cluster_map.h"
+
+namespace chainps {
+
+/// Ranges with a common member, which receives a call's requests for all of them in one write and answers in another.
+struct RangeGroup {
+  ServerId gateway{};
+  uint32_t thread_index = 0;  // Has the client's connection. It need not hold any of the ranges.
+  std::vector<uint32_t> range_indexes;
+};
+
+/// Covers the ranges that have members with few groups. The result rotates with `client`, so that the load of many
+/// clients is even over servers and threads. Without `coalesce`, a group has at most three consecutive ranges, as in a
+/// cluster with one range per server.
+std::vector<RangeGroup> plan_range_groups(const ClusterMap& map, ClientId client, bool coalesce);
+
+}  // namespace chainps
