@@ -55,7 +55,7 @@ def test_clean_stop_replaces_the_files_with_a_checkpoint(cluster):
     cluster.run_bench(duration_s=1)
     row_count = count_rows(cluster.get_status())
     cluster.stop()
-    assert not list(cluster.data_directory.glob("servers/*/*"))
+    assert not (cluster.data_directory / "servers").exists()
     cluster.start()  # Keeps the durability.
     kill_all_processes(cluster)
     cluster.start()
@@ -97,4 +97,4 @@ def test_two_servers_cannot_share_a_data_directory(cluster):
 def test_default_durability_creates_no_file(cluster):
     cluster.start()
     cluster.run_bench(duration_s=1)
-    assert not (cluster.data_directory / "servers").exists()
+    assert not list(cluster.data_directory.glob("servers/*/*"))
