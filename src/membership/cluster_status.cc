@@ -1,6 +1,7 @@
 #include "membership/cluster_status.h"
 
 #include "base/log.h"
+#include "membership/reachability.h"
 #include "membership/rebuild_decision.h"
 
 namespace chainps {
@@ -23,6 +24,21 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
     status.replicas.insert(status.replicas.end(), thread.heartbeat.replicas.begin(), thread.heartbeat.replicas.end());
   }
   return status;
+}
+
+/// Returns an empty string unless `server` is heard, but is not admitted because others cannot connect to it.
+std::string describe_connection_fault(const ClusterMap& map, const ServerViews& servers, const ServerView& server,
+                                      Duration failure_timeout, TimePoint now) {
+  // The connections to a server that has just appeared may still be opening.
+  if (server.is_available() || !server.is_heard_within(failure_timeout, now) ||
+      now - server.last_silent_time < 2 * failure_timeout)
+    return {};
+  if (server.probe_state != ProbeState::kOpen) {
+    return fmt::format("its address {} does not lead to it; check --advertise", server.info.address);
+  }
+  std::vector<ServerId> peers = list_admission_obstacles(map, servers, server, failure_timeout, now);
+  std::erase_if(peers, [&](ServerId peer) { return get_reachability(server, servers.at(peer)) != Reachability::kCut; });
+  return peers.empty() ? "" : "it cannot connect with " + map.format_names(peers);
 }
 
 std::string describe_rebuild(const RangeConfig& range, const ServerView& target) {
@@ -58,6 +74,12 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
                            const StoredReplicas& stored_replicas, Duration failure_timeout, TimePoint now) {
   const auto is_available = [&](ServerId server) { return map.is_available(server); };
   if (range.is_lost) return "lost: every complete replica crashed";
+  // A chain that lies entirely on the evicted side of a cut keeps serving.
+  const auto is_evicted_but_heard = [&](ServerId server) {
+    return !is_available(server) && servers.at(server).is_heard_within(failure_timeout, now);
+  };
+  if (!range.members.empty() && range.joiners.empty() && std::ranges::all_of(range.members, is_evicted_but_heard))
+    return {};
   const bool has_files =
       map.durability == Durability::kDisk ||
       std::ranges::any_of(range.list_referenced_servers(), std::bind_front(&ClusterMap::is_stopped, &map));
@@ -91,13 +113,17 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
       response.servers.push_back(describe_server(server, settings.failure_timeout, now));
     }
   }
-  for (ServerStatus& server : response.servers) server.fault = progress.describe_fault(servers.at(server.info.id));
+  for (ServerStatus& server : response.servers) {
+    const ServerView& view = servers.at(server.info.id);
+    server.fault = progress.describe_fault(view);
+    if (server.fault.empty())
+      server.fault = describe_connection_fault(map, servers, view, settings.failure_timeout, now);
+  }
   const StoredReplicas stored_replicas = collect_stored_replicas(servers);
   for (const RangeConfig& range : map.ranges) {
     std::string reason = describe_stall(map, range, servers, stored_replicas, settings.failure_timeout, now);
     if (reason.empty()) reason = progress.describe_stall(range);
-    if (!reason.empty() || range.members.size() < map.replica_count || !range.joiners.empty())
-      response.is_healthy = false;
+    if (!reason.empty() || !map.is_stable(range)) response.is_healthy = false;
     if (!reason.empty()) response.stalled_ranges.push_back({range.id, std::move(reason)});
   }
   return response;

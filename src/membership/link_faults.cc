@@ -110,9 +110,7 @@ bool can_replace_slow_server(const ClusterMap& map, std::vector<Link> links, con
   std::erase_if(links, [&](const Link& link) { return link.has_end(server); });
   const size_t fast_count =
       std::ranges::count_if(links, [&](const Link& link) { return is_fast(link.health, lag_limit); });
-  const auto is_replicated = [&](const RangeConfig& range) { return range.members.size() == map.replica_count; };
-  return 2 * fast_count > links.size() && std::ranges::all_of(map.ranges, is_replicated) &&
-         std::ranges::count_if(map.servers, &ServerRecord::is_available) > map.replica_count;
+  return 2 * fast_count > links.size() && map.has_redundant_server();
 }
 
 void merge_link_reports(ServerView& server, TimePoint now) {

@@ -34,13 +34,6 @@ std::set<ServerId> list_busy_servers(const ClusterMap& map) {
   return servers;
 }
 
-/// Whether an eviction would leave every range with a replacement and with two members.
-bool has_redundant_server(const ClusterMap& map) {
-  const auto is_replicated = [&](const RangeConfig& range) { return range.members.size() == map.replica_count; };
-  return std::ranges::all_of(map.ranges, is_replicated) &&
-         std::ranges::count_if(map.servers, &ServerRecord::is_available) > map.replica_count;
-}
-
 }  // namespace
 
 void ProgressMonitor::handle_tick(TimePoint now) {
@@ -107,7 +100,7 @@ std::string ProgressMonitor::describe_disk_fault(const ServerProgress& progress)
   const bool is_hung = progress.disk_delay >= (progress.is_available ? get_progress_timeout() : failure_timeout_);
   const Duration delay = is_hung ? progress.disk_delay : std::min(progress.disk_delay, progress.smoothed_disk_delay);
   // A slow disk still makes progress, so its replacement must cost no redundancy.
-  if (!is_hung && (delay < failure_timeout_ * 2 / 5 || !has_redundant_server(map_))) return {};
+  if (!is_hung && (delay < failure_timeout_ * 2 / 5 || !map_.has_redundant_server())) return {};
   const std::set<ServerId> busy_servers = list_busy_servers(map_);  // An idle disk is always fast.
   std::vector<Duration> other_delays;
   for (const auto& [id, other] : heard_servers_) {

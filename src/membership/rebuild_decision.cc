@@ -157,14 +157,20 @@ class RebuildPlanner {
   [[nodiscard]] Copy find_copy(ServerId writer, std::optional<ServerId> standby) const {
     const ServerInfo& info = map_.find_server(writer)->info;
     const bool had_disk = info.disk_id != DiskId{};
+    std::optional<CopyState> unusable_state;  // Several processes may have had the directory without a crash verdict.
     for (const ServerRecord& record : std::views::reverse(map_.servers)) {
       const ServerId holder = record.info.id;
       if (!map_.holds_data(holder, writer)) continue;
-      if (contains_value(range_.failed_inputs, RebuildInput{holder, standby})) return {writer, CopyState::kGone};
-      if (stored_replicas_ == nullptr) return {writer, CopyState::kCurrent, holder};
-      if (!record.is_available()) return {writer, CopyState::kAbsent};
-      return {writer, holder == writer || !had_disk ? CopyState::kCurrent : CopyState::kInFiles, holder};
+      if (contains_value(range_.failed_inputs, RebuildInput{holder, standby})) {
+        unusable_state = CopyState::kGone;
+      } else if (stored_replicas_ == nullptr || record.is_available()) {
+        const bool is_current = holder == writer || !had_disk || stored_replicas_ == nullptr;
+        return {writer, is_current ? CopyState::kCurrent : CopyState::kInFiles, holder};
+      } else if (!unusable_state) {
+        unusable_state = CopyState::kAbsent;
+      }
     }
+    if (unusable_state) return {writer, *unusable_state};
     if (!had_disk && map_.is_stopped(writer))
       return {writer, stored_replicas_ == nullptr ? CopyState::kCurrent : CopyState::kAbsent, writer};
     const bool is_gone = map_.is_removed(writer) || !had_disk || has_returned_empty(map_, info);

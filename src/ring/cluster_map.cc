@@ -142,6 +142,12 @@ bool ClusterMap::is_stable(const RangeConfig& range) const {
          std::ranges::all_of(range.members, [this](ServerId member) { return is_available(member); });
 }
 
+bool ClusterMap::has_redundant_server() const {
+  return std::ranges::all_of(ranges,
+                             [this](const RangeConfig& range) { return range.members.size() == replica_count; }) &&
+         std::ranges::count_if(servers, &ServerRecord::is_available) > replica_count;
+}
+
 bool ClusterMap::holds_data(ServerId holder, ServerId server) const {
   if (has_crashed(holder)) return false;
   return holder == server || (has_crashed(server) && find_server(holder)->info.has_data_of(find_server(server)->info));

@@ -169,6 +169,8 @@ struct ClusterMap {
   [[nodiscard]] size_t count_held_ranges(ServerId server) const;
   /// Returns whether `range` has replica_count available members, and no joiner or standby.
   [[nodiscard]] bool is_stable(const RangeConfig& range) const;
+  /// Whether every range has replica_count members, and another server is available to replace any of them.
+  [[nodiscard]] bool has_redundant_server() const;
   /// Whether `holder` may be alive, and either is `server` or has the data directory that `server` had when it crashed.
   [[nodiscard]] bool holds_data(ServerId holder, ServerId server) const;
   /// Returns the names of `ids`, separated by commas.

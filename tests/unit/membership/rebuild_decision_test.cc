@@ -1,0 +1,60 @@
+#include "membership/rebuild_decision.h"
+
+#include <gtest/gtest.h>
+
+namespace chainps {
+namespace {
+
+/// Servers 1 to 3 were the members of a range in epoch 5, on disks 1 to 3, and have crashed.
+class RebuildFromFiles : public testing::Test {
+ protected:
+  RebuildFromFiles() {
+    for (const uint64_t id : {1, 2, 3}) {
+      add_process(id, id, ServerState::kCrashed);
+      range_.standbys.push_back({ServerId{id}, 6});
+    }
+  }
+
+  void add_process(uint64_t id, uint64_t disk_id, ServerState state) {
+    const std::string name = std::to_string(disk_id);
+    map_.servers.push_back({{.id = ServerId{id}, .name = name, .address = name, .disk_id = DiskId{disk_id}}, state});
+  }
+
+  /// The new process has the id 10 + `disk_id`.
+  void return_disk(uint64_t disk_id, LogPosition position) {
+    add_process(10 + disk_id, disk_id, ServerState::kServing);
+    stored_replicas_[{range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}] = position;
+  }
+
+  [[nodiscard]] RebuildPlan make_plan() const { return plan_rebuild(map_, range_, stored_replicas_); }
+
+ private:
+  ClusterMap map_{.durability = Durability::kDisk};
+  RangeConfig range_;
+  StoredReplicas stored_replicas_;
+};
+
+TEST_F(RebuildFromFiles, UsesTheAvailableOneOfSeveralProcessesOnADisk) {
+  return_disk(1, {5, 20});
+  add_process(21, 1, ServerState::kEvicted);
+  return_disk(2, {5, 10});
+  EXPECT_EQ(make_plan().rebuild, (Rebuild{.target = ServerId{11}, .standby = ServerId{1}}));
+}
+
+TEST_F(RebuildFromFiles, WaitsForAThirdDiskThatIsBeingRead) {
+  return_disk(1, {5, 10});
+  return_disk(2, {5, 10});
+  add_process(13, 3, ServerState::kServing);
+  EXPECT_TRUE(make_plan().is_reading_files);
+  EXPECT_EQ(make_plan().rebuild, std::nullopt);
+}
+
+TEST_F(RebuildFromFiles, ComparesFilesWithoutAnEpochByTheirLastIndex) {
+  return_disk(3, {0, 10});
+  EXPECT_EQ(make_plan().missing_servers, (std::vector{ServerId{1}, ServerId{2}}));
+  return_disk(2, {0, 20});
+  EXPECT_EQ(make_plan().rebuild, (Rebuild{.target = ServerId{12}, .standby = ServerId{2}}));
+}
+
+}  // namespace
+}  // namespace chainps
