@@ -7,8 +7,11 @@ import subprocess
 from pathlib import Path
 from urllib.parse import urlencode
 
+import numpy as np
 import pytest
 from harness import fetch_page, list_servers, read_metrics, wait_until
+
+import chainps
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 
@@ -36,6 +39,18 @@ def test_metrics_count_rows_and_replies(cluster):
     manager = read_metrics(status["managers"][0]["metrics_address"])
     assert manager["chainps_ranges"] == 12
     assert manager['chainps_servers{state="serving"}'] == 3
+
+
+def test_metrics_show_the_memory_of_each_table(cluster):
+    cluster.start("--threads", 2)
+    with chainps.connect(cluster.file) as client:
+        client.create_table('a "b"\n', 4).push(np.arange(1000), np.ones((1000, 4), np.float32))
+    address = cluster.get_status()["servers"][0]["metrics_address"]
+    page = wait_until(lambda: read_metrics(address), lambda page: page["chainps_server_session_records"] == 0)
+    labels = r'{table="a \"b\"\n"}'
+    assert page["chainps_table_rows" + labels] == 1000
+    assert page["chainps_table_allocated_bytes" + labels] == page["chainps_server_allocated_bytes"]
+    assert page["chainps_server_retained_bytes"] == page["chainps_server_staged_bytes"] == 0
 
 
 def test_managers_report_the_checkpoint_age(cluster):

@@ -15,6 +15,18 @@ constexpr Duration kProgressTimeout = 1min;
 constexpr Duration kPollInterval = 2ms;
 /// Lets the last fragments of dead workers arrive, so that none is staged behind the final sync.
 constexpr Duration kDrainDuration = 10ms;
+
+/// One server keeps its memory limit after the faults, if the others suffice to repair every range. May return null.
+SimulatedServer* find_dispensable_small_server(Cluster& cluster) {
+  std::vector<SimulatedServer*> servers = cluster.list_live_servers();
+  std::erase_if(servers, [&](const SimulatedServer* server) {
+    const ServerRecord* record = cluster.get_map().find_server(server->info.id);
+    return record == nullptr || record->is_drain_requested || record->state == ServerState::kRemoved;
+  });
+  if (servers.size() <= cluster.get_options().replica_count) return nullptr;
+  return std::ranges::min(servers, {}, [](const SimulatedServer* server) { return server->memory.get_limit_bytes(); });
+}
+
 }  // namespace
 
 Simulation::Simulation(const SimulationOptions& options, uint64_t seed, bool is_traced)
@@ -45,7 +57,10 @@ void Simulation::start() {
 }
 
 void Simulation::finish() {
+  SimulatedServer* small_server = find_dispensable_small_server(cluster);
+  const size_t small_limit_bytes = small_server != nullptr ? small_server->memory.get_limit_bytes() : 0;
   end_faults();
+  if (small_server != nullptr) small_server->memory.set_limit_bytes(small_limit_bytes);
   finish_server_stops(*this);
   scheduler.run_for(kDrainDuration);
   wait_for_repair();
