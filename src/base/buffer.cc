@@ -6,6 +6,8 @@
 #include <mutex>
 #include <new>
 
+#include "base/thread_instance.h"
+
 namespace chainps {
 namespace {
 
@@ -13,6 +15,12 @@ constexpr size_t kMaxPoolBytes = 64 * kMiB;
 constexpr size_t kMaxPooledBlockBytes = 32 * kMiB;
 
 std::atomic<size_t> referenced_bytes = 0;
+
+/// The block from which a thread slices its small buffers.
+struct SmallBufferSource {
+  Buffer block;
+  size_t offset = 0;
+};
 
 bool is_pooled_capacity(size_t capacity) {
   return std::has_single_bit(capacity) && capacity >= Buffer::kBlockBytes && capacity <= kMaxPooledBlockBytes;
@@ -80,8 +88,7 @@ void Buffer::free_block(Block* block) {
 Buffer Buffer::allocate(size_t size) {
   if (size > kMaxPooledBlockBytes) return allocate_block(size);
   if (size > kBlockBytes / 2) return allocate_block(std::bit_ceil(size)).slice(0, size);
-  thread_local Buffer current;
-  thread_local size_t offset = 0;
+  auto& [current, offset] = get_thread_instance<SmallBufferSource>();
   if (current.is_unique()) offset = 0;
   if (offset + size > current.size()) {
     current = allocate_block(kBlockBytes);

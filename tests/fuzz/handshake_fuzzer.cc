@@ -1,26 +1,13 @@
 // A peer without the secret sends the input to an acceptor and to a connector. Neither may complete its handshake.
-#include <poll.h>
-
 #include "base/check.h"
 #include "fuzz/fuzz_target.h"
+#include "fuzz/socket_pair.h"
 #include "net/handshake.h"
 
 namespace chainps {
 namespace {
 
 constexpr size_t kWriteBytes = 11;  // Divides the fields of a greeting between reads.
-
-void wait_until_readable(const Socket& socket) {
-  pollfd descriptor{.fd = socket.get_descriptor(), .events = POLLIN};
-  while (poll(&descriptor, 1, -1) != 1) CHAINPS_CHECK(errno == EINTR);
-}
-
-std::pair<Socket, Socket> connect_sockets() {
-  static const Socket listener = Socket::listen_on({"127.0.0.1", 0});
-  Socket connector = Socket::connect_to(resolve_address(listener.get_local_address()).front());
-  wait_until_readable(listener);
-  return {listener.accept_connection(), std::move(connector)};
-}
 
 bool is_authenticated(ConnectionRole role, std::span<const std::byte> input) try {
   auto [socket, peer] = connect_sockets();
