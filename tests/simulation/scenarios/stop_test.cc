@@ -157,12 +157,11 @@ TEST(OrderlyStop, AJoinerLogSurvivesWhetherOrNotItHasSpilled) {
   for (const size_t joiner_log_bytes : {size_t{600}, size_t{kMiB}}) {
     const ServerLimits limits{.joiner_log_bytes = joiner_log_bytes, .copy_window_bytes = 1};
     run_scenario({.cluster = {.server_count = 4, .range_count = 1, .limits = limits}}, [](Scenario& scenario) {
-      for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
-        if (!scenario.get_range().has_member(server->info.id)) scenario.exhaust_memory(*server);  // Stalls the copy.
-      }
       SimulatedServer& standby = scenario.get_member(kMiddle);
-      stop_servers(scenario, {&standby});
+      begin_server_stop(scenario, standby);
       scenario.wait_for_eviction(standby);
+      scenario.exhaust_memory(scenario.get_joiner());  // Stalls the copy. A server that is full earlier is no joiner.
+      scenario.wait_until("the exit", [&] { return !standby.is_alive(); });
       scenario.train_for(200ms);
       scenario.expect_progress();
       scenario.crash_members();
