@@ -37,6 +37,8 @@ class ManagerConnections final : public ConnectionHandler {
     }
   }
 
+  /// A crash verdict waits for the end of these connections, which like chain links close early when the process dies.
+  void handle_open(ConnectionId connection) override { transport_.set_send_mode(connection, SendMode::kChainLink); }
   void handle_frame(ConnectionId connection, Buffer frame) override {
     if (get_frame_type(frame) != LinkPing::kType) frame_handler_(connection, frame);
   }

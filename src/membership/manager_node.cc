@@ -302,7 +302,9 @@ void ManagerNode::answer_opened_sessions() {
 bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const {
   const TimePoint now = transport_.get_time();
   bool have_all_reported = true;
-  bool have_all_failed = get_map().version > 0;
+  // The crashes of all listed servers do not show that the map is current: a lost one may list others.
+  const auto has_reported = [](const auto& entry) { return entry.second.has_reported(); };
+  bool have_all_failed = get_map().version > 0 && std::ranges::any_of(detector_.get_servers(), has_reported);
   for (const auto& [id, server] : detector_.get_servers()) {
     if (server.is_presumed_dead()) continue;
     const bool is_heard = server.is_heard_within(settings_.failure_timeout, now);

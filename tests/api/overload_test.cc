@@ -145,7 +145,7 @@ TEST_F(OverloadTest, FusedReadsOfAClientWithABacklogAreAnsweredWithRetry) {
   constexpr size_t kRequestCount = 256;
   RequestHeader session = make_header(Operation::kFence, ClientId{1});
   session.worker = WorkerId{7};
-  session.ballot = {.round = 1};
+  session.ballot = {.round = UINT32_MAX};  // Above the rounds of sessions that earlier tests closed.
   connections_.front().send_bytes(encode_frame(session, FenceRequest{.owner = 1}));
   ASSERT_EQ(connections_.front().receive_reply_code(), ReplyCode::kOk);
   session.operation = Operation::kResolve;
@@ -179,16 +179,16 @@ TEST_F(OverloadTest, AClientThatNeverReadsIsFinallyDisconnected) {
   EXPECT_LT(measure_peak_growth_bytes(pull_until_disconnected), 512 * kMiB);
 }
 
-TEST_F(OverloadTest, AHeadWhoseTailHasStoppedAnswersRetry) {
+TEST_F(OverloadTest, AHeadWhoseSuccessorsHaveStoppedAnswersRetry) {
   const auto push_2_gib = [&] {
     RawConnection& head = connect_member(0, ClientId{6});
     const Buffer fragment = build_wide_request(Operation::kStage, ClientId{6}, 4);
-    pause_node(cluster_->get_node(get_member(2).name));
+    for (const size_t position : {1, 2}) pause_node(cluster_->get_node(get_member(position).name));
     for (int index = 0; index < 2048; ++index) head.send_bytes(fragment);
     for (int index = 0; index < 2048; ++index) ASSERT_EQ(head.receive_reply_code(), ReplyCode::kRetry);
   };
   EXPECT_LT(measure_peak_growth_bytes(push_2_gib), 512 * kMiB);
-  cluster_->resume_node(get_member(2).name);
+  for (const size_t position : {1, 2}) cluster_->resume_node(get_member(position).name);
 }
 
 // The clients submit without waiting, so only backpressure limits the offered load.

@@ -31,6 +31,7 @@ void for_each_example(const Visitor& visitor) {
                                    MapUpdate{make_map(2)},
                                    ServerHeartbeat{.server = make_server(1), .replicas = {{}}, .links = {{}}},
                                    PrefaultHint{},
+                                   SurveyRequest{},
                                    LinkHello{},
                                    LinkPing{},
                                    OpenSessionRequest{},

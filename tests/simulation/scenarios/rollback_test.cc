@@ -176,6 +176,34 @@ TEST(Rollback, ALostMapThatArrivesDuringTheRecoveryTakesNoEffect) {
   });
 }
 
+TEST(Rollback, TheCrashOfTheLastServerOfAnOldMapForksNothing) {
+  for (const Duration heartbeat_delay : {50ms, 3000ms}) {
+    run_scenario({.cluster = {.server_count = 3}, .workload = {.operation_mask = kPushAndPullMask}},
+                 [&](Scenario& scenario) {
+                   SimulatedServer& survivor = scenario.get_member(kMiddle);
+                   scenario.get_member(kHead).crash();
+                   scenario.get_member(kTail).crash();
+                   scenario.train_for(1s);
+                   const VirtualStore::Records snapshot = scenario.cluster.get_store().records;
+                   for (int count = 0; count < 3; ++count) scenario.cluster.add_server();
+                   scenario.train_for(4s);
+
+                   // Nobody tells the new managers of the later maps before the crash.
+                   const RuleId rule = scenario.hold_frames([](const Buffer& frame) {
+                     return get_frame_type(frame) == FrameType::kServerHeartbeat ||
+                            get_frame_type(frame) == FrameType::kMapRequest;
+                   });
+                   scenario.cluster.get_store().restore_snapshot(snapshot);
+                   restart_managers(scenario.cluster);
+                   scenario.scheduler.run_for(20ms);
+                   survivor.crash();
+                   scenario.scheduler.run_for(heartbeat_delay);
+                   start_removing_dead_witnesses(scenario);
+                   scenario.network.remove_rule(rule);
+                 });
+  }
+}
+
 TEST(Rollback, AnEarlierPowerLossCostsNoOwnerNumberOrTable) {
   run_scenario(make_rollback_options(3), [](Scenario& scenario) {
     VirtualStore& store = scenario.cluster.get_store();
