@@ -19,8 +19,7 @@ Only the chosen rules were built and measured; the others were rejected by argum
 
 | Evidence | Second witness | Time |
 |---|---|---|
-| FIN on an idle connection, then a refused port | none needed | at once |
-| A new process at the address has seen a map that lists the old one | none needed | at once |
+| A closed and refused port, or another server at the address | see [crash verdicts](crash-verdicts.md) | usually at once |
 | No heartbeat | a chain neighbour, or another manager | 500 ms; 5 s while a neighbour still hears it |
 | A silent chain link | the other end, or another neighbour | 1 s |
 | Smoothed ping lag above 200 ms, while most other links are fast, unless [load explains it](separate-machines.md#what-the-runs-found) | the same | from 2 s |
@@ -28,8 +27,15 @@ Only the chosen rules were built and measured; the others were rejected by argum
 A manager that has just started or was paused waits one timeout. One that hears fewer than half of the servers is no
 witness. A server evicted for a link or for lag still sends heartbeats, so it is quarantined, for twice as long each time.
 
-Arrival order does not prove which of two processes at one address is the newer: a paused manager may read the dead one's
-last heartbeat second, and would confirm the crash of a live server.
+## Cuts between servers
+
+Chain links test only neighbours. Evicting one end of one link at a time, and readmitting it after a quarantine, made 404 maps
+for one cut between 4 and 6 servers: each new chain crossed the cut again, and stalled for another second.
+
+Longer quarantines would only space the stalls out, and permanent links between all pairs cost a quadratic number of pings.
+Instead, the ends of a silent link and the servers that wait for admission exchange connection attempts with all others, while a
+manager asks. The same cut now takes 4 evictions and ends at map 6 to 9; the longest call took 1.08, 1.09 and 1.11 s in three runs.
+A fault that lets handshakes pass but stalls frames is invisible to the survey, so the quarantine remains.
 
 ## Results
 
