@@ -60,7 +60,7 @@ def convert_timeout(timeout: float | None) -> float | None:
 
 def convert_ids(ids: object) -> NDArray[np.uint64]:
     """Returns `ids` modulo 2**64. A contiguous array of 64-bit integers is not copied."""
-    array = _convert_array("ids", ids)
+    array = ids if type(ids) is np.ndarray else _convert_array("ids", ids)
     if array.dtype == np.int64:
         array = array.view(np.uint64)
     elif array.dtype == object or (array.dtype.kind == "f" and not hasattr(ids, "dtype")):

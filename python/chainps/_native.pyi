@@ -10,6 +10,7 @@ VERSION: str
 Pull: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32]]
 Push: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32], float | None]
 
+def find_distinct_ids(ids: NDArray[np.int64], /) -> tuple[NDArray[np.int64], NDArray[np.int64]]: ...
 def get_default_memory_limit() -> int: ...
 
 class StatusCode:

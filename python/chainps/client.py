@@ -88,6 +88,7 @@ class Client:
         self._has_job = False  # Whether chainps.torch.resume() has succeeded.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
+        self._update_count = 0  # Advances with each push, flush and sync, after which earlier pulls are outdated.
         self._timeout = _DEFAULT_TIMEOUT_S if timeout is None else timeout
         self._auxiliary_client: Client | None = None
         self._job_sessions: dict[str, Client] = {}  # Each writes the state of a job, and is closed with this client.
@@ -290,6 +291,7 @@ class Client:
                     write()
 
     def _run_deferred_writes(self) -> None:
+        self._update_count += 1
         for key in list(self._deferred_writes):
             self._run_deferred_write(key)
         if self._auxiliary_client is not None:
@@ -307,6 +309,7 @@ class Client:
     def _admit_push(self, step: int | None) -> bool:
         """Returns False for a push that `chainps.torch.Job` knows to be applied already. A retry by `step` is sent."""
         self._last_step_error = None
+        self._update_count += 1
         return step is not None or self._push_window is None or self._push_window.admit_push(self._native)
 
 

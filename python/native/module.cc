@@ -5,6 +5,8 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "chainps/client.h"
 #include "gil.h"
 #include "logging.h"
@@ -105,6 +107,21 @@ Array<float> compute_initial_state(const TableSpec& spec) {
   Array<float> state(get_state_dim(spec));
   RowInitializer(spec).fill_state(state.mutable_data());
   return state;
+}
+
+/// Returns the distinct ids in order of first occurrence, and the index in those of each of the flattened `ids`.
+/// numpy.unique is slower, because it sorts.
+std::pair<Array<int64_t>, Array<int64_t>> find_distinct_ids(const Array<int64_t>& ids) {
+  boost::unordered_flat_map<int64_t, int64_t> indices_by_id;
+  indices_by_id.reserve(ids.size());
+  std::vector<int64_t> distinct_ids;
+  Array<int64_t> indices(ids.size());
+  std::transform(ids.data(), ids.data() + ids.size(), indices.mutable_data(), [&](int64_t id) {
+    const auto [entry, is_new] = indices_by_id.try_emplace(id, std::ssize(distinct_ids));
+    if (is_new) distinct_ids.push_back(id);
+    return entry->second;
+  });
+  return {Array<int64_t>(std::ssize(distinct_ids), distinct_ids.data()), indices};
 }
 
 Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
@@ -216,6 +233,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("VERSION") = CHAINPS_VERSION;
   module.attr("MAX_DIM") = chainps::kMaxDim;
   module.def("get_default_memory_limit", &chainps::get_default_memory_limit);
+  module.def("find_distinct_ids", &chainps::find_distinct_ids);
   chainps::bind_errors(module);
   chainps::bind_tables(module);
   chainps::bind_client(module);

@@ -126,6 +126,18 @@ def test_distributed_checkpoint_restores_model_and_optimizer(cluster, size, tmp_
         assert train_model(model, optimizer, ALL_IDS) == expected
 
 
+@pytest.mark.parametrize("order", [list, reversed])
+def test_distributed_checkpoint_refuses_optimizers_with_common_parameters(client, order):
+    model = build_model(client)
+    optimizers = list(order([torch.optim.Adam(model.parameters()), Optimizer(model)]))
+    model_state, optimizer_state = get_state_dict(model, optimizers)  # Steps Adam, with gradients that need no push.
+    model(ALL_IDS).sum().backward()
+    for optimizer in optimizers:
+        optimizer.step()
+    with pytest.raises(chainps.UnsupportedOperationError, match="only the local parameters"):
+        set_state_dict(model, optimizers, model_state_dict=model_state, optim_state_dict=optimizer_state)
+
+
 @pytest.mark.parametrize("size", SIZES)
 def test_distributed_checkpoint_loads_in_place(client, size, tmp_path):
     model = build_model(client, size)

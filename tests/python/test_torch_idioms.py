@@ -314,6 +314,15 @@ def test_deep_copy_keeps_the_best_model(trainers):
     assert_same_training(trainers)
 
 
+def test_retained_state_dict_follows_training(trainers):
+    states = [trainer.model.state_dict() for trainer in trainers]
+    assert_same_training(trainers)
+    assert_close(*(list(pickle.loads(pickle.dumps(state)).values()) for state in states))
+    for trainer, state in zip(trainers, states, strict=True):
+        trainer.model.load_state_dict(state)
+    assert_same_training(trainers)
+
+
 def test_averaged_model(trainers):
     averages = {trainer: swa_utils.AveragedModel(trainer.model) for trainer in trainers}
 

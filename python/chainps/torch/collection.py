@@ -7,9 +7,8 @@ import torch
 
 from chainps._arguments import check_type
 from chainps.errors import InvalidArgumentError
-from chainps.table import Ids
 from chainps.torch.embedding import EmbeddingBag
-from chainps.torch.module import ServerModule, prefetch, run_eagerly
+from chainps.torch.module import InputIds, ServerModule, convert_input, run_eagerly, start_pull
 
 
 class EmbeddingCollection(torch.nn.ModuleDict):
@@ -22,21 +21,22 @@ class EmbeddingCollection(torch.nn.ModuleDict):
     @run_eagerly
     def forward(self, inputs: Mapping[str, Any]) -> dict[str, torch.Tensor]:
         ids = self._get_ids(inputs)
-        prefetch({module: ids[module] for module in ids if not module._is_prefetched(ids[module])})
+        start_pull({module: ids[module] for module in ids if not module._is_prefetched(ids[module])})
         return {key: self[key](*_get_arguments(self[key], value)) for key, value in inputs.items()}
 
+    @run_eagerly
     def prefetch(self, inputs: Mapping[str, Any]) -> None:
         """Calls `chainps.torch.prefetch` for a later forward pass with `inputs`."""
-        prefetch(self._get_ids(inputs))
+        start_pull(self._get_ids(inputs))
 
-    def _get_ids(self, inputs: Mapping[str, Any]) -> dict[ServerModule, Ids]:
-        ids: dict[ServerModule, Ids] = {}
+    def _get_ids(self, inputs: Mapping[str, Any]) -> dict[ServerModule, InputIds]:
+        ids: dict[ServerModule, InputIds] = {}
         for key, value in check_type("inputs", inputs, Mapping, "a dictionary").items():
             module = self._modules.get(key)
             if module is None:
                 raise InvalidArgumentError(f"inputs has the key {key!r}, which names no module of the collection")
             if isinstance(module, ServerModule):  # One with several keys pulls the others by itself.
-                ids.setdefault(module, _get_arguments(module, value)[0])
+                ids.setdefault(module, convert_input(_get_arguments(module, value)[0]))
         return ids
 
 

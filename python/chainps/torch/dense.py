@@ -10,12 +10,13 @@ from chainps.client import Client
 from chainps.errors import InvalidArgumentError
 from chainps.initializers import Zeros
 from chainps.optimizers import Optimizer
-from chainps.table import Ids, Table
+from chainps.table import Table
 from chainps.torch.dense_state import register_load_hooks
 from chainps.torch.dense_store import DenseStore
 from chainps.torch.load_policy import WorkerSteps, is_keeping_rows, read_worker_steps, record_worker_steps
-from chainps.torch.module import Selection, ServerModule, run_eagerly
+from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, select_server_parameters
+from chainps.torch.state_aliases import register_copied_entry
 from chainps.torch.tables import TableSettings
 
 
@@ -50,7 +51,7 @@ class Dense(ServerModule):
         self._store = DenseStore(module, convert_string("name", name), settings)
         self._saved_steps: WorkerSteps = {}
         register_load_hooks(module, self._store)
-        self._register_state_dict_hook(Dense._record_saved_steps)  # type: ignore[no-untyped-call]
+        self._register_state_dict_hook(Dense._finish_state_dict)  # type: ignore[no-untyped-call]
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "LocalDense":
         self._prefetches.clear()
@@ -78,6 +79,7 @@ class Dense(ServerModule):
 
     @run_eagerly
     def _prepare_forward(self) -> None:
+        refuse_tracing(None)
         self._store.check_parameters()
         self._fetch_parameters()
         self._store.enter_phase(Phase.READING)
@@ -93,7 +95,7 @@ class Dense(ServerModule):
             self._store.publish_writes()  # A write invalidates them.
         self._store.set_parameters(self._fetch_rows(None)[1])
 
-    def _select_rows(self, input: Ids) -> Selection:
+    def _select_rows(self, ids: InputIds) -> Selection:
         self._store.publish_writes()
         return Selection(self._store.select_parameters())
 
@@ -107,8 +109,11 @@ class Dense(ServerModule):
         self._prefetches.clear()
         self.pull_parameters()
 
-    def _record_saved_steps(self, destination: dict[str, Any], prefix: str, local_metadata: object) -> None:
+    def _finish_state_dict(self, destination: dict[str, Any], prefix: str, local_metadata: object) -> None:
         record_worker_steps(self._saved_steps, destination, prefix)
+        for key, tensor in self.module.state_dict(keep_vars=True).items():
+            if isinstance(tensor, torch.Tensor):
+                register_copied_entry(destination, f"{prefix}module.{key}", tensor)
 
 
 class LocalDense(torch.nn.Module):

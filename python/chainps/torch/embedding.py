@@ -5,9 +5,8 @@ from their namesakes, because programs select the modules to initialize with `is
 """
 
 import copy
-import dataclasses
 from collections.abc import Callable
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import torch
@@ -16,16 +15,18 @@ from torch.nn import functional
 
 from chainps import _native
 from chainps._arguments import check_type, convert_ids, convert_integer
+from chainps._native import find_distinct_ids
 from chainps.client import Client
-from chainps.errors import IdOutOfRangeError, InvalidArgumentError, UnsupportedOperationError
+from chainps.errors import ArgumentTypeError, IdOutOfRangeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.initializers import Initializer, Normal
 from chainps.optimizers import Optimizer
-from chainps.table import Ids, Table
-from chainps.torch.gradient import find_distinct_ids
+from chainps.table import Table
+from chainps.torch.columns import column_predictor
 from chainps.torch.load_policy import get_recorded_steps, is_keeping_rows
 from chainps.torch.matrix import TableMatrix
-from chainps.torch.module import Selection, ServerModule, run_eagerly
+from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase
+from chainps.torch.state_aliases import register_copied_entry
 from chainps.torch.tables import TableSettings
 from chainps.torch.weight import TableWeight
 from chainps.torch.weight_state import WeightState
@@ -33,8 +34,7 @@ from chainps.torch.weight_state import WeightState
 _SERVER_ATTRIBUTES = ("client", "_prefetches", "_forward_count", "_state")
 
 
-@dataclasses.dataclass(frozen=True)
-class _Lookup:
+class _Lookup(NamedTuple):
     """The arguments of `functional.embedding` for the pulled rows."""
 
     indices: torch.Tensor
@@ -116,7 +116,7 @@ class _EmbeddingBase(ServerModule):
         memo[id(self)] = module
         state = self.__getstate__()  # type: ignore[no-untyped-call]
         attributes = {key: value for key, value in state.items() if key not in _SERVER_ATTRIBUTES}
-        module.__setstate__(copy.deepcopy(attributes, memo) | {"max_norm": None})  # type: ignore[no-untyped-call]
+        module.__setstate__(copy.deepcopy(attributes, memo) | {"max_norm": None})
         return module
 
     @property
@@ -175,23 +175,31 @@ class _EmbeddingBase(ServerModule):
         self.client._run_deferred_write(self._state)
         return self._get_weight().matrix.write_count
 
-    def _select_rows(self, input: Ids) -> Selection:
+    def _select_rows(self, ids: InputIds) -> Selection:
         self.client._run_deferred_write(self._state)
-        ids, row_indices = find_distinct_ids(convert_ids(input).view(np.int64))
-        if self.num_embeddings is not None and len(ids) > 0 and (ids[0] < 0 or int(ids[-1]) >= self.num_embeddings):
+        if ids is None:
+            raise ArgumentTypeError(f"ids of {self.table.name!r} must be integers, got None")
+        if self.scale_grad_by_freq:  # The gradient of functional.embedding_bag then depends on the order of the rows.
+            distinct_ids, row_indices = np.unique(ids.view(np.int64).ravel(), return_inverse=True)
+        else:
+            distinct_ids, row_indices = find_distinct_ids(ids.view(np.int64))
+        if self.num_embeddings is not None and int(distinct_ids.view(np.uint64).max(initial=0)) >= self.num_embeddings:
             raise IdOutOfRangeError(
-                f"ids of {self.table.name!r} must be from 0 to {self.num_embeddings - 1}, got {ids[0]} to {ids[-1]}"
+                f"ids of {self.table.name!r} must be from 0 to {self.num_embeddings - 1}, "
+                f"got {distinct_ids.min()} to {distinct_ids.max()}"
             )
-        return Selection({self._get_weight().table: ids}, row_indices)
+        return Selection({self._get_weight().table: distinct_ids}, row_indices)
 
     def _look_up(self, input: ArrayLike) -> _Lookup:
-        selection, rows = self._fetch_rows(input)
+        refuse_tracing(input)
+        input_ids = convert_ids(input)
+        selection, rows = column_predictor.fetch_rows(self, input, input_ids)
         parameter = self._get_weight()
         ids = selection.ids[parameter.table]
         assert ids is not None and selection.row_indices is not None
         padding_index = None if self.padding_idx is None else _find_index(ids, self.padding_idx)
         weight = parameter.attach_rows(ids, rows[parameter.table], padding_index)
-        indices = torch.from_numpy(selection.row_indices.reshape(np.shape(input))).to(parameter.device)
+        indices = torch.from_numpy(selection.row_indices.reshape(input_ids.shape)).to(weight.device)
         return _Lookup(indices, weight, padding_index)
 
     def _get_state(self) -> WeightState:
@@ -205,6 +213,7 @@ class _EmbeddingBase(ServerModule):
             del destination[prefix + "weight"]
         elif not keep_vars:
             self._get_state().save_entry(destination, prefix)
+            register_copied_entry(destination, prefix + "weight", self.weight)
 
     def _load_from_state_dict(
         self,
@@ -306,6 +315,6 @@ def _convert_padding_id(padding_idx: int, num_embeddings: int | None) -> int:
     return convert_integer("padding_idx", padding_idx, -num_embeddings, num_embeddings - 1) % num_embeddings
 
 
-def _find_index(sorted_ids: NDArray[np.int64], row_id: int) -> int | None:
-    index = int(sorted_ids.searchsorted(row_id))
-    return index if index < len(sorted_ids) and sorted_ids[index] == row_id else None
+def _find_index(ids: NDArray[np.int64], row_id: int) -> int | None:
+    (indices,) = (ids == row_id).nonzero()
+    return int(indices[0]) if len(indices) else None

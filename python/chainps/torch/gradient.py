@@ -13,6 +13,7 @@ import torch
 from numpy.typing import NDArray
 from torch.utils._pytree import tree_map_only
 
+from chainps._native import find_distinct_ids
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.virtual_tensor import (
@@ -33,7 +34,7 @@ _LOGICAL_REDUCTIONS = (aten.all, aten.any, aten._is_any_true)
 class GradientRows:
     """The contents of a gradient, which its aliases share."""
 
-    ids: NDArray[np.int64] | None  # Distinct and ascending. None if `values` is the whole gradient.
+    ids: NDArray[np.int64] | None  # Distinct. None if `values` is the whole gradient.
     values: torch.Tensor
     is_bounded: bool = True  # Whether the shape covers all ids.
     fill_value: bool = False  # Of the other rows. Only a result such as that of isfinite() has True.
@@ -91,6 +92,8 @@ class ServerGradient(VirtualTensor):
         kwargs = kwargs or {}
         if operator is aten._amp_foreach_non_finite_check_and_unscale_.default:
             return _check_and_unscale(*args)
+        if operator is aten.detach.default:
+            return _alias(operator, *args)
         if operator.namespace == "c10d":
             raise UnsupportedOperationError(
                 f"after {operator.name()} on the gradient of a server parameter, every rank would push the result; use "
@@ -107,11 +110,6 @@ class ServerGradient(VirtualTensor):
         if result is NotImplemented:
             result = operator.decompose(*args, **kwargs)  # Inference mode dispatches composite operators too.
         return _apply_densely(operator, args, kwargs) if result is NotImplemented else result
-
-
-def find_distinct_ids(ids: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
-    """Returns the distinct ids in ascending order, and the index in those of each of the flattened `ids`."""
-    return np.unique(ids.ravel(), return_inverse=True)
 
 
 def sum_rows(ids: Sequence[NDArray[np.int64]], values: list[torch.Tensor]) -> tuple[NDArray[np.int64], torch.Tensor]:
@@ -256,7 +254,9 @@ def _clear(operator: Operator, gradient: ServerGradient) -> ServerGradient:
 
 
 def _alias(operator: Operator, gradient: ServerGradient) -> ServerGradient:
-    with torch.inference_mode(gradient.is_inference()):
+    with torch._C._InferenceMode(
+        gradient.is_inference()
+    ):  # Every backward pass calls this, and the public API is slow.
         return ServerGradient(gradient.rows, gradient.shape)
 
 

@@ -12,24 +12,39 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.optimizer import Optimizer, list_server_parameters
+from chainps.torch.state_aliases import replace_copied_entries
 
 _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
     weakref.WeakKeyDictionary()
 )
+_hooked_optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
 
 
 @run_eagerly
 def _prepare_step(
     optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
 ) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    replace_copied_entries(optimizer)
     if isinstance(optimizer, Optimizer) or not list_server_parameters(optimizer):
         return args, kwargs
+    if optimizer not in _hooked_optimizers:
+        _hooked_optimizers.add(optimizer)
+        optimizer.register_load_state_dict_pre_hook(_refuse_server_state)
     _hide_gradients(optimizer)
     if len(args) > 1 and callable(args[1]):
         args = (args[0], functools.partial(_run_closure, optimizer, args[1]), *args[2:])
     elif closure := kwargs.get("closure"):
         kwargs = kwargs | {"closure": functools.partial(_run_closure, optimizer, closure)}
     return args, kwargs
+
+
+def _refuse_server_state(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:
+    """torch.distributed.checkpoint mixes the states and learning rates of optimizers with common parameters."""
+    if any(isinstance(state, dict) and "worker_steps" in state for state in state_dict["state"].values()):
+        raise UnsupportedOperationError(
+            f"{type(optimizer).__name__} cannot load the state of chainps.torch.Optimizer; for set_state_dict(), give "
+            "it only the local parameters, or call state_dict() and load_state_dict() of each optimizer"
+        )
 
 
 def _run_closure(optimizer: torch.optim.Optimizer, closure: Callable[[], Any]) -> Any:
@@ -65,6 +80,8 @@ def _finish_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
         return
     scale = getattr(optimizer, "grad_scale", None)
     for parameter in list_server_parameters(optimizer):
+        if type(parameter.grad) is torch.Tensor and not any(group.get("lr") for group in optimizer.param_groups):
+            continue  # torch.distributed.checkpoint creates an optimizer's state with such a step.
         rows = parameter.get_gradient_rows()
         if rows is None or rows.is_pushed or rows.is_cleared:
             continue

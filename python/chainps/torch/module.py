@@ -1,9 +1,8 @@
 """Pulling and prefetching, for all kinds of modules."""
 
 import collections
-import dataclasses
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, NoReturn, TypeVar, cast
+from typing import Any, NamedTuple, NoReturn, TypeAlias, TypeVar, cast
 
 import numpy as np
 import torch
@@ -15,6 +14,8 @@ from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedO
 from chainps.future import Future
 from chainps.table import Ids, Rows, Table
 
+InputIds: TypeAlias = NDArray[np.uint64] | None  # A module's input after `convert_input`. None for a `Dense`.
+
 _MAX_PREFETCH_DEPTH = 8
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -25,16 +26,14 @@ def run_eagerly(function: _Function) -> _Function:
     return cast(_Function, torch.compiler.disable(function))
 
 
-@dataclasses.dataclass(frozen=True)
-class Selection:
+class Selection(NamedTuple):
     """The rows that one forward pass reads."""
 
     ids: Mapping[Table, NDArray[np.int64] | None]
     row_indices: NDArray[np.intp] | None = None  # For each input id, the index of its row in the pull.
 
 
-@dataclasses.dataclass(frozen=True)
-class _Prefetch:
+class _Prefetch(NamedTuple):
     key: tuple[int, bytes]
     selection: Selection
     future: Future[dict[Table, Rows]]
@@ -63,24 +62,23 @@ class ServerModule(torch.nn.Module):
         """Calls `chainps.torch.prefetch` for this module alone."""
         prefetch({self: input})
 
-    def _select_rows(self, input: Ids) -> Selection:
+    def _select_rows(self, ids: InputIds) -> Selection:
         raise NotImplementedError
 
     def _get_write_count(self) -> int:
         raise NotImplementedError
 
-    def _make_key(self, input: Ids) -> tuple[int, bytes]:
+    def _make_key(self, ids: InputIds) -> tuple[int, bytes]:
         """A prefetch serves a forward pass with equal ids, unless the program has written to the parameters since."""
-        return self._get_write_count(), b"" if input is None else convert_ids(input).tobytes()
+        return self._get_write_count(), b"" if ids is None else ids.tobytes()
 
-    def _is_prefetched(self, input: Ids) -> bool:
-        return bool(self._prefetches) and self._make_key(input) in (entry.key for entry in self._prefetches)
+    def _is_prefetched(self, ids: InputIds) -> bool:
+        return bool(self._prefetches) and self._make_key(ids) in (entry.key for entry in self._prefetches)
 
-    def _fetch_rows(self, input: Ids) -> tuple[Selection, dict[Table, Rows]]:
-        refuse_tracing(input)
-        if self._prefetches and (entry := self._take_prefetch(self._make_key(input))):
+    def _fetch_rows(self, ids: InputIds) -> tuple[Selection, dict[Table, Rows]]:
+        if self._prefetches and (entry := self._take_prefetch(self._make_key(ids))):
             return entry.selection, entry.future.result()
-        selection = self._select_rows(input)
+        selection = self._select_rows(ids)
         return selection, self.client.pull(selection.ids)
 
     def _take_prefetch(self, key: tuple[int, bytes]) -> _Prefetch | None:
@@ -100,23 +98,35 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
 
     Each module's next forward pass with equal ids uses the result, which may lack pushes submitted after this call.
     """
-    if not inputs:
-        return
-    refuse_tracing(next(iter(inputs.values())))
-    inputs = {module: None if input is None else convert_ids(input) for module, input in inputs.items()}
-    selections = {module: module._select_rows(input) for module, input in inputs.items()}
-    ids: dict[Table, NDArray[np.int64] | None] = {}
-    remaining_inputs = {}
-    for module, selection in selections.items():
+    start_pull({module: convert_input(input) for module, input in inputs.items()})
+
+
+def start_pull(inputs: Mapping[ServerModule, InputIds]) -> None:
+    while inputs:
+        selections, ids = merge_selections(inputs)
+        future = get_common_client(ids).pull_async(ids)
+        for module, selection in selections.items():
+            module._prefetches.append(
+                _Prefetch(module._make_key(inputs[module]), selection, future, module._forward_count)
+            )
+        inputs = {module: inputs[module] for module in inputs if module not in selections}
+
+
+def merge_selections(inputs: Mapping[ServerModule, InputIds]) -> tuple[dict[ServerModule, Selection], dict[Table, Ids]]:
+    """Returns the selections that fit one pull, and its ids. Of modules with tied weights, only the first fits."""
+    selections = {}
+    ids: dict[Table, Ids] = {}
+    for module, input_ids in inputs.items():
+        selection = module._select_rows(input_ids)
         if ids.keys().isdisjoint(selection.ids):
-            ids |= selection.ids
-        else:  # Modules with tied weights share a table, and a pull has one array of ids per table.
-            remaining_inputs[module] = inputs[module]
-    future = get_common_client(ids).pull_async(ids)
-    for module in selections.keys() - remaining_inputs.keys():
-        key = module._make_key(inputs[module])
-        module._prefetches.append(_Prefetch(key, selections[module], future, module._forward_count))
-    prefetch(remaining_inputs)
+            selections[module] = selection
+            ids.update(selection.ids)
+    return selections, ids
+
+
+def convert_input(input: Ids) -> InputIds:
+    refuse_tracing(input)
+    return None if input is None else convert_ids(input)
 
 
 def refuse_tracing(input: object) -> None:

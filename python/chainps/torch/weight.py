@@ -10,9 +10,10 @@ from numpy.typing import NDArray
 from torch import distributed
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from chainps._native import find_distinct_ids
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
-from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, find_distinct_ids
+from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
@@ -113,6 +114,13 @@ class TableWeight(WeightView, ServerParameter):
     def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
         """Returns a local parameter."""
         return torch.nn.Parameter(self.materialize(), self.requires_grad)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        if not self.matrix.can_materialize(len(self)):
+            raise UnsupportedOperationError(
+                f"the weight of {self.table.name!r} is too large to pickle; save a new model.state_dict() instead"
+            )
+        return super().__reduce_ex__(protocol)
 
     def transfer_table(self, parameter: torch.nn.Parameter | None) -> None:
         """Writes `parameter` to the table, and makes it the table's weight in place, since modules may share it."""

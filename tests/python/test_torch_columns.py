@@ -1,0 +1,74 @@
+"""Separate modules whose inputs are columns of one tensor share a pull, which never changes their results."""
+
+from unittest.mock import Mock
+
+import pytest
+import torch
+
+pytest.importorskip("torch", minversion="2.3")
+
+from chainps.torch import Embedding, Optimizer
+
+ID_COUNT = 50
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+
+@pytest.fixture
+def modules(client, name):
+    return torch.nn.ModuleList(Embedding(ID_COUNT, 2, client=client, name=f"{name}/{index}") for index in range(3))
+
+
+@pytest.fixture
+def matrix(modules):
+    """Ids whose layout the modules have already received."""
+    matrix = torch.randint(ID_COUNT, (8, 3))
+    assert_current_rows(modules, matrix.unbind(1))
+    return matrix
+
+
+def assert_current_rows(modules, inputs):
+    for module, ids in zip(modules, inputs, strict=True):
+        assert module(ids).tolist() == module.table.pull_async(ids).result().tolist()
+
+
+@pytest.mark.parametrize("dim", [0, 1])
+def test_later_steps_make_one_pull(client, modules, monkeypatch, dim):
+    monkeypatch.setattr(client, "pull", Mock(wraps=client.pull))
+    for batch in torch.randint(ID_COUNT, (4, 3, 3)):
+        assert_current_rows(modules, batch.unbind(dim))
+    assert [len(call.args[0]) for call in client.pull.call_args_list] == [1, 1, 1, 3, 3, 3]
+
+
+def test_other_ids_than_predicted(modules, matrix):
+    assert_current_rows(modules, [matrix[:, 0], matrix[:, 2], matrix[:4, 1]])
+    assert_current_rows(modules, (matrix.random_(ID_COUNT)[:, index] for index in range(3)))
+    assert_current_rows(modules, matrix.unbind(1)[::-1])  # The predicted columns are outside the storage.
+    modules[2].weight = modules[0].weight
+    assert_current_rows(modules, matrix.unbind(1)[::-1])
+
+
+def test_invalid_id_is_reported_by_its_own_module(modules, matrix):
+    matrix[0, 2] = ID_COUNT
+    assert_current_rows(modules[:2], matrix.unbind(1)[:2])
+    with pytest.raises(IndexError, match=modules[2].table.name):
+        modules[2](matrix[:, 2])
+
+
+def test_dropped_table_does_not_fail_other_modules(client, modules, matrix):
+    client.drop_table(modules[2].table.name)
+    assert_current_rows(modules[:2], matrix.unbind(1)[:2])
+
+
+@pytest.mark.parametrize("update", ["push", "write", "sync"])
+def test_update_between_lookups_is_visible(cluster, client, modules, matrix, update):
+    assert_current_rows(modules[:1], [matrix[:, 0]])
+    if update == "push":
+        Optimizer(modules).step(lambda: modules[1].weight.sum().backward())
+    elif update == "write":
+        modules[1].weight.data.zero_()
+    else:
+        with cluster.connect() as other_client:
+            other_client.get_table(modules[1].table.name).push(matrix[:, 1], torch.ones(8, 2))
+        client.sync()
+    assert_current_rows(modules[1:], matrix.unbind(1)[1:])
