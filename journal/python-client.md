@@ -71,7 +71,7 @@ profile is flat. Microbenchmarks on one thread, best of 15:
 |---|---|---|---|
 | `functional.embedding`, forward and backward | 54 us | 180 us | Only for `scale_grad_by_freq` |
 | `index_select`, forward and backward | 34 us | 113 us | Chosen |
-| `numpy.unique` | 16 us | 32 us | Kept |
+| `numpy.unique` | 16 us | 32 us | Kept at first; see [separate-modules.md](separate-modules.md) |
 | `torch.unique` | 13 us | 33 us | No gain |
 
 `prefetch` also converts each tensor once instead of twice. Neither change has been timed over a whole step.
