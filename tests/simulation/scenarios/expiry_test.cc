@@ -32,17 +32,22 @@ void kill_anonymous_workers_during_pushes(Scenario& scenario, int worker_count) 
 }
 
 TEST(SessionExpiry, DeletesKilledWorkersButNotAnIdleOneWithANewHead) {
-  run_scenario(
-      make_expiry_options(2),
-      [](Scenario& scenario) {
-        Worker& idle_worker = scenario.open_worker("");
-        kill_anonymous_workers_during_pushes(scenario, 10);
-        scenario.cluster.restart_server(scenario.get_member(kHead));
-        scenario.scheduler.run_for(2 * kExpiryDelay);
-        expect_anonymous_record_count(scenario, 3);
-        scenario.wait_for_success(idle_worker.push({scenario.create_row()}));
-      },
-      3);
+  for (const bool group_ranges : {false, true}) {
+    SimulationOptions options = make_expiry_options(2);
+    options.workload.group_ranges = group_ranges;
+    run_scenario(
+        options,
+        [&](Scenario& scenario) {
+          Worker& idle_worker = scenario.open_worker("");
+          kill_anonymous_workers_during_pushes(scenario, 10);
+          scenario.cluster.restart_server(scenario.get_member(kHead));
+          scenario.scheduler.run_for(2 * kExpiryDelay);
+          // Behind a gateway, the idle worker is one of the two disconnected workers that are kept.
+          expect_anonymous_record_count(scenario, group_ranges ? 2 : 3);
+          scenario.wait_for_success(idle_worker.push({scenario.create_row()}));
+        },
+        3);
+  }
 }
 
 TEST(SessionExpiry, AnotherManagerFinishesAPartialDeletion) {

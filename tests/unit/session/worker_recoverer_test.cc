@@ -5,12 +5,14 @@
 namespace chainps {
 namespace {
 
+constexpr WorkerId kAnonymousWorker{kAnonymousWorkerBit | 3};
+
 class WorkerRecovererTest : public ScriptedTest {
  protected:
   void SetUp() override {
     recoverer_.update_map(map_);
-    recoverer_.recover_worker(WorkerId{3});
-    recoverer_.recover_worker(WorkerId{3});
+    recoverer_.recover_worker(kAnonymousWorker);
+    recoverer_.recover_worker(kAnonymousWorker);
   }
 
   void preempt_fences(uint64_t round) {
