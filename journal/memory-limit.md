@@ -26,6 +26,9 @@ the latest report per server instead of per range, because a large push reaches 
 A scenario once ended at 2.1 times the limit. The first guess was that fragments shared a chunk's unused capacity. That gap
 was real and is closed, but it was not the cause: the scenario had lowered a limit faster than any report could announce it.
 
+The first version tracked the id of every missing row. While a push of 22 million narrow rows was staged, its servers were
+silent for over 500 ms and were evicted. At most 2^20 ids are now tracked over the ring, and further rows are only counted.
+
 ## Margin
 
 Stopping pushes at 90% would also let a full model restart, but not one that 43b1c96 saved at 100%, and users would lose a

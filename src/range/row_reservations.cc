@@ -7,6 +7,10 @@
 #include "wire/sections.h"
 
 namespace chainps {
+namespace {
+/// Over the whole ring. Rehashing or releasing many more ids at once would block an event loop until it is evicted.
+constexpr double kMaxTrackedIdCount = 1 << 20;
+}  // namespace
 
 RowReservation& RowReservation::operator=(Reservation&& other) noexcept {
   std::swap(owner_, other.owner_);
@@ -46,12 +50,24 @@ RowReservation RowReservations::reserve_rows(const Buffer& entry) {
     memory_.resize_reservation(0, reservation.estimated_bytes_);
     return reservation;
   }
-  for (const auto& [table, ids] : *reservation.missing_ids_) {
-    auto& fragment_counts = reserved_rows_[table].fragment_counts;
-    for (const uint64_t id : ids) ++fragment_counts[id];
-    update_reserved_bytes(table);
-  }
+  const auto max_tracked_count =
+      static_cast<size_t>(kMaxTrackedIdCount * get_header<RequestHeader>(entry).arc.get_share());
+  for (auto& [table, rows] : *reservation.missing_ids_) reserve_ids(table, rows, max_tracked_count);
   return reservation;
+}
+
+void RowReservations::reserve_ids(TableId table, MissingRows& rows, size_t max_tracked_count) {
+  ReservedRows& reserved = reserved_rows_[table];
+  for (const uint64_t id : std::exchange(rows.ids, {})) {
+    if (tracked_id_count_ >= max_tracked_count && !reserved.fragment_counts.contains(id)) {
+      ++rows.untracked_count;
+      continue;
+    }
+    if (++reserved.fragment_counts[id] == 1) ++tracked_id_count_;
+    rows.ids.push_back(id);
+  }
+  reserved.untracked_count += rows.untracked_count;
+  update_reserved_bytes(table);
 }
 
 size_t RowReservations::compute_growth_bytes(const Buffer& fragment) const {
@@ -59,12 +75,12 @@ size_t RowReservations::compute_growth_bytes(const Buffer& fragment) const {
   if (!missing_ids) return estimate_growth_bytes(fragment);
   const ReservedRows no_rows;
   size_t growth_bytes = 0;
-  for (const auto& [table, ids] : *missing_ids) {
+  for (const auto& [table, rows] : *missing_ids) {
     const auto found = reserved_rows_.find(table);
     const ReservedRows& reserved = found == reserved_rows_.end() ? no_rows : found->second;
-    const size_t reserved_count = reserved.fragment_counts.size();
+    const size_t reserved_count = reserved.get_row_count();
     const size_t added_count =
-        std::ranges::count_if(ids, [&](uint64_t id) { return !reserved.fragment_counts.contains(id); });
+        std::ranges::count_if(rows.ids, [&](uint64_t id) { return !reserved.fragment_counts.contains(id); });
     const size_t allocated_bytes =
         compute_table_growth(table, reserved_count + added_count) - compute_table_growth(table, reserved_count);
     // Fragments that reserved only an estimate may take the unused capacity of the last chunk first.
@@ -80,7 +96,7 @@ std::unique_ptr<RowReservations::IdsByTable> RowReservations::find_missing_ids(c
     const TableId table = section.header.table;
     if (const RowTable* rows = tables_.find_table(table)) {
       const std::vector<uint64_t> ids = rows->list_missing_ids(section.ids);
-      if (!ids.empty()) std::ranges::copy(ids, std::back_inserter((*ids_by_table)[table]));
+      if (!ids.empty()) std::ranges::copy(ids, std::back_inserter((*ids_by_table)[table].ids));
     } else if (table != kPlaceholderTable && !tables_.get_dropped_tables().contains(table)) {
       has_unknown_table = true;
     }
@@ -94,11 +110,14 @@ size_t RowReservations::compute_table_growth(TableId table, size_t new_row_count
 }
 
 void RowReservations::release_ids(const IdsByTable& ids_by_table, bool are_created) {
-  for (const auto& [table, ids] : ids_by_table) {
-    auto& fragment_counts = reserved_rows_[table].fragment_counts;
-    for (const uint64_t id : ids) {
-      const auto found = fragment_counts.find(id);
-      if (found != fragment_counts.end() && (are_created || --found->second == 0)) fragment_counts.erase(found);
+  for (const auto& [table, rows] : ids_by_table) {
+    ReservedRows& reserved = reserved_rows_[table];
+    reserved.untracked_count -= rows.untracked_count;
+    for (const uint64_t id : rows.ids) {
+      const auto found = reserved.fragment_counts.find(id);
+      if (found == reserved.fragment_counts.end() || (!are_created && --found->second > 0)) continue;
+      reserved.fragment_counts.erase(found);
+      --tracked_id_count_;
     }
     update_reserved_bytes(table);
   }
@@ -106,9 +125,9 @@ void RowReservations::release_ids(const IdsByTable& ids_by_table, bool are_creat
 
 void RowReservations::update_reserved_bytes(TableId table) {
   ReservedRows& reserved = reserved_rows_.at(table);
-  const size_t byte_count = compute_table_growth(table, reserved.fragment_counts.size());
+  const size_t byte_count = compute_table_growth(table, reserved.get_row_count());
   memory_.resize_reservation(std::exchange(reserved.byte_count, byte_count), byte_count);
-  if (reserved.fragment_counts.empty()) reserved_rows_.erase(table);
+  if (reserved.get_row_count() == 0) reserved_rows_.erase(table);
 }
 
 }  // namespace chainps

@@ -21,9 +21,14 @@ inline size_t estimate_growth_bytes(const Buffer& fragment) { return 6 * fragmen
 /// cannot fail, so admission must count those rows before they exist. This is not replicated state.
 ///
 /// While memory is ample a fragment reserves its estimate, at no cost per row. Otherwise it reserves the rows that are
-/// missing, and each of them only once, however many workers push it.
+/// missing, and each of them only once, however many workers push it. The number of ids that are
+/// tracked for that is limited, and the rows beyond it count once per fragment.
 class RowReservations {
-  using IdsByTable = std::map<TableId, std::vector<uint64_t>>;
+  struct MissingRows {
+    std::vector<uint64_t> ids;
+    size_t untracked_count = 0;  // Further rows, whose ids are not kept.
+  };
+  using IdsByTable = std::map<TableId, MissingRows>;
 
  public:
   /// The share of one fragment, until it is destroyed.
@@ -60,18 +65,23 @@ class RowReservations {
  private:
   struct ReservedRows {
     boost::unordered_flat_map<uint64_t, uint32_t> fragment_counts;  // By id.
+    size_t untracked_count = 0;
     size_t byte_count = 0;
+
+    [[nodiscard]] size_t get_row_count() const { return fragment_counts.size() + untracked_count; }
   };
 
   /// Returns null if a table of `fragment` is unknown. Its creation may be in a retained entry.
   [[nodiscard]] std::unique_ptr<IdsByTable> find_missing_ids(const Buffer& fragment) const;
   [[nodiscard]] size_t compute_table_growth(TableId table, size_t new_row_count) const;
+  void reserve_ids(TableId table, MissingRows& rows, size_t max_tracked_count);
   void release_ids(const IdsByTable& ids_by_table, bool are_created);
   void update_reserved_bytes(TableId table);
 
   MemorySource& memory_;
   const TableSet& tables_;
   std::map<TableId, ReservedRows> reserved_rows_;
+  size_t tracked_id_count_ = 0;
 };
 
 using RowReservation = RowReservations::Reservation;
