@@ -89,6 +89,7 @@ class RebuildPlanner {
     for (const auto& [epoch, joiners] : range_.joiner_history) {
       if (epoch < first_epoch) continue;
       std::vector<Copy> copies;
+      copies.reserve(joiners.size());
       for (const ServerId joiner : joiners) copies.push_back(find_copy(joiner, std::nullopt));
       add_sources(rebuild.sources, copies);
       std::ranges::copy(list_replicas(epoch), std::back_inserter(copies));
