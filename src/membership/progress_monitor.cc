@@ -16,9 +16,8 @@ constexpr Duration kDiskTimeConstant = 4s;
 constexpr Duration kEvictionRetention = 30s;
 constexpr uint32_t kMaxCopyRestartCount = 10;
 
-MapVersion get_adopted_version(const ThreadView& thread) {
-  return thread.heartbeat.is_map_inherited ? 0 : thread.heartbeat.map_version;
-}
+/// An inherited map counts, because no manager sends a server the version that it already has.
+MapVersion get_adopted_version(const ThreadView& thread) { return thread.heartbeat.map_version; }
 
 /// Returns the participants of all ranges and, while one is being rebuilt, every server of the ring.
 std::set<ServerId> list_busy_servers(const ClusterMap& map) {

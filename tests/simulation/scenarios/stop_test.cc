@@ -185,5 +185,23 @@ TEST(OrderlyStop, AServerWithAFullDiskExitsOnlyOnceItHasSaved) {
   });
 }
 
+TEST(OrderlyStop, AServerThatInheritsTheLatestMapIsAdmittedAfterADelay) {
+  run_scenario(kThreeServerOptions, [](Scenario& scenario) {
+    SimulatedServer& server = scenario.get_member(kTail);
+    stop_servers(scenario, {&server});
+    scenario.train_for(1s);
+    // The next two processes send heartbeats and receive the map, but nobody can connect to them.
+    const RuleId rule =
+        scenario.network.add_rule({.destinations = {&server.get_host()}, .effect = RuleEffect::kStopProxy});
+    SimulatedServer& successor = scenario.cluster.restart_server(server);
+    scenario.train_for(1s);
+    stop_servers(scenario, {&successor});
+    scenario.cluster.restart_server(server);
+    scenario.train_for(3s);
+    scenario.network.remove_rule(rule);
+    scenario.wait_for_repair();
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
