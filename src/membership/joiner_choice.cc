@@ -5,11 +5,19 @@
 
 namespace chainps {
 
+bool is_independent_of_participants(const ClusterMap& map, const RangeConfig& range, ServerId server) {
+  if (range.has_member(server)) return false;  // The common case, without a search of the servers.
+  const ServerInfo& info = map.find_server(server)->info;
+  return std::ranges::none_of(range.list_participants(), [&](ServerId participant) {
+    return info.has_data_of(map.find_server(participant)->info);
+  });
+}
+
 std::optional<ServerId> choose_repair_joiner(const ClusterMap& map, const RangeConfig& range,
                                              const std::vector<ServerId>& target_chain, const MoveBudget& budget) {
   const std::vector<ServerId> participants = range.list_participants();
   const auto can_join = [&](ServerId server) {
-    return !contains_value(participants, server) && budget.has_memory_for_replica(server, range);
+    return is_independent_of_participants(map, range, server) && budget.has_memory_for_replica(server, range);
   };
   if (const auto found = std::ranges::find_if(target_chain, can_join); found != target_chain.end()) return *found;
 

@@ -116,7 +116,7 @@ class RangePlanner {
   void add_joiners(RangeConfig& next) const {
     if (next.members.size() < map_.replica_count) return add_repair_joiners(next);
     for (const ServerId server : target_) {
-      if (next.has_member(server) || next.has_joiner(server)) continue;
+      if (!is_independent_of_participants(map_, next, server)) continue;
       if (budget_.can_add_joiner(next, server)) next.joiners.push_back(server);
     }
   }
@@ -131,7 +131,7 @@ class RangePlanner {
     }
     for (const ServerId server : target_) {
       if (next.list_participants().size() >= std::min(2U, map_.replica_count)) break;
-      if (!next.has_member(server)) next.joiners.push_back(server);
+      if (is_independent_of_participants(map_, next, server)) next.joiners.push_back(server);
     }
   }
 

@@ -206,5 +206,17 @@ TEST(DiskDurability, AJoinersSnapshotEndsWhilePushesCreateManyRows) {
   run_scenario(options, script, 3);
 }
 
+TEST(DiskDurability, ARestartedServerDoesNotJoinItsEarlierProcess) {
+  run_scenario(make_durable_options(3), [](Scenario& scenario) {
+    SimulatedServer& survivor = scenario.get_member(kHead);
+    for (const ChainPosition position : {kMiddle, kTail}) scenario.get_member(position).crash();
+    scenario.train_for(1s);
+    cut_power(survivor, scenario.scheduler.get_random());
+    const ServerId successor = scenario.cluster.restart_server(survivor).info.id;
+    scenario.wait_until("the admission", [&] { return scenario.cluster.get_map().is_available(successor); });
+    EXPECT_FALSE(scenario.get_range().has_joiner(successor));
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
