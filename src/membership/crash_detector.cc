@@ -106,8 +106,9 @@ void CrashDetector::collect_observations(const ServerViews& servers, TimePoint n
   for (const auto& [id, server] : servers) {
     if (server.crash_reason) observations.failures.push_back({id, ServerState::kCrashed, *server.crash_reason});
     if (server.has_outlived_verdict) observations.false_crashes.push_back(id);
-    const bool is_recent = now - server.verdict_time < kLossTimeoutFactor * failure_timeout_;
-    if (server.crash_reason || (server.state == ServerState::kCrashed && is_recent))
+    const bool is_doubtful =
+        now - server.verdict_time < kLossTimeoutFactor * failure_timeout_ || hears_server(server, now);
+    if (server.crash_reason || (server.state == ServerState::kCrashed && is_doubtful))
       observations.recent_crashes.insert(id);
   }
 }

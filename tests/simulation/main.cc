@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--trace", options.is_traced, "Print every fault, frame, call and log message");
   CLI11_PARSE(app, argc, argv);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // A failed assertion aborts without a flush.
 
   const chainps::simulation::SweepResult result = sweep_seeds(options);
   fmt::print("{:<36}{:>10}\n", "probe", "seeds");

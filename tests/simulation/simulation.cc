@@ -211,6 +211,13 @@ void Simulation::wait_for_loss_errors() {
 
 void Simulation::read_final_state() {
   wait_for_pending_calls();
+  // Its members may be serving while the managers are about to report a range lost.
+  wait_until("the withdrawal of the verdicts on live servers", [this] {
+    return std::ranges::none_of(cluster.get_map().servers, [this](const ServerRecord& record) {
+      return record.state == ServerState::kCrashed && cluster.get_server(record.info.id).is_alive() &&
+             cluster.get_map().count_held_ranges(record.info.id) > 0;
+    });
+  });
   if (cluster.has_reported_loss())
     wait_until("no manager reports the loss", [this] { return cluster.is_map_distributed(); });
   Worker& auditor = open_worker("");

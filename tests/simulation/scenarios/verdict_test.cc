@@ -132,7 +132,10 @@ TEST(Verdict, ARemovedServerStaysRemoved) {
     const RuleId rule = cause_false_verdicts(scenario, {server.info.id});
     scenario.wait_for_repair();
     scenario.train_for(1s);
-    request_server_action(scenario, ServerAction::kRemove, server);
+    for (int attempt = 0; attempt < 3; ++attempt) {  // A manager that is reading the store answers kUnavailable.
+      request_server_action(scenario, ServerAction::kRemove, server);
+      scenario.train_for(20ms);
+    }
     scenario.wait_until("the removal", [&] { return scenario.cluster.get_map().is_removed(server.info.id); });
     scenario.network.remove_rule(rule);
     scenario.train_for(3s);
