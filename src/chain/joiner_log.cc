@@ -42,10 +42,12 @@ void JoinerLog::discard_before(Epoch epoch) {
     server_.joiner_log_bytes -= segments_.front().used_bytes;
   }
   std::erase_if(files_, [epoch](const EpochFile& file) { return file.epoch < epoch; });
+  if (first_complete_epoch_ <= epoch) first_complete_epoch_.reset();
 }
 
 JoinerLogReader::JoinerLogReader(const JoinerLog& log, const Arc& arc)
     : file_system_(log.server_.directory.get_file_system()),
+      is_incomplete_(log.first_complete_epoch_.has_value()),
       timer_(log.server_.transport, [this] { read_next_part(); }) {
   const DataDirectory& directory = log.server_.directory;
   for (const DataFileName& name : directory.list_inherited_files(arc)) {
@@ -63,6 +65,10 @@ void JoinerLogReader::read_frames(LogReader::Callback callback) {
 }
 
 void JoinerLogReader::read_next_part() {
+  if (is_incomplete_) {
+    std::exchange(callback_, {})({StatusCode::kDataLoss, "a map that etcd has lost discarded the joiner log"}, {});
+    return;
+  }
   if (!file_) {
     const Part part = parts_.empty() ? Part{} : parts_.front();
     if (!parts_.empty()) parts_.pop_front();

@@ -26,6 +26,8 @@ class JoinerLog {
   void mark_file_synced(Epoch epoch);
   /// Releases the segments and files that hold only frames received before `epoch`.
   void discard_before(Epoch epoch);
+  /// Makes reads fail until discard_before(`epoch`). A rebuild would take a discarded log for an epoch without entries.
+  void mark_missing_before(Epoch epoch) { first_complete_epoch_ = epoch; }
 
   // The part in memory.
   [[nodiscard]] size_t get_segment_count() const { return segments_.size(); }
@@ -56,6 +58,7 @@ class JoinerLog {
   std::deque<Segment> segments_;
   MapVersion first_map_version_ = 0;
   std::vector<EpochFile> files_;
+  std::optional<Epoch> first_complete_epoch_;  // Set while earlier frames are needed but missing.
 };
 
 /// Reads all that a server holds of a range's joiner logs, the inherited ones included, in the order of receipt.
@@ -76,6 +79,7 @@ class JoinerLogReader {
   };
 
   FileSystem& file_system_;
+  bool is_incomplete_;
   std::deque<Part> parts_;
   std::optional<LogReader> file_;
   LogReader::Callback callback_;

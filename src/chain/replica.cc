@@ -20,6 +20,18 @@ std::string_view get_role_name(const RangeConfig& config, ServerId server) {
   return config.find_standby(server) != nullptr ? "a standby" : "a former joiner";
 }
 
+/// Returns the first epoch whose joiner logs a rebuild may need.
+Epoch get_first_logged_epoch(const RangeConfig& config) {
+  return config.standbys.empty() ? config.epoch + 1 : config.standbys.front().eviction_epoch;
+}
+
+/// Whether `next` relies on a joiner log that `previous` told `server` to discard. Then etcd has lost `previous`.
+bool needs_discarded_log(const RangeConfig& previous, const RangeConfig& next, ServerId server) {
+  return std::ranges::any_of(next.joiner_history, [&](const EpochJoiners& entry) {
+    return entry.epoch < get_first_logged_epoch(previous) && contains_value(entry.joiners, server);
+  });
+}
+
 }  // namespace
 
 bool Replica::is_needed(const RangeConfig& config, ServerId server) {
@@ -27,15 +39,13 @@ bool Replica::is_needed(const RangeConfig& config, ServerId server) {
 }
 
 void Replica::adopt_config(const RangeConfig& config) {
+  if (needs_discarded_log(config_, config, server_.id))
+    joiner_log_.mark_missing_before(get_first_logged_epoch(config_));
   if (config.epoch != config_.epoch) start_epoch(config);
   config_ = config;
 
   if (config.find_standby(server_.id) == nullptr) standby_.reset();
-  Epoch oldest_eviction_epoch = UINT64_MAX;
-  for (const Standby& standby : config.standbys) {
-    oldest_eviction_epoch = std::min(oldest_eviction_epoch, standby.eviction_epoch);
-  }
-  joiner_log_.discard_before(oldest_eviction_epoch);
+  joiner_log_.discard_before(get_first_logged_epoch(config));
 }
 
 std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {

@@ -15,6 +15,8 @@ class Replica {
   /// `initial_log` is the replica of a member that has no earlier role: that of a new cluster, or part of a split.
   Replica(const ServerContext& server, std::unique_ptr<RangeLog> initial_log)
       : server_(server), standby_(std::move(initial_log)) {}
+  /// For a server that had no part in the range in `previous_epoch`.
+  Replica(const ServerContext& server, Epoch previous_epoch) : server_(server), config_{.epoch = previous_epoch} {}
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 

@@ -25,13 +25,13 @@ Replica* ReplicaSet::find_replica(RangeId range) const {
   return found == replicas_.end() ? nullptr : found->second.get();
 }
 
-void ReplicaSet::adopt_map() {
+void ReplicaSet::adopt_map(const ClusterMap& previous_map) {
   const ServerRecord* record = server_.map.find_server(server_.id);
   Replicas previous = std::exchange(replicas_, {});
   for (const RangeConfig& config : server_.map.ranges) {
     if (record == nullptr || config.get_thread_index(record->info) != server_.thread_index) continue;
     if (!Replica::is_needed(config, server_.id)) continue;
-    const auto& replica = replicas_[config.id] = obtain_replica(previous, config);
+    const auto& replica = replicas_[config.id] = obtain_replica(previous, previous_map, config);
     replica->adopt_config(config);
   }
   for (const auto& [id, replica] : previous) {
@@ -50,7 +50,8 @@ std::vector<std::unique_ptr<Replica>> ReplicaSet::release_replicas() {
   return replicas;
 }
 
-std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const RangeConfig& config) const {
+std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const ClusterMap& previous_map,
+                                                    const RangeConfig& config) const {
   if (const auto found = previous.find(config.id);
       found != previous.end() && found->second && found->second->get_config().arc == config.arc) {
     return std::move(found->second);
@@ -59,9 +60,13 @@ std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const Ra
     if (!replica || !replica->get_config().arc.contains(config.arc)) continue;
     return replica->get_config().arc == config.arc ? std::move(replica) : replica->split_off(config);
   }
+  if (has_adopted_ranges_) {
+    return std::make_unique<Replica>(server_,
+                                     previous_map.ranges[previous_map.find_range_index(config.arc.first)].epoch);
+  }
   // A promotion needs this thread's report, so a member in its first map has been one since the cluster started,
   // and the range acknowledged nothing while it was.
-  auto log = has_adopted_ranges_ ? nullptr : std::make_unique<RangeLog>(server_.memory, server_.limits.initial_index);
+  auto log = std::make_unique<RangeLog>(server_.memory, server_.limits.initial_index);
   return std::make_unique<Replica>(server_, std::move(log));
 }
 

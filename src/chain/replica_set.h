@@ -16,8 +16,8 @@ class ReplicaSet {
   explicit ReplicaSet(const ServerContext& server)
       : server_(server), separation_timer_(server.transport, [this] { separate_rows(); }) {}
 
-  /// Follows the server's map.
-  void adopt_map();
+  /// Follows the server's map, which has replaced `previous_map`.
+  void adopt_map(const ClusterMap& previous_map);
   /// Leaves the set empty.
   std::vector<std::unique_ptr<Replica>> release_replicas();
 
@@ -41,7 +41,8 @@ class ReplicaSet {
   using Replicas = boost::container::flat_map<RangeId, std::unique_ptr<Replica>>;
 
   /// Takes the replica for `config` from `previous`, splits it off from one of those, or creates it.
-  std::unique_ptr<Replica> obtain_replica(Replicas& previous, const RangeConfig& config) const;
+  std::unique_ptr<Replica> obtain_replica(Replicas& previous, const ClusterMap& previous_map,
+                                          const RangeConfig& config) const;
   void separate_rows();
   void route_gateway_request(Buffer request, uint32_t gateway_thread_index);
 

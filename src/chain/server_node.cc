@@ -198,14 +198,14 @@ void ServerNode::adopt_map(const Buffer& frame) {
     fence_ = {};
   }
   const bool is_eviction = map_.is_available(options_.info.id) && !update->map.is_available(options_.info.id);
-  map_ = std::move(update->map);
+  const ClusterMap previous_map = std::exchange(map_, std::move(update->map));
   prefetch_server_addresses(transport_, map_);
   map_frame_ = frame.compact();
   is_map_inherited_ = false;
   map_error_.clear();
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
   links_.broadcast_frame(map_frame_);
-  replicas_.adopt_map();
+  replicas_.adopt_map(previous_map);
   gateway_.adopt_map(map_, options_.info);
   file_survey_.adopt_map();
   for (const ConnectionId subscriber : std::exchange(map_subscribers_, {}))
@@ -239,7 +239,9 @@ void ServerNode::handle_tick() {
   gateway_.handle_tick();
   peer_survey_.handle_tick();
   directory_.remove_released_files();
-  if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{})) {
+  // A manager whose map was refused may belong to another cluster, and so may its registry.
+  const bool has_new_registry = registry_.get_version() != inherited_registry_version_ && map_error_.empty();
+  if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{} || has_new_registry)) {
     configuration_file_.store_changes(map_, fence_, registry_);
   }
 

@@ -74,6 +74,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   MapVersion refused_map_version_ = 0;
   std::string map_error_;
   Registry registry_;
+  const RegistryVersion inherited_registry_version_ = registry_.get_version();
   TimedFileSystem file_system_;
   DataDirectory directory_;
   ConfigurationFile configuration_file_;

@@ -40,7 +40,7 @@ void MapPublisher::advance_recovery(const ServerViews& servers, const std::vecto
   if (!std::ranges::all_of(missing_witnesses, is_removed)) return;
   if (map_.version < fence_->min_version || !missing_witnesses.empty()) {
     record_probe(missing_witnesses.empty() ? "map_recovered" : "map_recovered_by_operator");
-    write_successor(decide_recovered_map(map_, *fence_, missing_witnesses),
+    write_successor(decide_recovered_map(map_, *fence_, servers, missing_witnesses),
                     std::max(map_.version + 1, fence_->min_version), fence_);
   } else {
     write_map(map_, std::nullopt);

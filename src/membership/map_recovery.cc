@@ -34,6 +34,28 @@ bool has_confirmed_map(const ServerView& server, const ClusterMap& map, const Ma
   });
 }
 
+/// A lost map may have promoted these joiners, and told the standbys, which are no witnesses, to drop their replicas.
+/// Restarting the copies would then leave fewer replicas than either map lists.
+void promote_caught_up_joiners(const ClusterMap& map, const ServerViews& servers, RangeConfig& range) {
+  for (const ServerId joiner : std::vector(range.joiners)) {
+    if (range.members.size() >= map.replica_count || !map.is_available(joiner)) continue;
+    const ReplicaReport* report = servers.at(joiner).find_report(range);
+    if (report == nullptr || report->epoch != range.epoch || report->phase != ReplicaPhase::kCaughtUp) continue;
+    record_probe("recovery_promotes_joiner");
+    range.members.push_back(joiner);
+    std::erase(range.joiners, joiner);
+    std::erase_if(range.standbys, [&](const Standby& standby) { return standby.server == joiner; });
+  }
+}
+
+void advance_epoch(RangeConfig& range, Epoch epoch) {
+  if (auto& history = range.joiner_history; !history.empty() && history.back().epoch == range.epoch) {
+    if (history.back().joiners == range.joiners) history.pop_back();
+    history.push_back({epoch, range.joiners});
+  }
+  range.epoch = epoch;
+}
+
 }  // namespace
 
 std::vector<ServerId> list_missing_witnesses(const ClusterMap& map, const MapFence& fence, const ServerViews& servers) {
@@ -55,20 +77,17 @@ Status describe_recovery(const ClusterMap& map, const MapFence& fence, const Ser
                      map.version, map.format_names(list_missing_witnesses(map, fence, servers)));
 }
 
-MapDecision decide_recovered_map(const ClusterMap& map, const MapFence& fence,
+MapDecision decide_recovered_map(const ClusterMap& map, const MapFence& fence, const ServerViews& servers,
                                  const std::vector<ServerId>& removed_servers) {
   MapDecision decision{map, {fmt::format("continues from map {}, after etcd may have lost records", map.version)}};
-  for (RangeConfig& range : decision.map.ranges) {
-    const Epoch epoch = std::max(range.epoch + 1, fence.min_version);
-    if (!range.joiner_history.empty() && range.joiner_history.back().epoch == range.epoch) {
-      range.joiner_history.back().epoch = epoch;
-    }
-    range.epoch = epoch;
-  }
   for (const ServerId server : removed_servers) {
     decision.map.find_server(server)->state = ServerState::kRemoved;
     decision.reasons.push_back(
         fmt::format("an operator accepted the loss of what only server {} held", map.format_names({server})));
+  }
+  for (RangeConfig& range : decision.map.ranges) {
+    promote_caught_up_joiners(decision.map, servers, range);
+    advance_epoch(range, std::max(range.epoch + 1, fence.min_version));
   }
   return decision;
 }

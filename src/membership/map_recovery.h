@@ -11,7 +11,8 @@
 //
 //  1. They store a fence beside the newest map that they know, and a new one whenever they learn a newer map.
 //  2. Each witness of that map accepts the fence, and reports that it has no newer map. No lost map has then served a
-//     request or dropped a replica, and none can any more.
+//     request or dropped the data of a witness, and none can any more. Other servers may have dropped a standby or a
+//     joiner log, and fail a rebuild that needs it.
 //  3. They store the recovered map, which repeats the configuration above every lost version and epoch.
 //  4. Once each witness has that map too, they remove the fence, and reconfiguration resumes.
 //
@@ -29,7 +30,7 @@ std::vector<ServerId> list_missing_witnesses(const ClusterMap& map, const MapFen
 Status describe_recovery(const ClusterMap& map, const MapFence& fence, const ServerViews& servers);
 
 /// Returns `map` with a new epoch for each range, of at least `fence.min_version`, and without `removed_servers`.
-MapDecision decide_recovered_map(const ClusterMap& map, const MapFence& fence,
+MapDecision decide_recovered_map(const ClusterMap& map, const MapFence& fence, const ServerViews& servers,
                                  const std::vector<ServerId>& removed_servers);
 
 }  // namespace chainps

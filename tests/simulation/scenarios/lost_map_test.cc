@@ -1,0 +1,128 @@
+#include "cluster/operator_actions.h"
+#include "cluster/power.h"
+#include "cluster/server_stops.h"
+#include "membership/map_recovery.h"
+#include "scenarios/scenario.h"
+#include "workload/operations.h"
+#include "workload/row_encoding.h"
+
+// Rollbacks of etcd that lose records which only servers outside the chains have received.
+namespace chainps::simulation {
+namespace {
+
+SimulationOptions make_lost_map_options(uint32_t server_count, Durability durability = Durability::kMemory) {
+  return {.cluster = {.server_count = server_count,
+                      .range_count = 1,
+                      .max_thread_count = 1,
+                      .limits = {.copy_window_bytes = 1},
+                      .durability = durability},
+          .workload = {.initial_row_count = 1000, .operation_mask = kPushAndPullMask}};
+}
+
+/// Lets only the paused `server` learn that the running copy has ended, and then rolls the store back to before that.
+void lose_map_that_drops_data(Scenario& scenario, SimulatedServer& server) {
+  Cluster& cluster = scenario.cluster;
+  const VirtualStore::Records backup = cluster.get_store().records;
+  scenario.scheduler.run_for(3ms);  // Delivers the current map on every link.
+  NetworkRule rule{.frame_filter = [](const Buffer& frame) {
+    const auto update = decode_message<MapUpdate>(frame);
+    return update && update->map.version < kRecoveryVersionGap;
+  }};
+  for (const SimulatedServer* other : cluster.list_live_servers()) {
+    if (other != &server) rule.destinations.push_back(&other->get_host());
+  }
+  scenario.network.add_rule(rule);
+  scenario.wait_until("the end of the copy", [&] { return scenario.get_range().standbys.empty(); });
+  server.resume();
+  scenario.wait_until("the data is dropped", [&] { return server.nodes[0].get_replicas().build_reports().empty(); });
+  server.pause();
+  restore_store(scenario, backup);
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
+}
+
+void wait_for_recovered_map(Scenario& scenario) {
+  scenario.wait_until("the recovered map", [&] { return scenario.get_range().epoch >= kRecoveryVersionGap; });
+}
+
+TEST(LostMap, AStandbyThatHasDroppedItsReplicaAdoptsTheRecoveredMap) {
+  run_scenario(make_lost_map_options(4), [](Scenario& scenario) {
+    SimulatedServer& standby = scenario.get_member(kHead);
+    standby.pause();
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
+    lose_map_that_drops_data(scenario, standby);
+    wait_for_recovered_map(scenario);
+    scenario.cluster.get_store().is_available = false;
+    standby.resume();
+    scenario.train_for(500ms);
+    EXPECT_NE(standby.nodes[0].get_map().ranges[0].find_standby(standby.info.id), nullptr);
+  });
+}
+
+TEST(LostMap, NoRebuildUsesADiscardedJoinerLog) {
+  SimulationOptions options = make_lost_map_options(6);
+  options.workload.worker_count = 0;
+  run_scenario(options, [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    Worker& worker = scenario.open_worker("writer");
+    SimulatedServer& standby = scenario.get_member(kHead);
+    standby.pause();
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
+    scenario.wait_for_success(worker.push({scenario.create_row()}));
+    scenario.wait_for_success(worker.close());
+    scenario.scheduler.run_for(3ms);
+    SimulatedServer& first_joiner = scenario.get_joiner();
+    first_joiner.pause();
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
+    SimulatedServer& second_joiner = scenario.get_joiner();
+    const std::vector<ServerId> members = scenario.get_range().members;
+    lose_map_that_drops_data(scenario, first_joiner);
+
+    // The next process of the second joiner has its log, but cannot be promoted.
+    cluster.get_store().is_available = false;
+    begin_server_stop(scenario, second_joiner, [&] { cluster.restart_server(second_joiner); });
+    scenario.wait_until("the exit", [&] { return !second_joiner.is_alive(); });
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
+    cluster.get_store().is_available = true;
+    scenario.wait_until("the end of the recovery", [&] { return cluster.get_map().is_stopped(second_joiner.info.id); });
+    for (const ServerId member : members) cluster.get_server(member).pause();
+    standby.resume();
+    first_joiner.resume();
+    scenario.wait_until("the failure of the rebuild", [&] { return !scenario.get_range().failed_inputs.empty(); });
+  });
+}
+
+TEST(LostMap, TheRecoveredMapKeepsACompleteCopy) {
+  run_scenario(make_lost_map_options(4), [](Scenario& scenario) {
+    VirtualStore& store = scenario.cluster.get_store();
+    scenario.get_member(kHead).pause();
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
+    store.is_available = false;
+    const ServerId joiner = scenario.get_joiner().info.id;
+    scenario.wait_for_delivery(match_frames(FrameType::kStreamEnd));
+    scenario.train_for(2s);
+    restore_store(scenario, VirtualStore::Records(store.records));
+    store.is_available = true;
+    wait_for_recovered_map(scenario);
+    EXPECT_TRUE(scenario.get_range().has_member(joiner));
+  });
+}
+
+TEST(LostMap, AServerWithAnInheritedMapStoresNewTables) {
+  run_scenario(make_lost_map_options(3, Durability::kDisk), [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    Random& random = scenario.scheduler.get_random();
+    Worker& worker = scenario.open_worker("creator");
+    const VirtualStore::Records backup = cluster.get_store().records;
+    for (SimulatedServer* server : cluster.list_live_servers()) cut_power(*server, random);
+    scenario.wait_for_success(scenario.workload.create_table(worker, make_tracked_table_spec("late")));
+    cluster.get_store().is_available = false;
+    restore_power(cluster);
+    scenario.scheduler.run_for(4 * kHeartbeatInterval);
+
+    cut_power(cluster, random);
+    restore_store(scenario, backup);
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation
