@@ -48,6 +48,20 @@ void CommitSender::require_commit(const RequestHeader& fragment) {
 
 void CommitSender::schedule_commits() { timer_.fire_within(kCommitDelay); }
 
+void CommitSender::postpone_commits() {
+  RouteTable& routes = get_router().get_routes();
+  bool is_confirmed = true;
+  bool is_sent = true;
+  for_each_unconfirmed_range(routes, [&](uint32_t range_index, const RangeConfig& /*range*/) {
+    const RangeProgress& progress = routes.get_route(range_index).progress;
+    is_confirmed = false;
+    is_sent = is_sent && progress.sent_commit >= progress.required_commit;
+  });
+  if (!is_sent) return;
+  timer_.cancel();
+  if (!is_confirmed) timer_.fire_within(kConfirmationInterval);
+}
+
 std::vector<Buffer> CommitSender::build_flush_requests() const {
   std::vector<Buffer> requests;
   for_each_unconfirmed_range(get_router().get_routes(), [&](uint32_t /*range_index*/, const RangeConfig& range) {

@@ -16,6 +16,8 @@ class CommitSender final : public RequestGroup {
   /// Records that the ranges of `fragment` need the router's current commit.
   void require_commit(const RequestHeader& fragment);
   void schedule_commits();
+  /// Call it when requests have taken or confirmed the commit. It saves the wake-ups that would find nothing to send.
+  void postpone_commits();
   /// Periodically sends a commit to each head without a connection, which opens one or reveals a newer map.
   void keep_heads_connected() { reconnect_timer_.fire_within(kAnonymousReconnectInterval); }
   /// Returns a kCommit request for each range that has not confirmed the commit that it needs.

@@ -126,6 +126,7 @@ void PushPipeline::complete_first_push() {
   const Status outcome = std::move(pushes_.front().outcome);
   pushes_.pop_front();
   if (sent_count_ > 0) --sent_count_;
+  if (pushes_.empty()) heartbeat_timer_.cancel();
   completion(outcome);
 }
 

@@ -21,6 +21,7 @@ class PushPipeline {
   void submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion, ReplyObserver observer = {});
   /// Calls `completion` once every push submitted so far has completed.
   void await_pushes(Completion completion);
+  void postpone_commits() { commit_sender_.postpone_commits(); }
   [[nodiscard]] std::vector<Buffer> build_flush_requests() const { return commit_sender_.build_flush_requests(); }
   [[nodiscard]] const Ballot& get_ballot() const { return recovery_.get_ballot(); }
   /// Completes all current and future pushes with `reason`, whatever their outcome.

@@ -74,7 +74,7 @@ void Router::update_map(const ClusterMap& map) {
 
 void Router::stop() {
   is_stopped_ = true;
-  requests_.for_each_request([this](PendingRequest& request) { requests_.erase_request(request); });
+  requests_.for_each_request([this](PendingRequest& request) { erase_request(request); });
   routes_.close_connections();
   map_fetcher_.stop();
 }
@@ -106,10 +106,17 @@ void Router::insert_request(PendingRequest request, Duration delay) {
   }
   if (carries_commit(request.operation)) request.commit_sequence = progress.sent_commit = commit_.sequence;
 
+  transport_.add_pending_request(has_sections(request.operation) ? request.frame.size() + request.value_bytes : 0);
   PendingRequest& inserted = requests_.insert_request(std::move(request));
   if (delay > Duration{}) return delay_request(inserted, delay);
   if (is_batching_ && is_serving(routes_.get_map().ranges[inserted.range_index])) return batch_.push_back(&inserted);
   transmit_request(inserted);
+}
+
+void Router::erase_request(PendingRequest& request) {
+  requests_.erase_request(request);
+  transport_.remove_pending_request();
+  if (requests_.is_empty()) timer_.cancel();
 }
 
 void Router::reroute_request(PendingRequest& request) {
@@ -118,7 +125,7 @@ void Router::reroute_request(PendingRequest& request) {
   if (range.arc != request.arc) {
     record_probe("request_divided_after_split");
     const PendingRequest original = request;
-    requests_.erase_request(request);
+    erase_request(request);
     submit_request(*original.group, original.frame, original.tag, {});
   } else if (range.epoch != request.epoch) {
     request.epoch = range.epoch;
@@ -139,7 +146,7 @@ void Router::cancel_requests(const RequestGroup& group) {
 void Router::abandon_request(PendingRequest& request) {
   RangeProgress& progress = routes_.get_route(request.range_index).progress;
   progress.sent_commit = progress.confirmed_commit;
-  requests_.erase_request(request);
+  erase_request(request);
 }
 
 void Router::transmit_batch() {

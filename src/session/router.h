@@ -73,6 +73,7 @@ class Router final : private ConnectionHandler {
   // router.cc: sending and resending.
   void submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay);
   void insert_request(PendingRequest request, Duration delay);
+  void erase_request(PendingRequest& request);
   void reroute_request(PendingRequest& request);
   void cancel_requests(const RequestGroup& group);
   void abandon_request(PendingRequest& request);

@@ -147,7 +147,7 @@ void Router::complete_request(PendingRequest& request, LogIndex index, std::span
   if (request.operation == Operation::kPull) body = body.first(request.value_bytes);
   const Reply reply{{}, request.arc, request.tag, index, body};
   RequestGroup& group = *request.group;
-  if (request.operation != Operation::kDigest) requests_.erase_request(request);
+  if (request.operation != Operation::kDigest) erase_request(request);
   group.handle_reply(reply);
 }
 

@@ -41,7 +41,14 @@ void Session::push(std::vector<Buffer> fragments, uint64_t step, Completion comp
 }
 
 CallId Session::pull(PullPlan plan, Completion completion) {
-  return start_call(std::move(completion), [&](CallId call) { call_ranges<PullCall>(call, {}, std::move(plan)); });
+  const auto finish_pull = [this](CallId call) {
+    pipeline_->postpone_commits();
+    finish_call(call, {});
+  };
+  return start_call(std::move(completion), [&](CallId call) {
+    call_ranges<PullCall>(call, finish_pull, std::move(plan));
+    pipeline_->postpone_commits();
+  });
 }
 
 CallId Session::push_pull(std::vector<Buffer> fragments, uint64_t step, Completion push_completion, PullPlan plan,

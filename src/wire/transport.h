@@ -84,6 +84,10 @@ class Transport {
   /// States that the peer owes an immediate answer. If no input follows within 2 s of the output's delivery, the
   /// connection may close with kBroken: a proxy acknowledges bytes even while it forwards none.
   virtual void expect_input(ConnectionId /*connection*/) {}
+  /// Bracket the time for which a request is unanswered, so that the transport can save wake-ups of its thread.
+  /// `row_bytes` is the size of the rows in the request and its reply.
+  virtual void add_pending_request(size_t /*row_bytes*/) {}
+  virtual void remove_pending_request() {}
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
 
   /// The time at which the current loop iteration began.
