@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "client/arguments.h"
 #include "client/client_core.h"
-#include "session/listing_calls.h"
 
 namespace chainps {
 namespace {
@@ -19,29 +18,29 @@ Call make_call(CallState state, Completion completion) {
   return std::make_shared<CallState>(std::move(state));
 }
 
-/// Returns a starter that first registers the tables of `arguments`, which may come from another client.
-template <class Argument, class Starter>
-ClientCore::CallStarter add_tables_first(const std::vector<Argument>& arguments, Starter starter) {
-  return [arguments, starter = std::move(starter)](Session& session, Completion&& completion) mutable {
-    for (const Argument& argument : arguments) session.add_table(argument.table.get_handle()->record);
-    return starter(session, std::move(completion));
-  };
+/// Returns the tables that vectors of TablePull or TablePush name.
+template <class... Parts>
+std::vector<Table> collect_tables(const Parts&... part_lists) {
+  std::vector<Table> tables;
+  tables.reserve((part_lists.size() + ...));
+  (std::ranges::transform(part_lists, std::back_inserter(tables), &Parts::value_type::table), ...);
+  return tables;
+}
+
+/// The call is ready when this returns or throws, so `command` may point to the caller's local variables.
+void run_command(ClientCore& core, std::string_view call_name, const Deadline& deadline, SessionCommand command,
+                 std::vector<Table> tables = {}) {
+  const Call call = core.submit_call({make_call({}, {}), std::move(command), std::move(tables)}, deadline);
+  core.await_or_cancel_call(call, call_name, deadline);
 }
 
 std::vector<Table> request_tables(ClientCore& core, std::string_view call_name, TableAction action,
                                   const TableSpec& spec, Timeout timeout) {
-  const Deadline deadline = core.begin_blocking_call(timeout);
+  std::vector<TableRecord> records;
+  run_command(core, call_name, core.begin_blocking_call(timeout), TablesCommand{action, spec, &records});
   std::vector<Table> tables;
-  // The references stay valid, because the call has completed when await_or_cancel_call() returns or throws.
-  const auto starter = [&](Session& session, const Completion& completion) {
-    return session.request_tables(action, spec, [&, completion](const Status& status, const auto& records) {
-      for (const TableRecord& record : records) tables.push_back(make_table(core.get_cluster_id(), record));
-      completion(status);
-    });
-  };
-  const Call call = make_call({}, {});
-  core.submit_call(call, starter, deadline);
-  core.await_or_cancel_call(call, call_name, deadline);
+  tables.reserve(records.size());
+  for (const TableRecord& record : records) tables.push_back(make_table(core.get_cluster_id(), record));
   return tables;
 }
 
@@ -53,11 +52,7 @@ Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKi
                 Completion completion = {}) {
   PullPlan plan = plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, kind));
   Call call = make_call({.byte_count = estimate_bytes(plan)}, std::move(completion));
-  auto starter = [plan = std::move(plan)](Session& session, Completion completion) mutable {
-    return session.pull(std::move(plan), std::move(completion));
-  };
-  core.submit_call(call, add_tables_first(pulls, std::move(starter)), deadline);
-  return call;
+  return core.submit_call({std::move(call), PullCommand{std::move(plan)}, collect_tables(pulls)}, deadline);
 }
 
 struct PreparedPush {
@@ -78,69 +73,42 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
 Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind, std::optional<uint64_t> step,
                 const Deadline& deadline, Completion completion = {}) {
   PreparedPush push = prepare_push(core, pushes, kind, std::move(completion));
-  auto starter = [call = push.call, fragments = std::move(push.fragments)](Session& session,
-                                                                           Completion completion) mutable {
-    session.push(std::move(fragments), call->step, std::move(completion));
-    return CallId{};
-  };
-  return core.submit_push(push.call, step, add_tables_first(pushes, std::move(starter)), deadline);
+  Submission submission{std::move(push.call), PushCommand{std::move(push.fragments)}, collect_tables(pushes)};
+  return core.submit_push(submission, step, deadline);
 }
 
 /// Returns the push and the pull.
 std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TablePush>& pushes,
                                       const std::vector<TablePull>& pulls, std::optional<uint64_t> step,
                                       const Deadline& deadline, Completion completion = {}) {
-  const auto plan = std::make_shared<PullPlan>(
-      plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, SectionKind::kRead)));
+  PullPlan plan = plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, SectionKind::kRead));
   // `completion` receives the push's failure, so flush() must not report it again.
   const auto ignore_status = [](const Status&) {};
   PreparedPush push = prepare_push(core, pushes, SectionKind::kGradients, completion ? ignore_status : Completion{});
-  push.call->byte_count += estimate_bytes(*plan);
+  push.call->byte_count += estimate_bytes(plan);
   const Call pull = make_call({}, std::move(completion));
 
-  auto start_both = [&core, call = push.call, fragments = std::move(push.fragments), pull, plan](
-                        Session& session, Completion complete_push) mutable {
-    core.start_call(pull, [&](Session&, Completion complete_pull) {
-      return session.push_pull(std::move(fragments), call->step, std::move(complete_push), std::move(*plan),
-                               std::move(complete_pull));
-    });
-    return CallId{};
-  };
-  const Call original = core.submit_push(
-      push.call, step, add_tables_first(pushes, add_tables_first(pulls, std::move(start_both))), deadline);
-  if (original == push.call) return {original, pull};
-
-  const auto pull_after_original = [=](Session& session, Completion complete_pull) {
-    return session.push_pull({}, 0, ignore_status, std::move(*plan),
-                             [original, complete_pull = std::move(complete_pull)](const Status& status) {
-                               complete_pull(status.is_ok() ? original->status : status);
-                             });
-  };
-  core.submit_call(pull, add_tables_first(pulls, pull_after_original), deadline);
+  Submission submission{push.call, PushPullCommand{std::move(push.fragments), pull, std::move(plan)},
+                        collect_tables(pushes, pulls)};
+  const Call original = core.submit_push(submission, step, deadline);
+  if (original != push.call) {
+    PullPlan& unused_plan = std::get<PushPullCommand>(submission.command).plan;
+    core.submit_call({pull, PullAfterPushCommand{original, std::move(unused_plan)}, collect_tables(pulls)}, deadline);
+  }
   return {original, pull};
 }
 
-Call start_flush(ClientCore& core, ClientCore::CallStarter starter, const Deadline& deadline,
-                 Completion completion = {}) {
+Call start_flush(ClientCore& core, SessionCommand command, const Deadline& deadline, Completion completion = {}) {
   Call call = make_call({.byte_count = kRequestOverheadBytes, .is_flush = true}, std::move(completion));
-  core.submit_call(call, std::move(starter), deadline);
-  return call;
+  return core.submit_call({std::move(call), std::move(command)}, deadline);
 }
 
-/// Syncs, then runs a call of session/listing_calls.h. The references to `arguments` stay valid, because the call has
-/// completed when await_or_cancel_call() returns or throws.
-template <class CallType, class... Arguments>
-void run_listing_call(ClientCore& core, std::string_view call_name, Timeout timeout, const TableRecord* table,
-                      Arguments&... arguments) {
+/// Syncs first, so that the listing reflects every acknowledged push.
+void run_listing(ClientCore& core, std::string_view call_name, Timeout timeout, SessionCommand command,
+                 std::vector<Table> tables = {}) {
   const Deadline deadline = core.begin_blocking_call(timeout);
-  core.await_or_cancel_call(start_flush(core, &Session::sync, deadline), call_name, deadline);
-  const auto starter = [&](Session& session, Completion completion) {
-    if (table != nullptr) session.add_table(*table);
-    return session.run_range_call<CallType>(std::move(completion), arguments...);
-  };
-  const Call call = make_call({}, {});
-  core.submit_call(call, starter, deadline);
-  core.await_or_cancel_call(call, call_name, deadline);
+  core.await_or_cancel_call(start_flush(core, SyncCommand{}, deadline), call_name, deadline);
+  run_command(core, call_name, deadline, std::move(command), std::move(tables));
 }
 
 }  // namespace
@@ -205,14 +173,14 @@ void Client::pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout t
 uint64_t Client::count_rows(const Table& table, Timeout timeout) {
   const TableRecord& record = get_table_record(core_->get_cluster_id(), table);
   uint64_t row_count = 0;
-  run_listing_call<CountRowsCall>(*core_, "count_rows", timeout, &record, record.id, row_count);
+  run_listing(*core_, "count_rows", timeout, CountRowsCommand{record.id, &row_count}, {table});
   return row_count;
 }
 
 std::vector<uint64_t> Client::list_ids(const Table& table, Timeout timeout) {
   const TableRecord& record = get_table_record(core_->get_cluster_id(), table);
   std::vector<uint64_t> ids;
-  run_listing_call<ListIdsCall>(*core_, "list_ids", timeout, &record, record.id, ids);
+  run_listing(*core_, "list_ids", timeout, ListIdsCommand{record.id, &ids}, {table});
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   return ids;
@@ -220,7 +188,7 @@ std::vector<uint64_t> Client::list_ids(const Table& table, Timeout timeout) {
 
 std::vector<WorkerProgress> Client::list_workers(Timeout timeout) {
   std::map<WorkerId, uint64_t> last_steps;
-  run_listing_call<ListSessionsCall>(*core_, "list_workers", timeout, nullptr, last_steps);
+  run_listing(*core_, "list_workers", timeout, ListWorkersCommand{&last_steps});
   std::vector<WorkerProgress> workers;
   workers.reserve(last_steps.size());
   for (const auto& [worker, step] : last_steps) workers.push_back({to_underlying(worker), step});
@@ -268,20 +236,20 @@ PushPullFutures Client::push_pull_async(const std::vector<TablePush>& pushes, co
 
 void Client::flush(Timeout timeout) {
   const Deadline deadline = core_->begin_blocking_call(timeout);
-  core_->await_or_cancel_call(start_flush(*core_, &Session::flush, deadline), "flush", deadline);
+  core_->await_or_cancel_call(start_flush(*core_, FlushCommand{}, deadline), "flush", deadline);
 }
 
 Future Client::flush_async(Completion completion) {
-  return {core_, start_flush(*core_, &Session::flush, core_->make_deadline({}), std::move(completion))};
+  return {core_, start_flush(*core_, FlushCommand{}, core_->make_deadline({}), std::move(completion))};
 }
 
 void Client::sync(Timeout timeout) {
   const Deadline deadline = core_->begin_blocking_call(timeout);
-  core_->await_or_cancel_call(start_flush(*core_, &Session::sync, deadline), "sync", deadline);
+  core_->await_or_cancel_call(start_flush(*core_, SyncCommand{}, deadline), "sync", deadline);
 }
 
 Future Client::sync_async(Completion completion) {
-  return {core_, start_flush(*core_, &Session::sync, core_->make_deadline({}), std::move(completion))};
+  return {core_, start_flush(*core_, SyncCommand{}, core_->make_deadline({}), std::move(completion))};
 }
 
 void Client::close(Timeout timeout) { core_->close(timeout); }

@@ -33,25 +33,26 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
     if (!core->io_thread_.is_inherited()) delete core;
   });
 
-  const auto open_session = [core = core.get(), session_options](const Call& call) {
-    core->session_ = std::make_unique<Session>(core->io_thread_.get_loop(), session_options, [=](const Status& status) {
-      if (status.is_ok()) {
-        const Lock lock(core->mutex_);
-        core->cluster_id_ = core->session_->get_cluster_id();
-        core->worker_ = core->session_->get_worker();
-        core->range_index_ = core->session_->get_range_index();
-        core->steps_ = StepTracker(core->session_->get_commit().step);
-      }
-      core->complete_call(call, status);
-    });
-  };
   const Deadline deadline = core->begin_blocking_call({});
   const Call call = std::make_shared<CallState>(CallState{.id = Session::kOpenCall});
   Lock lock = core->lock_state();
-  core->enqueue_task(lock, [=] { open_session(call); });
+  core->enqueue_task(lock, [core = core.get(), call, session_options] { core->open_session(call, session_options); });
   clean_up_on_exception([&] { core->await_or_cancel_call(call, "connect", deadline); },
                         [&] { core->release_session(); });
   return core;
+}
+
+void ClientCore::open_session(const Call& call, const SessionOptions& options) {
+  session_ = std::make_unique<Session>(io_thread_.get_loop(), options, [this, call](const Status& status) {
+    if (status.is_ok()) {
+      const Lock lock(mutex_);
+      cluster_id_ = session_->get_cluster_id();
+      worker_ = session_->get_worker();
+      range_index_ = session_->get_range_index();
+      steps_ = StepTracker(session_->get_commit().step);
+    }
+    complete_call(call, status);
+  });
 }
 
 std::shared_ptr<const RangeIndex> ClientCore::get_range_index() const {
@@ -92,19 +93,22 @@ Deadline ClientCore::begin_blocking_call(Timeout timeout) const {
   return make_deadline(timeout);
 }
 
-void ClientCore::submit_call(const Call& call, CallStarter starter, const Deadline& deadline) {
+ClientCore::Call ClientCore::submit_call(Submission submission, const Deadline& deadline) {
+  Call call = submission.call;
   Lock lock = lock_state();
   await_capacity(lock, deadline);
-  enqueue_call(lock, call, std::move(starter));
+  enqueue_call(lock, std::move(submission));
+  return call;
 }
 
-ClientCore::Call ClientCore::submit_push(const Call& push, std::optional<uint64_t> step, CallStarter starter,
+ClientCore::Call ClientCore::submit_push(Submission& submission, std::optional<uint64_t> step,
                                          const Deadline& deadline) {
+  const Call push = submission.call;
   Lock lock = lock_state();
   if (is_closed_ || !step || *step > steps_.get_highest_step()) await_capacity(lock, deadline);
   Call original = steps_.submit_push(push, step);
   if (original == push) {
-    enqueue_call(lock, push, std::move(starter));
+    enqueue_call(lock, std::move(submission));
   } else if (!push->completions.empty()) {
     enqueue_task(lock, [original, completion = push->completions.front()] {
       if (original->is_ready) return completion(original->status);
@@ -169,7 +173,7 @@ void ClientCore::close(Timeout timeout) {
   Lock lock(mutex_);
   if (std::exchange(is_closed_, true)) return;
   const Call call = std::make_shared<CallState>(CallState{.is_flush = true});
-  enqueue_call(lock, call, &Session::close);
+  enqueue_call(lock, {call, CloseCommand{}});
   clean_up_on_exception([&] { await_or_cancel_call(call, "close", deadline); }, [this] { release_session(); });
   release_session();
 }
@@ -206,13 +210,12 @@ void ClientCore::await_capacity(Lock& lock, const Deadline& deadline) {
   if (is_closed_) throw_error(StatusCode::kClosed, "the client is closed");
 }
 
-void ClientCore::enqueue_call(Lock& lock, const Call& call, CallStarter starter) {
-  pending_bytes_ += call->byte_count;
-  enqueue_task(lock, [this, call, starter = std::move(starter)] { start_call(call, starter); });
-}
-
-void ClientCore::start_call(const Call& call, const CallStarter& starter) {
-  call->id = starter(*session_, [this, call](const Status& status) { complete_call(call, status); });
+void ClientCore::enqueue_call(Lock& lock, Submission submission) {
+  pending_bytes_ += submission.call->byte_count;
+  enqueue_task(lock, [this, submission = std::move(submission)]() mutable {
+    start_submission(*session_, std::move(submission),
+                     [this](const Call& call) { return std::bind_front(&ClientCore::complete_call, this, call); });
+  });
 }
 
 // The I/O thread's own calls pass through the queue too, which keeps pushes in step order.

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string_view>
 
+#include "client/commands.h"
 #include "client/event_loop_thread.h"
 #include "client/step_tracker.h"
 #include "net/cluster_file.h"
@@ -23,8 +24,6 @@ struct Deadline {
 class ClientCore : public std::enable_shared_from_this<ClientCore> {
  public:
   using Call = std::shared_ptr<CallState>;
-  /// Runs on the I/O thread.
-  using CallStarter = std::function<CallId(Session&, Completion)>;
 
   static std::shared_ptr<ClientCore> connect(const ClusterFile& cluster, ClientOptions options);
 
@@ -42,12 +41,11 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   /// Like make_deadline(), but throws on the I/O thread, before the caller has submitted anything.
   [[nodiscard]] Deadline begin_blocking_call(Timeout timeout) const;
 
-  /// Waits until `call` fits max_pending_bytes. Calls start in the order of submission.
-  void submit_call(const Call& call, CallStarter starter, const Deadline& deadline);
-  /// Starts `call` at once. Only for a CallStarter that starts a second call, whose byte_count must be 0.
-  void start_call(const Call& call, const CallStarter& starter);
-  /// Returns `push`, or the earlier push that it repeats.
-  Call submit_push(const Call& push, std::optional<uint64_t> step, CallStarter starter, const Deadline& deadline);
+  /// Waits until the call fits max_pending_bytes, and returns it. Calls start in the order of submission.
+  Call submit_call(Submission submission, const Deadline& deadline);
+  /// Like submit_call(), and moves from `submission`. If that repeats an earlier push, returns the earlier one instead
+  /// and leaves `submission` intact.
+  Call submit_push(Submission& submission, std::optional<uint64_t> step, const Deadline& deadline);
 
   /// Throws the call's error, or kTimeout. The call continues after a timeout.
   void await_call(const Call& call, const Deadline& deadline) { await_calls(call, call, deadline); }
@@ -76,11 +74,14 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   void await_capacity(Lock& lock, const Deadline& deadline);
 
   // These release `lock`.
-  void enqueue_call(Lock& lock, const Call& call, CallStarter starter);
+  void enqueue_call(Lock& lock, Submission submission);
   void enqueue_task(Lock& lock, Task task);
 
+  // These run on the I/O thread.
   void run_tasks();
+  void open_session(const Call& call, const SessionOptions& options);
   void complete_call(const Call& call, const Status& status);
+
   void release_session();
 
   const ClientOptions options_;

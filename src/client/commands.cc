@@ -1,0 +1,68 @@
+#include "client/commands.h"
+
+#include "client/arguments.h"
+#include "session/listing_calls.h"
+
+namespace chainps {
+namespace {
+
+struct CommandStarter {
+  void operator()(PullCommand& command) const {
+    call->id = session.pull(std::move(command.plan), make_completion(call));
+  }
+
+  void operator()(PushCommand& command) const {
+    session.push(std::move(command.fragments), call->step, make_completion(call));
+  }
+
+  void operator()(PushPullCommand& command) const {
+    command.pull->id = session.push_pull(std::move(command.fragments), call->step, make_completion(call),
+                                         std::move(command.plan), make_completion(command.pull));
+  }
+
+  void operator()(PullAfterPushCommand& command) const {
+    const auto ignore_status = [](const Status&) {};
+    const auto complete_pull = [push = command.push, completion = make_completion(call)](const Status& status) {
+      completion(status.is_ok() ? push->status : status);
+    };
+    call->id = session.push_pull({}, 0, ignore_status, std::move(command.plan), complete_pull);
+  }
+
+  void operator()(FlushCommand /*command*/) const { call->id = session.flush(make_completion(call)); }
+  void operator()(SyncCommand /*command*/) const { call->id = session.sync(make_completion(call)); }
+  void operator()(CloseCommand /*command*/) const { call->id = session.close(make_completion(call)); }
+
+  void operator()(const TablesCommand& command) const {
+    const auto store_records = [output = command.records, completion = make_completion(call)](
+                                   const Status& status, const std::vector<TableRecord>& records) {
+      *output = records;
+      completion(status);
+    };
+    call->id = session.request_tables(command.action, command.spec, store_records);
+  }
+
+  void operator()(CountRowsCommand command) const {
+    call->id = session.run_range_call<CountRowsCall>(make_completion(call), command.table, *command.row_count);
+  }
+
+  void operator()(ListIdsCommand command) const {
+    call->id = session.run_range_call<ListIdsCall>(make_completion(call), command.table, *command.ids);
+  }
+
+  void operator()(ListWorkersCommand command) const {
+    call->id = session.run_range_call<ListSessionsCall>(make_completion(call), *command.last_steps);
+  }
+
+  Session& session;
+  const std::shared_ptr<CallState>& call;
+  const CompletionFactory& make_completion;
+};
+
+}  // namespace
+
+void start_submission(Session& session, Submission submission, const CompletionFactory& make_completion) {
+  for (const Table& table : submission.tables) session.add_table(table.get_handle()->record);
+  std::visit(CommandStarter{session, submission.call, make_completion}, submission.command);
+}
+
+}  // namespace chainps

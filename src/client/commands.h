@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "chainps/client.h"
+#include "client/call_state.h"
+#include "session/session.h"
+
+// A command says what a call asks of the Session. The caller's thread builds it, and the I/O thread starts it.
+// The target of a pointer in a command receives the result, and must live until the call is ready.
+namespace chainps {
+
+struct PullCommand {
+  PullPlan plan;
+};
+
+struct PushCommand {
+  std::vector<Buffer> fragments;
+};
+
+/// The command of a push, which also starts the call `pull`.
+struct PushPullCommand {
+  std::vector<Buffer> fragments;
+  std::shared_ptr<CallState> pull;  // Its byte_count is 0: the push accounts for both.
+  PullPlan plan;
+};
+
+/// The pull of a push_pull that repeats `push`. It follows that push, and fails if that does.
+struct PullAfterPushCommand {
+  std::shared_ptr<CallState> push;
+  PullPlan plan;
+};
+
+struct FlushCommand {};
+struct SyncCommand {};
+struct CloseCommand {};
+
+struct TablesCommand {
+  TableAction action;
+  TableSpec spec;
+  std::vector<TableRecord>* records;
+};
+
+struct CountRowsCommand {
+  TableId table;
+  uint64_t* row_count;
+};
+
+struct ListIdsCommand {
+  TableId table;
+  std::vector<uint64_t>* ids;
+};
+
+struct ListWorkersCommand {
+  std::map<WorkerId, uint64_t>* last_steps;
+};
+
+using SessionCommand =
+    std::variant<PullCommand, PushCommand, PushPullCommand, PullAfterPushCommand, FlushCommand, SyncCommand,
+                 CloseCommand, TablesCommand, CountRowsCommand, ListIdsCommand, ListWorkersCommand>;
+
+/// A call on its way to the I/O thread.
+struct Submission {
+  std::shared_ptr<CallState> call;
+  SessionCommand command;
+  std::vector<Table> tables;  // That the command names. They may come from another client.
+};
+
+/// Returns the completion that reports a call's outcome to its caller.
+using CompletionFactory = std::function<Completion(const std::shared_ptr<CallState>&)>;
+
+/// Runs on the I/O thread. Sets CallState::id of each call that can be cancelled.
+void start_submission(Session& session, Submission submission, const CompletionFactory& make_completion);
+
+}  // namespace chainps
