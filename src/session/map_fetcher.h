@@ -15,6 +15,7 @@ class MapFetcher {
   void handle_announcement(ConnectionId sender, MapVersion version);
   /// Polls soon, because a request is stalled and an announcement may have been lost.
   void schedule_poll();
+  void record_reply(ConnectionId sender) { last_reply_sender_ = sender; }
   void stop() { timer_.cancel(); }
 
  private:
@@ -27,6 +28,7 @@ class MapFetcher {
   TimePoint next_poll_time_;
   bool is_poll_scheduled_ = false;
   uint64_t poll_number_;  // Starts at a random value, so that clients do not ask the managers at the same time.
+  ConnectionId last_reply_sender_{};
   Timer timer_;
 };
 

@@ -18,7 +18,9 @@ constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMaxTimeout = 5s;
 /// A timeout causes no duplicate while its connection has more than this queued.
 constexpr size_t kMaxQueuedBytes = 256 * kKiB;
-/// A request that is unanswered for this long makes the client poll for a newer map, and probe the members.
+/// A request that is overdue by this much makes the client poll for a newer map.
+constexpr Duration kSubscriptionThreshold = 50ms;
+/// A request that is overdue by this much makes the client probe the members.
 constexpr Duration kStallThreshold = 100ms;
 /// Relaying this much costs a server as much as the socket write and read that a range group saves.
 constexpr size_t kMaxGroupedBytesPerWrite = 32 * kKiB;
@@ -262,10 +264,12 @@ void Router::handle_deadline(PendingRequest& request) {
 
 void Router::handle_timer() {
   const TimePoint now = transport_.get_time();
+  // The usual latency is no sign of a failure, and polls and probes would add to the load that causes it.
+  const TimePoint overdue_send_time = now - std::min(2 * smoothed_latency_, kMinTimeout);
   requests_.for_each_request([&](PendingRequest& request) {
-    if (request.send_time <= now - kStallThreshold) {
-      map_fetcher_.schedule_poll();
-      if (!std::exchange(request.has_probed, true)) routes_.probe_members(routes_.get_route(request.range_index));
+    if (request.send_time <= overdue_send_time - kSubscriptionThreshold) map_fetcher_.schedule_poll();
+    if (request.send_time <= overdue_send_time - kStallThreshold && !std::exchange(request.has_probed, true)) {
+      routes_.probe_members(routes_.get_route(request.range_index));
     }
     if (request.deadline <= now) return handle_deadline(request);
     timer_.fire_within(std::clamp(request.deadline - now, kMinScanInterval, kMaxScanInterval));

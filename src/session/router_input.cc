@@ -40,6 +40,7 @@ bool dispatch_body(std::span<const std::byte> body, const Handler& handler) {
 void Router::handle_frame(ConnectionId connection, Buffer frame) {
   routes_.get_peer(connection).silence_deadline = TimePoint::max();
   if (get_frame_type(frame) == FrameType::kReply) {
+    map_fetcher_.record_reply(connection);
     if (handle_reply(connection, frame)) return;
   } else if (const auto notice = decode_message<MapNotice>(frame)) {
     return map_fetcher_.handle_announcement(connection, notice->version);
