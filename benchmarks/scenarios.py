@@ -2,13 +2,15 @@
 
 import argparse
 import json
+import os
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +35,9 @@ SCENARIOS = {
     "uniform": ["uniform"],
     "one_silent": ["standard", *build_fault_settings("isolate", "head")],
     "two_silent": ["standard", *build_fault_settings("isolate", "head", "middle")],
+    "short_pause": ["standard", "duration_s=15", 'faults=[{at_s=5,action="pause",target="head",duration_s=1}]'],
+    "busy_cores": ["standard", "duration_s=600", "faults=[]"],
+    "busy_cores_fixed_timeout": ["standard", "duration_s=600", "faults=[]", "min_failure_timeout_ms=500"],
     "with_etcd_leader": ["standard", *build_fault_settings("kill", "etcd_leader", "head")],
     "with_manager": ["standard", *build_fault_settings("kill", "manager", "head")],
     "range_copy_isolated": ["range_copy", *build_fault_settings("isolate", "head", duration_s=30)],
@@ -86,6 +91,11 @@ def print_summary(report: Report) -> None:
         f"violations {sum(report['violations'].values())}, false evictions {report['unexplained_evictions']},",
         f"healthy {report['healthy']}",
     )
+    print(
+        f"repair traffic MB {[round(fault['copied_bytes'] / 1e6) for fault in report['faults']]},",
+        f"copied rows MB {report['copied_row_bytes'] / 1e6:.1f},",
+        f"state of all servers MB {report['state_bytes'] / 1e6:.0f}",
+    )
 
 
 def get_push_timeline(report: Report, percentile: str, start_s: float, end_s: float) -> list[float]:
@@ -102,6 +112,17 @@ def start_cluster(directory: Path, *options: object) -> Iterator[str]:
         yield f"--cluster={directory / 'cluster.toml'}"
     finally:
         run_chainps("down", "--discard", "--data-dir", directory)
+
+
+@contextmanager
+def run_busy_loops(cpus: set[int]) -> Iterator[None]:
+    program = f"import os\nwhile os.getppid() == {os.getpid()}: pass"
+    with ExitStack() as stack:
+        for cpu in cpus:
+            process = stack.enter_context(subprocess.Popen([sys.executable, "-c", program]))
+            stack.callback(process.kill)
+            os.sched_setaffinity(process.pid, {cpu})
+        yield
 
 
 def count_rows(cluster_option: str) -> int:
@@ -155,7 +176,8 @@ def run_scenario(name: str, directory: Path, extra_settings: list[str], print_ti
         measure_restore(directory, checkpoint, history)
         return
     workload, *settings = SCENARIOS[name]
-    report = run_bench(directory, workload, settings + extra_settings)
+    with run_busy_loops(os.sched_getaffinity(0) if name.startswith("busy_cores") else set()):
+        report = run_bench(directory, workload, settings + extra_settings)
     if print_timeline and report["faults"]:
         fault_s = report["faults"][0]["at_s"]
         for percentile in ("p50", "p99"):

@@ -55,12 +55,13 @@ void record_changes(const StatusResponse& previous, const StatusResponse& curren
       trace.evictions.push_back({server.info.name, time_s});
     }
   }
-  for (const RangeConfig& range : current.map.ranges) {
-    const RangeConfig* predecessor = previous.map.find_range(range.id);
-    for (const ServerId member : range.members) {
-      if (predecessor == nullptr || predecessor->has_member(member)) continue;
-      trace.completed_copies.push_back({time_s, get_state_bytes(current, member, range.id)});
-    }
+  for (const ServerStatus& server : current.servers) {
+    const auto* earlier =
+        find_element(previous.servers, server.info.id, [](const auto& other) { return other.info.id; });
+    const RepairTraffic start = earlier != nullptr ? earlier->repair_traffic : RepairTraffic{};
+    if (server.repair_traffic.total_bytes <= start.total_bytes) continue;
+    trace.repair_traffic.push_back({time_s, server.repair_traffic.total_bytes - start.total_bytes});
+    trace.copied_row_bytes += server.repair_traffic.row_bytes - start.row_bytes;
   }
   if (has_all_members(current.map)) {
     for (Eviction& eviction : trace.evictions) eviction.repaired_s = eviction.repaired_s.value_or(time_s);

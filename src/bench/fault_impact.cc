@@ -47,7 +47,7 @@ FaultImpact measure_fault_impact(const History& history, const FaultRecord& reco
     repaired_s = eviction.repaired_s.value_or(INFINITY);
   }
   impact.repair_s = std::isinf(repaired_s) ? std::nullopt : std::optional(repaired_s - fault.at_s);
-  for (const ByteSample& copy : history.trace.completed_copies) {
+  for (const ByteSample& copy : history.trace.repair_traffic) {
     if (Interval{fault.at_s, repaired_s}.contains(copy.time_s)) impact.copied_bytes += copy.bytes;
   }
 

@@ -12,7 +12,7 @@
 namespace chainps::bench {
 namespace {
 
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
 
 /// The encoded History follows.
 struct FileHeader {

@@ -89,9 +89,10 @@ struct ByteSample {
 /// The changes of the cluster map.
 struct ClusterTrace {
   std::vector<Eviction> evictions;
-  std::vector<Interval> copy_intervals;  // In which some range had a joiner.
-  std::vector<Interval> restarts;        // Outages in which every member of some range was replaced by a new process.
-  std::vector<ByteSample> completed_copies;  // One per new member.
+  std::vector<Interval> copy_intervals;    // In which some range had a joiner.
+  std::vector<Interval> restarts;          // Outages in which every member of some range was replaced by a new process.
+  std::vector<ByteSample> repair_traffic;  // The increases of the servers' RepairTraffic::total_bytes.
+  uint64_t copied_row_bytes = 0;
 };
 
 struct ResourceUsage {

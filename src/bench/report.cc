@@ -180,6 +180,7 @@ void add_faults(const History& history, const std::vector<FaultImpact>& impacts,
                       {"copied_bytes", impact.copied_bytes}});
   }
   report["evictions"] = history.trace.evictions.size();
+  report["copied_row_bytes"] = history.trace.copied_row_bytes;
   report["restarts"] = history.trace.restarts.size();
   report["unexplained_evictions"] = unexplained_count;
   report["faults"] = std::move(faults);

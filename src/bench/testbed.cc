@@ -36,6 +36,7 @@ void Testbed::start_cluster(const Workload& workload, bool pins_servers) {
   options.spare_count = workload.spare_count;
   options.encryption = workload.encryption;
   options.durability = workload.durability;
+  options.min_failure_timeout_ms = workload.min_failure_timeout_ms;
   options.range_count = workload.range_count;
   options.replica_count = workload.replica_count;
   options.thread_count = workload.server_thread_count;

@@ -89,6 +89,8 @@ void read_cluster_keys(TomlReader& reader, Workload& workload) {
   workload.server_count = reader.read_integer("servers", workload.replica_count, kMaxRangeCount);
   workload.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, workload.encryption);
   workload.durability = reader.read_enum<Durability>("durability", kDurabilityNames, workload.durability);
+  workload.min_failure_timeout_ms = reader.read_integer("min_failure_timeout_ms", kMinFailureTimeoutMs,
+                                                        kMaxFailureTimeoutMs, workload.min_failure_timeout_ms);
   workload.spare_count = reader.read_integer("spare_servers", 0, kMaxSpareCount, 0);
   workload.range_count = reader.read_integer("ranges", 1, kMaxRangeCount, workload.range_count);
   workload.server_thread_count =

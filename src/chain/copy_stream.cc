@@ -33,7 +33,10 @@ CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, c
       log_(log),
       link_(server.acquire_link(config, joiner, LinkDirection::kDownstream)),
       rank_(config.members.size(), config.id),
-      max_window_bytes_(server.limits.copy_window_bytes / count_copy_links(server.map, joiner)) {}
+      max_window_bytes_(server.limits.copy_window_bytes / count_copy_links(server.map, joiner)),
+      copy_delay_(server.limits.copy_delay / (config.members.size() > 1 ? 1 : 4)) {
+  if (const Standby* standby = config.find_standby(joiner)) eviction_epoch_ = standby->eviction_epoch;
+}
 
 void CopyStream::advance_stream() {
   if (is_broken_ || !link_->is_open()) return;
@@ -43,7 +46,15 @@ void CopyStream::advance_stream() {
     announced_applied_index_ = log_.get_applied_index();
     link_->send_frame(messages_.build_message(FrameType::kStreamApply, announced_applied_index_));
   }
-  if (window_ && !log_.get_state().tables.is_shared()) send_rows();
+  if (!window_) return;
+  if (replay_end_) {
+    send_replay_log();
+  } else if (is_copy_delayed()) {
+    record_probe("copy_delayed");
+    compensated_bytes_ = get_creation_credit(log_);
+  } else if (!log_.get_state().tables.is_shared()) {
+    send_rows();
+  }
 }
 
 void CopyStream::handle_link_close() {
@@ -56,6 +67,35 @@ void CopyStream::send_snapshot() {
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
   compensated_bytes_ = get_creation_credit(log_);
   for (Buffer& message : build_snapshot_messages(messages_, log_)) link_->send_frame(std::move(message));
+  const ReplayLog* replay_log = log_.get_replay_log();
+  if (replay_log == nullptr || replay_log->get_first_epoch() > eviction_epoch_) return;
+  replay_end_ = replay_log->get_entry_count();
+  link_->send_frame(messages_.build_message(FrameType::kStreamReplay, 0));
+}
+
+void CopyStream::send_replay_log() {
+  const ReplayLog* replay_log = log_.get_replay_log();
+  // Its limits thereby bound the entries that the joiner queues as well. The next epoch copies the rows.
+  if (replay_log == nullptr) {
+    record_probe("replay_log_dropped_during_catch_up");
+    return handle_link_close();
+  }
+  while (replay_cursor_ < *replay_end_ && !window_->is_full()) {
+    link_->send_frame(replay_log->build_message(messages_, window_->get_sent_chunk_number() + 1, replay_cursor_,
+                                                *replay_end_, window_->get_chunk_bytes()));
+    window_->record_chunk(transport_.get_time());
+  }
+  if (replay_cursor_ == *replay_end_) end_stream();
+}
+
+bool CopyStream::is_copy_delayed() const {
+  const ReplayLog* replay_log = log_.get_replay_log();
+  return replay_log != nullptr && transport_.get_time() < replay_log->get_start_time() + copy_delay_;
+}
+
+void CopyStream::end_stream() {
+  window_ = nullptr;
+  link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
 }
 
 void CopyStream::send_entries() {
@@ -71,11 +111,7 @@ void CopyStream::send_rows() {
     compensated_bytes_ = byte_count == 0 ? credit_bytes : compensated_bytes_ + byte_count;
   }
   while (!window_->is_full()) {
-    if (send_chunk(window_->get_chunk_bytes(), window_->get_sent_chunk_number() + 1) == 0) {
-      window_ = nullptr;
-      link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
-      return;
-    }
+    if (send_chunk(window_->get_chunk_bytes(), window_->get_sent_chunk_number() + 1) == 0) return end_stream();
     window_->record_chunk(transport_.get_time());
   }
 }

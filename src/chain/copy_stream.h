@@ -8,6 +8,9 @@ namespace chainps {
 
 /// The tail's end of the stream to one joiner: a snapshot of the sessions, then chunks of rows interleaved with every
 /// log entry. Each chunk holds its rows as of the preceding kStreamApply.
+///
+/// A joiner that is a standby gets the ReplayLog instead of the rows, if that has all that it lacks. While such a
+/// standby may still return, the rows for another joiner are delayed by ServerLimits::copy_delay.
 class CopyStream {
  public:
   CopyStream(const ServerContext& server, const RangeConfig& config, const RangeLog& log, ServerId joiner);
@@ -26,7 +29,10 @@ class CopyStream {
  private:
   void send_snapshot();
   void send_entries();
+  void send_replay_log();
+  [[nodiscard]] bool is_copy_delayed() const;
   void send_rows();
+  void end_stream();
   /// Returns the record bytes sent, or 0 if the joiner has every row.
   size_t send_chunk(size_t byte_limit, uint64_t chunk_number);
 
@@ -36,6 +42,8 @@ class CopyStream {
   std::shared_ptr<Link> link_;
   CopyQueue::Rank rank_;
   size_t max_window_bytes_;
+  Epoch eviction_epoch_ = 0;  // Of the joiner, if it is a standby.
+  Duration copy_delay_;
   std::unique_ptr<CopyWindow> window_;  // While rows remain to be sent.
 
   bool is_started_ = false;
@@ -44,6 +52,10 @@ class CopyStream {
   LogIndex sent_index_ = 0;
   LogIndex echoed_index_ = 0;
   LogIndex announced_applied_index_ = 0;
+
+  // Offsets in the ReplayLog. The entries from `replay_end_` on are sent as new entries.
+  size_t replay_cursor_ = 0;
+  std::optional<size_t> replay_end_;
 
   RowScan scan_;
   uint64_t compensated_bytes_ = 0;  // The used part of the credit for created rows.

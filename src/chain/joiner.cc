@@ -7,22 +7,28 @@
 
 namespace chainps {
 
-Joiner::Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog& joiner_log)
+Joiner::Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& standby,
+               JoinerLog& joiner_log)
     : server_(server),
       config_(config),
+      standby_(standby),
       joiner_log_(joiner_log),
       tail_(server.acquire_link(config, config.members.back(), LinkDirection::kUpstream)),
       echo_timer_(server.transport, [this] { send_echo(); }) {}
 
 Joiner::~Joiner() {
-  if (log_ && !is_caught_up_ && !is_copy_abandoned_) log_copy_end("was interrupted");
+  if (copy_ && !is_caught_up_ && !is_copy_abandoned_) log_copy_end("was interrupted");
+}
+
+std::unique_ptr<RangeLog> Joiner::release_log() {
+  return is_caught_up_ ? std::move(uses_standby_ ? standby_ : copy_) : nullptr;
 }
 
 void Joiner::log_copy_end(std::string_view outcome) const {
-  const TableSet& tables = log_->get_state().tables;
-  write_log("range {}: the copy from {} {} after {} ms, with {} rows and {} bytes", to_underlying(config_.id),
-            source_name_, outcome, (server_.transport.get_time() - start_time_) / 1ms, tables.get_row_count(),
-            tables.get_state_bytes());
+  const TableSet& tables = get_log()->get_state().tables;
+  write_log("range {}: the {} from {} {} after {} ms, with {} rows and {} bytes", to_underlying(config_.id),
+            catch_up_ || uses_standby_ ? "catch-up" : "copy", source_name_, outcome,
+            (server_.transport.get_time() - start_time_) / 1ms, tables.get_row_count(), tables.get_state_bytes());
 }
 
 ReplicaPhase Joiner::get_phase() const {
@@ -34,18 +40,26 @@ ReplicaPhase Joiner::get_phase() const {
 void Joiner::handle_link_frame(Link& link, Buffer frame) {
   if (&link != tail_.get()) return;
   const FrameType type = get_frame_type(frame);
-  if (is_copy_abandoned_ && (type == FrameType::kStreamChunk || type == FrameType::kStreamEnd)) return;
-  CHAINPS_CHECK(load_stream_message(frame, server_.memory, log_) || !log_);
-  if (!log_) return;
+  count_frame(frame);
+  if (is_copy_abandoned_ &&
+      (type == FrameType::kStreamChunk || type == FrameType::kStreamReplay || type == FrameType::kStreamEnd))
+    return;
+  if (catch_up_ && type == FrameType::kStreamEnd) return continue_catch_up();
+  CHAINPS_CHECK(load_stream_message(frame, server_.memory, uses_standby_ ? standby_ : copy_) || get_log() == nullptr);
+  if (get_log() == nullptr) return;
   switch (type) {
     case FrameType::kRequest:
       record_frame(frame);
-      if (log_file_) log_file_->request_sync(log_->get_last_index());
+      if (catch_up_) catch_up_->queue_entry(frame);
+      if (log_file_) log_file_->request_sync(get_log()->get_last_index());
       echo_timer_.fire_within(0s);
       break;
     case FrameType::kStreamApply:
       record_frame(frame);
       break;
+    case FrameType::kStreamReplay:
+      handle_replay_message(frame);
+      [[fallthrough]];
     case FrameType::kStreamChunk:
       received_chunk_number_ = get_header<ChainHeader>(frame).index;
       echo_timer_.fire_within(0s);
@@ -71,11 +85,38 @@ void Joiner::record_frame(const Buffer& frame) {
   log_file_->append_frame(frame);
 }
 
+void Joiner::count_frame(const Buffer& frame) const {
+  const FrameType type = get_frame_type(frame);
+  if (type == FrameType::kRequest || type == FrameType::kStreamApply) return;
+  server_.repair_traffic.total_bytes += frame.size();
+  if (type == FrameType::kStreamChunk) server_.repair_traffic.row_bytes += frame.size();
+}
+
+void Joiner::handle_replay_message(const Buffer& message) {
+  // The standby may have been dropped under a map that etcd has lost, or because an operator has removed this server.
+  if (!standby_ || is_bug_seeded("joiner_lacks_standby")) {
+    is_copy_abandoned_ = true;
+    return tail_->send_frame(
+        ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kReplayRefusal, 0));
+  }
+  if (!catch_up_) catch_up_.emplace(*standby_, *copy_);
+  catch_up_->replay_message(message);
+}
+
+void Joiner::continue_catch_up() {
+  if (!catch_up_) return;
+  if (!catch_up_->try_finish(server_.limits.apply_step_bytes)) return catch_up_timer_.fire_within(0s);
+  catch_up_.reset();
+  copy_.reset();
+  uses_standby_ = true;
+  finish_copy();
+}
+
 void Joiner::finish_copy() {
   CHAINPS_CHECK(!is_copy_abandoned_);  // It lacks rows, so it must never become a member.
   has_all_rows_ = true;
-  server_.attach_store(*log_, config_.arc);
-  if (ReplicaStore* store = log_->get_store()) {
+  server_.attach_store(*get_log(), config_.arc);
+  if (ReplicaStore* store = get_log()->get_store()) {
     store->record_epoch(config_.epoch);
     store->set_observer([this] { handle_store_sync(); });
   }
@@ -84,7 +125,7 @@ void Joiner::finish_copy() {
 
 void Joiner::handle_store_sync() {
   echo_timer_.fire_within(0s);
-  if (is_caught_up_ || log_->get_durable_index() < echoed_index_) return;
+  if (is_caught_up_ || get_log()->get_durable_index() < echoed_index_) return;
   is_caught_up_ = true;
   log_copy_end("is complete");
   server_.report_timer.fire_within(0s);
@@ -92,7 +133,7 @@ void Joiner::handle_store_sync() {
 
 LogIndex Joiner::get_safe_index() const {
   // Until its first snapshot is durable the copy cannot become a member, so only the joiner log counts.
-  const LogIndex index = log_->get_durable_index().value_or(log_->get_last_index());
+  const LogIndex index = get_log()->get_durable_index().value_or(get_log()->get_last_index());
   return log_file_ && !config_.standbys.empty() ? std::min(index, log_file_->get_synced_index().value_or(0)) : index;
 }
 
@@ -113,7 +154,8 @@ void Joiner::abandon_copy() {
   write_warning("abandoned the copy of range {}: rows take {} bytes, and --memory-limit is {}",
                 to_underlying(config_.id), server_.memory.get_allocated_bytes(), server_.memory.get_limit_bytes());
   is_copy_abandoned_ = true;
-  TableSet& tables = log_->get_state().tables;
+  catch_up_.reset();
+  TableSet& tables = get_log()->get_state().tables;
   while (!tables.get_tables().empty()) tables.drop_table(tables.get_tables().rbegin()->first);
   server_.report_timer.fire_within(0s);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "chain/catch_up.h"
 #include "chain/joiner_log.h"
 #include "chain/log_writer.h"
 #include "chain/role.h"
@@ -10,21 +11,27 @@ namespace chainps {
 /// it is in the acknowledgement path from the start. It echoes an entry that it writes to disk only after the sync.
 /// If its joiner log cannot be written, it echoes no further entry, and the range answers RETRY until the copy ends.
 /// If its rows do not fit in memory, it abandons the copy and asks to be replaced.
+///
+/// If the tail sends its ReplayLog instead of the rows, a CatchUp updates the standby, which then replaces the copy.
 class Joiner final : public Role {
  public:
-  /// `config` and `joiner_log` outlive the role.
-  Joiner(const ServerContext& server, const RangeConfig& config, JoinerLog& joiner_log);
+  /// `config`, `standby` and `joiner_log` outlive the role.
+  Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& standby,
+         JoinerLog& joiner_log);
   ~Joiner() override;
   Joiner(const Joiner&) = delete;
   Joiner& operator=(const Joiner&) = delete;
 
   void handle_link_frame(Link& link, Buffer frame) override;
   [[nodiscard]] ReplicaPhase get_phase() const override;
-  [[nodiscard]] RangeLog* get_log() const override { return log_.get(); }
-  std::unique_ptr<RangeLog> release_log() override { return is_caught_up_ ? std::move(log_) : nullptr; }
+  [[nodiscard]] RangeLog* get_log() const override { return uses_standby_ ? standby_.get() : copy_.get(); }
+  std::unique_ptr<RangeLog> release_log() override;
 
  private:
   void record_frame(const Buffer& frame);
+  void count_frame(const Buffer& frame) const;
+  void handle_replay_message(const Buffer& message);
+  void continue_catch_up();
   void finish_copy();
   void handle_store_sync();
   /// The last entry that may be echoed.
@@ -37,12 +44,16 @@ class Joiner final : public Role {
 
   const ServerContext& server_;
   const RangeConfig& config_;
+  std::unique_ptr<RangeLog>& standby_;
   JoinerLog& joiner_log_;
   std::shared_ptr<Link> tail_;
   Timer echo_timer_;
   TimePoint start_time_ = server_.transport.get_time();
   std::string source_name_ = server_.map.format_names({config_.members.back()});
-  std::unique_ptr<RangeLog> log_;
+  std::unique_ptr<RangeLog> copy_;
+  std::optional<CatchUp> catch_up_;
+  Timer catch_up_timer_{server_.transport, [this] { continue_catch_up(); }};
+  bool uses_standby_ = false;
   std::unique_ptr<LogWriter> log_file_;  // This epoch's part of the joiner log, once that is on disk.
   LogIndex echoed_index_ = 0;
   uint64_t received_chunk_number_ = 0;

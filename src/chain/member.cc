@@ -104,6 +104,8 @@ void Member::handle_link_frame(Link& link, Buffer frame) {
     handle_predecessor_frame(std::move(frame));
   } else if (&link == successor_.get()) {
     handle_successor_frame(std::move(frame));
+  } else if (get_frame_type(frame) == FrameType::kReplayRefusal) {
+    log_->set_replay_log(nullptr);  // So that the next epoch copies the rows.
   } else if (get_frame_type(frame) == FrameType::kStreamEcho) {
     for (CopyStream& stream : streams_) {
       if (stream.uses_link(link)) stream.handle_echo(frame);

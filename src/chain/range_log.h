@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "chain/replay_log.h"
 #include "chain/replica_store.h"
 #include "range/range_state.h"
 #include "wire/sections.h"
@@ -48,6 +49,10 @@ class RangeLog {
     return store_ ? store_->get_durable_index() : get_last_index();
   }
 
+  /// While it is not null, `replay_log` receives every applied entry.
+  void set_replay_log(std::unique_ptr<ReplayLog> replay_log) { replay_log_ = std::move(replay_log); }
+  [[nodiscard]] const ReplayLog* get_replay_log() const { return replay_log_.get(); }
+
   [[nodiscard]] RangeState& get_state() { return state_; }
   [[nodiscard]] const RangeState& get_state() const { return state_; }
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
@@ -82,17 +87,24 @@ class RangeLog {
       retained_.pop_front();
       retained_bytes_ -= entry.size();
       ++applied_index_;
+      if (replay_log_) replay_log_->append_entry(entry);
       observer(entry, state_.apply_entry(entry, std::move(reservation)));
       if (follower_ != nullptr) follower_->handle_applied_entry(entry);
     }
   }
 
-  /// Replaces the retained entry at the same index, if there is one. Only a rebuild does this.
+  /// Replaces the retained entry at the same index, if there is one. Only for a standby.
   void replace_entry(Buffer entry) {
     const LogIndex index = get_header<RequestHeader>(entry).index;
     if (index <= applied_index_ || index > get_last_index()) return;
     retained_bytes_ += entry.size() - get_entry(index).size();
     retained_[index - applied_index_ - 1] = retain_entry(std::move(entry));
+  }
+
+  /// Only for a standby.
+  void discard_retained_entries() {
+    retained_.clear();
+    retained_bytes_ = 0;
   }
 
  private:
@@ -112,6 +124,7 @@ class RangeLog {
   size_t retained_bytes_ = 0;
   LogFollower* follower_ = nullptr;
   std::unique_ptr<ReplicaStore> store_;
+  std::unique_ptr<ReplayLog> replay_log_;
 };
 
 }  // namespace chainps

@@ -44,8 +44,38 @@ void Replica::adopt_config(const RangeConfig& config) {
   if (config.epoch != config_.epoch) start_epoch(config);
   config_ = config;
 
-  if (config.find_standby(server_.id) == nullptr) standby_.reset();
+  // A joiner may be catching up with its standby.
+  if (config.find_standby(server_.id) == nullptr && !config.has_joiner(server_.id)) standby_.reset();
   joiner_log_.discard_before(get_first_logged_epoch(config));
+}
+
+void Replica::handle_tick() {
+  for (RangeLog* log : {standby_.get(), get_log()}) {
+    if (log != nullptr && !is_replay_log_useful(*log)) log->set_replay_log(nullptr);
+  }
+  if (role_) role_->handle_tick();
+}
+
+void Replica::start_replay_log(Epoch first_epoch) {
+  if (standby_->get_replay_log() != nullptr) return;
+  if (is_bug_seeded("replay_log_has_gap")) first_epoch = 1;
+  standby_->set_replay_log(
+      std::make_unique<ReplayLog>(server_.memory, server_.replay_log_bytes, first_epoch, server_.transport.get_time()));
+}
+
+bool Replica::is_replay_log_useful(const RangeLog& log) const {
+  const ReplayLog* replay_log = log.get_replay_log();
+  // A rebuild in which an operator has accepted a loss continues with other entries than some standby has applied.
+  if (replay_log == nullptr || config_.rebuild) return false;
+  const auto may_return = [&](const Standby& standby) {
+    return standby.server != server_.id && !server_.map.has_crashed(standby.server) &&
+           standby.eviction_epoch >= replay_log->get_first_epoch();
+  };
+  if (std::ranges::none_of(config_.standbys, may_return)) return false;
+  const size_t free_bytes_per_thread =
+      server_.memory.get_usage().get_free_bytes() / server_.map.find_server(server_.id)->info.thread_count;
+  return replay_log->get_byte_count() <= log.get_state().tables.get_state_bytes() &&
+         server_.replay_log_bytes <= std::min(server_.limits.replay_log_bytes, free_bytes_per_thread);
 }
 
 std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {
@@ -95,8 +125,14 @@ void Replica::start_epoch(const RangeConfig& config) {
     owner_connect_deadline_ = server_.transport.get_time() + kOwnerSilenceTimeout;
   end_role(keeps_log);
   CHAINPS_CHECK(standby_ || !keeps_log);
-  if (keeps_log) server_.attach_store(*standby_, config.arc);
+  if (keeps_log) {
+    server_.attach_store(*standby_, config.arc);
+    start_replay_log(config_.epoch + 1);
+  } else if (standby == nullptr) {
+    standby_.reset();
+  }
   config_ = config;
+  if (standby_ && !is_replay_log_useful(*standby_)) standby_->set_replay_log(nullptr);
   if (config.epoch > 1) {
     write_log("range {} epoch {}: this server is {}; members [{}], joiners [{}]", to_underlying(config.id),
               config.epoch, get_role_name(config, server_.id), server_.map.format_names(config.members),
@@ -113,7 +149,7 @@ std::unique_ptr<Role> Replica::create_role() {
     return member;
   }
   if (config_.has_joiner(server_.id) && !config_.members.empty()) {
-    return std::make_unique<Joiner>(server_, config_, joiner_log_);
+    return std::make_unique<Joiner>(server_, config_, standby_, joiner_log_);
   }
   // A server that an operator has removed may be alive, but the map no longer lists its standby.
   if (!config_.rebuild || server_.map.is_removed(server_.id)) return nullptr;
@@ -138,6 +174,10 @@ ReplicaReport Replica::build_report() const {
     report.last_index = log->get_last_index();
     report.row_count = log->get_state().tables.get_row_count();
     report.state_bytes = log->get_state().tables.get_state_bytes();
+    if (const ReplayLog* replay_log = log->get_replay_log()) {
+      report.replay_epoch = replay_log->get_first_epoch();
+      report.replay_bytes = replay_log->get_byte_count();
+    }
   }
   return report;
 }

@@ -24,6 +24,7 @@ class Replica {
   static bool is_needed(const RangeConfig& config, ServerId server);
 
   void adopt_config(const RangeConfig& config);
+  void handle_tick();
   /// Ends this replica's role, and returns the replica that is to adopt `part`, a range split off from this one.
   std::unique_ptr<Replica> split_off(const RangeConfig& part);
   /// A head answers RETRY to all that it has not completed, so that the clients look for the new head at once.
@@ -48,6 +49,8 @@ class Replica {
   /// With `keeps_log`, the role's replica replaces the standby.
   void end_role(bool keeps_log);
   void start_epoch(const RangeConfig& config);
+  void start_replay_log(Epoch first_epoch);
+  [[nodiscard]] bool is_replay_log_useful(const RangeLog& log) const;
   std::unique_ptr<Role> create_role();
 
   const ServerContext& server_;

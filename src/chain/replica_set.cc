@@ -144,9 +144,7 @@ void ReplicaSet::notify_roles(void (LinkObserver::*handler)(Link&), Link& link) 
 }
 
 void ReplicaSet::handle_tick() {
-  for (const auto& [id, replica] : replicas_) {
-    if (Role* role = replica->get_role()) role->handle_tick();
-  }
+  for (const auto& [id, replica] : replicas_) replica->handle_tick();
 }
 
 std::vector<WorkerId> ReplicaSet::sweep_fragments() {

@@ -33,6 +33,9 @@ struct ServerContext {
   MapVersion stored_map_version = 0;
   /// Of all joiner logs in memory.
   mutable size_t joiner_log_bytes = 0;
+  /// Of all replay logs.
+  mutable size_t replay_log_bytes = 0;
+  mutable RepairTraffic repair_traffic{};
   mutable DownstreamMemory downstream_memory{};
   /// A ReplicaStore holds a copy while it compacts its file, so that only one does at a time.
   std::shared_ptr<void> compaction_token = std::make_shared<char>();

@@ -16,6 +16,11 @@ struct ServerLimits {
   size_t staged_bytes = 256 * kMiB;
   /// Per thread: beyond it, joiner logs spill to the data directory.
   size_t joiner_log_bytes = 2 * kGiB;
+  /// Per thread: beyond it, replay logs are dropped, and their standbys need a copy.
+  size_t replay_log_bytes = 512 * kMiB;
+  /// How long after an eviction the rows are not copied, because the standby may return. A range with a sole member
+  /// waits a quarter of it.
+  Duration copy_delay = 1250ms;
   /// Per connection: beyond it, pulls are answered with RETRY.
   size_t client_queue_bytes = 32 * kMiB;
   /// Per joiner, shared by its streams: row bytes in flight. Log entries wait behind at most this much.

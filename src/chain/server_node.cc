@@ -277,7 +277,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .map_error = map_error_,
           .map_tag = map_.lineage.empty() ? 0 : map_.lineage.back(),
           .promise = promise,
-          .survey_results = peer_survey_.list_results()};
+          .survey_results = peer_survey_.list_results(),
+          .repair_traffic = context_.repair_traffic};
 }
 
 }  // namespace chainps

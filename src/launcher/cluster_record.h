@@ -23,6 +23,7 @@ struct LocalClusterOptions {
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
   bool shuffles_tokens = false;
+  uint32_t min_failure_timeout_ms = kMinFailureTimeoutMs;
   uint32_t thread_count = 0;        // Per server. 0: by the machine's cores.
   uint64_t memory_limit_bytes = 0;  // Per server. 0: the servers share one server's default equally.
   Encryption encryption = Encryption::kRemote;

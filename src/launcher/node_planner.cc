@@ -42,7 +42,8 @@ std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& opti
                       .server_count = options.server_count,
                       .range_count = options.range_count,
                       .replica_count = options.replica_count,
-                      .shuffles_tokens = options.shuffles_tokens};
+                      .shuffles_tokens = options.shuffles_tokens,
+                      .min_failure_timeout_ms = options.min_failure_timeout_ms};
   configure_etcd(members, data_directory_ / kEtcdDirectoryName, cluster);
 
   std::vector<LocalNode> nodes;

@@ -22,7 +22,8 @@ inline ManagerSettings get_manager_settings(const ClusterFile& cluster) {
           .range_count = cluster.range_count,
           .replica_count = cluster.replica_count,
           .durability = cluster.durability,
-          .shuffles_tokens = cluster.shuffles_tokens};
+          .shuffles_tokens = cluster.shuffles_tokens,
+          .min_failure_timeout = cluster.min_failure_timeout_ms * 1ms};
 }
 
 /// Runs a manager on background threads until it is destroyed. etcd need not be up yet.

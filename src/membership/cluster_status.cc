@@ -22,6 +22,8 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
   }
   for (const ThreadView& thread : server.threads) {
     status.replicas.insert(status.replicas.end(), thread.heartbeat.replicas.begin(), thread.heartbeat.replicas.end());
+    status.repair_traffic.row_bytes += thread.heartbeat.repair_traffic.row_bytes;
+    status.repair_traffic.total_bytes += thread.heartbeat.repair_traffic.total_bytes;
   }
   return status;
 }

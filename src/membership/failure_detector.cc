@@ -7,6 +7,7 @@
 #include "membership/link_faults.h"
 #include "membership/move_budget.h"
 #include "membership/reachability.h"
+#include "membership/standby_return.h"
 
 namespace chainps {
 namespace {
@@ -81,14 +82,15 @@ Duration compute_quarantine_limit(const ClusterMap& map, const ServerViews& serv
 
 }  // namespace
 
-FailureDetector::FailureDetector(Duration failure_timeout, bool has_peers, TimePoint now)
-    : failure_timeout_(failure_timeout),
-      report_lifetime_(failure_timeout / 2),
+FailureDetector::FailureDetector(const ManagerSettings& settings, bool has_peers, TimePoint now)
+    : failure_timeout_(settings.failure_timeout),
+      report_lifetime_(failure_timeout_ / 2),
       tick_time_(now),
       resume_time_(now),
       cut_off_time_(now),
       map_time_(now),
-      crashes_(failure_timeout, has_peers) {}
+      crashes_(failure_timeout_, has_peers),
+      suspicion_(settings.min_failure_timeout, failure_timeout_) {}
 
 ServerView& FailureDetector::find_or_add_server(const ServerInfo& info, TimePoint now) {
   ServerView& server = servers_[info.id];
@@ -113,8 +115,14 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
       std::ranges::count_if(thread.heartbeat.replicas, is_out_of_memory)) {
     delay_next_copy(server, now);
   }
+  if (thread.has_reported()) suspicion_.record_heartbeat_gap(server, now - thread.receive_time, now);
   thread = {now, std::move(heartbeat), connection};
-  return has_new_report || std::ranges::any_of(get_crash_votes(), &CrashVote::has_evidence);
+  const auto has_overdue_peer = [&](const LinkReport& link) {
+    const auto peer = link.silence > kHeartbeatInterval ? servers_.find(link.peer) : servers_.end();
+    return peer != servers_.end() && suspicion_.is_overdue(peer->second, now);
+  };
+  return has_new_report || std::ranges::any_of(thread.heartbeat.links, has_overdue_peer) ||
+         std::ranges::any_of(get_crash_votes(), &CrashVote::has_evidence);
 }
 
 bool FailureDetector::record_disconnection(ConnectionId connection) {
@@ -169,6 +177,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     const ServerRecord* record = map.find_server(id);
     const bool was_available = server.is_available();
     if (record != nullptr && !server.state) registration_time_ = now;
+    if (server.state == ServerState::kEvicted && map.is_available(id)) suspicion_.record_readmission(server);
     if (server.state != ServerState::kCrashed) server.verdict_time = now;
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
     if (server.state == ServerState::kRemoved) server.is_removed = true;
@@ -181,7 +190,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
 }
 
 void FailureDetector::start_quarantine(ServerView& server, TimePoint now) const {
-  if (!server.is_heard_within(report_lifetime_, now)) return;
+  if (!server.is_heard_within(report_lifetime_, now) || suspicion_.was_recently_silent(server, now)) return;
   const bool is_repeated = now < server.quarantine_start + server.quarantine + kQuarantineResetPeriod;
   server.quarantine = is_repeated ? std::clamp(2 * server.quarantine, kMinQuarantine, kMaxQuarantine) : kMinQuarantine;
   server.quarantine_start = now;
@@ -203,6 +212,7 @@ void FailureDetector::handle_tick(TimePoint now) {
     if (server.is_heard_within(report_lifetime_, now)) ++heard_count;
   }
   if (2 * heard_count < available_count) cut_off_time_ = now;
+  suspicion_.handle_tick(servers_);
   update_link_health(servers_, failure_timeout_, now);
   if (now - survey_time_ >= kSurveyRequestInterval) {
     survey_time_ = now;
@@ -240,25 +250,22 @@ size_t FailureDetector::count_suspecting_peers(ServerId server, TimePoint now) c
   });
 }
 
-std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerView& server, TimePoint now) const {
-  // Another manager may have readmitted the server before its first heartbeat reached this one.
-  const Duration silence = std::min(server.get_silence(now), now - server.admission_time);
+std::optional<ServerFailure> FailureDetector::find_silent_failure(const ClusterMap& map, const ServerView& server,
+                                                                  TimePoint now) const {
+  if (auto failure = suspicion_.find_failure(map, servers_, server, now)) return failure;
+  const Duration silence = server.get_silence_since_admission(now);
   if (!server.is_available() || silence < failure_timeout_) return std::nullopt;
-  const auto make_failure = [&](std::string_view witness) {
-    return ServerFailure{server.info.id, ServerState::kEvicted,
-                         fmt::format("silent for {} ms, also witnessed by {}", silence / 1ms, witness)};
-  };
   Duration timeout = failure_timeout_;
   for (const auto& [id, neighbour] : servers_) {
     const auto link = neighbour.links.find(server.info.id);
     if (link == neighbour.links.end() || !neighbour.is_available() || !neighbour.is_heard_within(report_lifetime_, now))
       continue;
-    if (link->second.silence >= failure_timeout_) return make_failure(neighbour.info.name);
     if (link->second.silence < report_lifetime_) timeout = kWorkingServerTimeoutFactor * failure_timeout_;
   }
   if (std::min(silence, now - cut_off_time_) < timeout || count_suspecting_peers(server.info.id, now) == 0)
     return std::nullopt;
-  return make_failure("another manager");
+  return ServerFailure{server.info.id, ServerState::kEvicted,
+                       fmt::format("silent for {} ms, also witnessed by another manager", silence / 1ms)};
 }
 
 bool FailureDetector::is_candidate(const ClusterMap& map, const ServerView& server, TimePoint now) const {
@@ -282,7 +289,8 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   Observations observations{
       .share_limits = compute_share_limits(map, servers_),
       .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_,
-      .stored_replicas = collect_stored_replicas(servers_)};
+      .stored_replicas = collect_stored_replicas(servers_),
+      .catch_up_candidates = find_catch_up_candidates(map, servers_)};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   for (const auto& [id, server] : servers_) {
@@ -291,7 +299,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
     if (std::ranges::any_of(server.threads, has_write_error)) observations.full_log_servers.insert(id);
     if (const auto stop = find_stop(server)) observations.failures.push_back(*stop);
     if (is_current && !server.is_presumed_dead()) {
-      if (const auto failure = find_silent_failure(server, now)) observations.failures.push_back(*failure);
+      if (const auto failure = find_silent_failure(map, server, now)) observations.failures.push_back(*failure);
       if (const auto failure = find_write_failure(server)) observations.failures.push_back(*failure);
       if (is_candidate(map, server, now)) observations.candidates.push_back(server.info);
     }

@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "membership/crash_detector.h"
+#include "membership/manager_settings.h"
 #include "membership/observations.h"
 #include "membership/server_view.h"
+#include "membership/suspicion.h"
 #include "wire/manager_messages.h"
 
 namespace chainps {
@@ -15,7 +17,7 @@ namespace chainps {
 class FailureDetector {
  public:
   /// `has_peers` tells whether the cluster has other managers.
-  FailureDetector(Duration failure_timeout, bool has_peers, TimePoint now);
+  FailureDetector(const ManagerSettings& settings, bool has_peers, TimePoint now);
 
   /// `heartbeat` has a valid thread index and belongs to this cluster or to none.
   /// Returns true if it may call for a new map at once.
@@ -55,7 +57,8 @@ class FailureDetector {
   /// False after a start or a pause, until silence is meaningful and the queued, stale heartbeats have been read.
   [[nodiscard]] bool has_current_view(TimePoint now) const;
   [[nodiscard]] size_t count_suspecting_peers(ServerId server, TimePoint now) const;
-  [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ServerView& server, TimePoint now) const;
+  [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ClusterMap& map, const ServerView& server,
+                                                                 TimePoint now) const;
   [[nodiscard]] bool is_candidate(const ClusterMap& map, const ServerView& server, TimePoint now) const;
   void collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const;
 
@@ -70,6 +73,7 @@ class FailureDetector {
   MapVersion map_version_ = 0;
   ServerViews servers_;
   CrashDetector crashes_;
+  Suspicion suspicion_;
   std::map<ServerId, SurveyRequest> survey_requests_;  // Not sent yet.
   TimePoint survey_time_;
   std::map<uint32_t, PeerSuspects> peer_suspects_;

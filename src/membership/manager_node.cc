@@ -31,7 +31,7 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
       publisher_(transport, store, [this](bool is_proposer) { handle_new_map(is_proposer); }),
       owners_(transport, store, registry_),
       catalog_(store, registry_),
-      detector_(settings_.failure_timeout, options.manager_addresses.size() > 1, start_time_),
+      detector_(settings_, options.manager_addresses.size() > 1, start_time_),
       channels_(transport, registry_),
       peers_(transport, options.manager_addresses, options.manager_index),
       recoveries_(transport, options.manager_index, options.manager_addresses.size()),

@@ -19,6 +19,8 @@ struct ManagerSettings {
   /// because shares become uneven and chain writes batch less. Turn it on only for a cluster without spares that has
   /// dozens of ranges per server. See journal/placement.md.
   bool shuffles_tokens = false;
+  /// Suffices for a server whose heartbeats are steady, if a chain neighbour is the witness. See Suspicion.
+  Duration min_failure_timeout = 100ms;
 };
 
 /// Returns kInvalidArgument, naming the setting and its value, unless a cluster can start with `settings`.

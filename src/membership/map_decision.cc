@@ -9,6 +9,7 @@
 #include "membership/map_invariants.h"
 #include "membership/range_decision.h"
 #include "membership/ring_decision.h"
+#include "membership/standby_return.h"
 #include "ring/chain_order.h"
 #include "ring/placement.h"
 
@@ -53,13 +54,14 @@ void withdraw_verdict(MapDecision& decision, ServerId server) {
   decision.reasons.push_back(fmt::format("server {} has not crashed: its heartbeats arrive again", record->info.name));
 }
 
-void admit_server(MapDecision& decision, const ServerInfo& server) {
+void admit_server(MapDecision& decision, const ServerInfo& server, const CatchUpCandidates& catch_up_candidates) {
   ClusterMap& map = decision.map;
   if (ServerRecord* record = map.find_server(server.id)) {
     if (record->state != ServerState::kEvicted) return;
     record->state = contains_value(map.ring, server.id) ? ServerState::kServing : ServerState::kSpare;
     if (record->is_drain_requested) record->state = ServerState::kDraining;
     decision.reasons.push_back(fmt::format("server {} is reachable again", server.name));
+    if (record->state == ServerState::kSpare) return_tokens(decision, server.id, catch_up_candidates);
   } else {
     map.servers.push_back({server, ServerState::kSpare});
     decision.reasons.push_back(fmt::format("server {} registered at {}", server.name, server.address));
@@ -128,7 +130,8 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   MapDecision decision{map};
   for (const ServerFailure& failure : observations.failures) apply_failure(decision, failure);
   for (const ServerId server : observations.false_crashes) withdraw_verdict(decision, server);
-  for (const ServerInfo& server : observations.candidates) admit_server(decision, server);
+  for (const ServerInfo& server : observations.candidates)
+    admit_server(decision, server, observations.catch_up_candidates);
   assign_spares(decision, observations.share_limits);
   grow_ring(decision, observations);
   reconfigure_ranges(decision, observations);

@@ -32,6 +32,9 @@ using PhaseReports = std::set<PhaseReport>;
 /// The largest share of the ring that each server has memory for. Lacks the servers that have enough for any change.
 using ShareLimits = std::map<ServerId, double>;
 
+/// Standbys that can become members again with less traffic than a copy.
+using CatchUpCandidates = std::set<std::pair<RangeId, ServerId>>;
+
 /// What one manager has observed and the map does not reflect yet. Constant in a stable cluster.
 struct Observations {
   std::vector<ServerFailure> failures;
@@ -43,6 +46,7 @@ struct Observations {
   std::set<ServerId> recent_crashes;     // Their verdicts are too new to report a range lost.
   std::set<ServerId> full_log_servers;   // They cannot extend their joiner logs.
   StoredReplicas stored_replicas;
+  CatchUpCandidates catch_up_candidates;
 
   bool operator==(const Observations&) const = default;
 };

@@ -121,9 +121,30 @@ class RangePlanner {
     }
   }
 
+  [[nodiscard]] bool can_catch_up(ServerId server) const {
+    return observations_.catch_up_candidates.contains({current_.id, server});
+  }
+
+  /// A joiner that is replaced keeps its log for a rebuild, so each entry is still on replica_count servers.
+  void add_returned_standbys(RangeConfig& next) const {
+    for (const ServerId server : target_) {
+      if (!can_catch_up(server) || !is_independent_of_participants(map_, next, server)) continue;
+      if (!budget_.has_memory_for_replica(server, next)) continue;
+      if (next.list_participants().size() >= map_.replica_count) {
+        const auto replaced =
+            std::ranges::find_if(next.joiners, [&](ServerId joiner) { return !contains_value(target_, joiner); });
+        if (replaced == next.joiners.end()) continue;
+        record_probe("standby_replaces_joiner");
+        next.joiners.erase(replaced);
+      }
+      next.joiners.push_back(server);
+    }
+  }
+
   /// A server that a repair has filled would refuse new rows for all its ranges, so a range rather keeps two replicas.
   /// A second participant is needed whatever its memory: even without the rows it logs every entry.
   void add_repair_joiners(RangeConfig& next) const {
+    add_returned_standbys(next);
     while (next.list_participants().size() < map_.replica_count) {
       const std::optional<ServerId> joiner = choose_repair_joiner(map_, next, target_, budget_);
       if (!joiner) break;
@@ -148,6 +169,8 @@ class RangePlanner {
     if (participant_count < map_.replica_count && next.list_participants().size() > participant_count) {
       return EpochCause::kServerAvailable;
     }
+    const auto has_returned = [&](ServerId joiner) { return can_catch_up(joiner) && !current_.has_joiner(joiner); };
+    if (std::ranges::any_of(next.joiners, has_returned)) return EpochCause::kStandbyReturned;
     return std::nullopt;
   }
 
@@ -187,6 +210,8 @@ class RangePlanner {
     const auto is_available = [&](ServerId server) { return map_.is_available(server); };
     const bool is_copying = !next.joiners.empty() && std::ranges::all_of(next.members, is_available);
     if (map_.durability == Durability::kDisk || !is_copying) return false;
+    // It may be catching up.
+    if (next.has_joiner(standby.server) && (next.epoch == current_.epoch || can_catch_up(standby.server))) return false;
     // No joiner has logged such an epoch, so the standby is useless, and its server may need the memory for the copy.
     const auto is_unlogged = [&](const EpochJoiners& entry) {
       return entry.epoch >= standby.eviction_epoch && entry.joiners.empty();
@@ -258,6 +283,8 @@ std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previ
       return "a joiner ran out of memory";
     case EpochCause::kServerAvailable:
       return "a server became available";
+    case EpochCause::kStandbyReturned:
+      return "a standby has returned";
     case EpochCause::kJoinersCaughtUp:
       return fmt::format("{} caught up", map.format_names(previous.joiners));
     case EpochCause::kSoleMemberRelief:

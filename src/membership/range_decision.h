@@ -20,6 +20,7 @@ enum class EpochCause : uint8_t {
   kStreamBroken,
   kJoinerOutOfMemory,
   kServerAvailable,
+  kStandbyReturned,
   // Steps towards the target chain, which wait for the copies to end.
   kJoinersCaughtUp,
   kSoleMemberRelief,
@@ -36,6 +37,7 @@ struct RangeDecision {
 ///   Condition                                        New epoch
 ///   a participant is unavailable                     without it, and with joiners up to replica_count participants
 ///   every joiner has caught up                       with them as members, and without the surplus members
+///   a standby has returned, and can catch up         with it as a joiner, instead of one outside the target chain
 ///   a copy stream broke                              with the same participants
 ///   a joiner has run out of memory                   with another joiner, or with none
 ///   no joiner, and the chain is not the target       with the missing servers as joiners, or else in target order

@@ -45,6 +45,10 @@ struct ServerView {
   bool is_removed = false;                  // Remains true when the map no longer lists it.
   TimePoint admission_time;                 // When a map last made it available.
   TimePoint last_silent_time;               // When its silence last exceeded the failure timeout.
+  // The state of Suspicion. Both durations decay exponentially.
+  Duration peak_jitter{};
+  Duration backoff_timeout{};
+  std::optional<TimePoint> long_gap_time;  // When a silence of at least the minimum timeout last ended.
   std::map<ServerId, LinkHealth> links;
   std::map<ServerId, TimePoint> link_fault_times;  // By peer, for recent faults that either end reported.
   // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
@@ -67,6 +71,10 @@ struct ServerView {
   /// Returns the silence of the thread that has been silent the longest.
   [[nodiscard]] Duration get_silence(TimePoint now) const {
     return now - std::ranges::min_element(threads, {}, &ThreadView::receive_time)->receive_time;
+  }
+  /// Another manager may have readmitted the server before its first heartbeat reached this one.
+  [[nodiscard]] Duration get_silence_since_admission(TimePoint now) const {
+    return std::min(get_silence(now), now - admission_time);
   }
   [[nodiscard]] bool is_heard_within(Duration timeout, TimePoint now) const {
     return stop.phase == StopPhase::kRunning && !is_presumed_dead() && has_reported() && get_silence(now) < timeout;

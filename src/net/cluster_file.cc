@@ -71,6 +71,8 @@ ClusterFile ClusterFile::read(const Path& path) {
   for (const auto& [key, member] : kCountKeys)
     cluster.*member = reader.read_integer(key, 1, UINT32_MAX, cluster.*member);
   cluster.shuffles_tokens = reader.read_boolean("shuffle_tokens", false);
+  cluster.min_failure_timeout_ms = reader.read_integer("min_failure_timeout_ms", kMinFailureTimeoutMs,
+                                                       kMaxFailureTimeoutMs, cluster.min_failure_timeout_ms);
   cluster.encryption = reader.read_enum<Encryption>("encryption", kEncryptionNames, cluster.encryption);
   cluster.durability = reader.read_enum<Durability>("durability", kDurabilityNames, cluster.durability);
   cluster.checkpoint_storage =
@@ -111,6 +113,7 @@ void ClusterFile::write(const Path& path) const {
   for (const auto& [key, member] : kCountKeys) table.insert(key, this->*member);
   if (!etcd_user.empty()) table.insert("etcd_user", etcd_user);
   if (shuffles_tokens) table.insert("shuffle_tokens", true);
+  if (min_failure_timeout_ms != kMinFailureTimeoutMs) table.insert("min_failure_timeout_ms", min_failure_timeout_ms);
   create_secret_file(directory / secret_file);
   std::ostringstream text;
   text << table << '\n';

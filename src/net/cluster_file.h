@@ -17,6 +17,10 @@ enum class CheckpointStorage : uint8_t {
   kShared,  // All servers see the same directories, and one writes each range.
 };
 
+/// The limits of min_failure_timeout_ms. The upper one is the failure timeout, which is then fixed.
+inline constexpr uint32_t kMinFailureTimeoutMs = 100;
+inline constexpr uint32_t kMaxFailureTimeoutMs = 500;
+
 /// The content of cluster.toml. A relative path in the file is relative to the file's directory.
 struct ClusterFile {
   std::vector<std::string> managers;        // host:port
@@ -38,6 +42,7 @@ struct ClusterFile {
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
   bool shuffles_tokens = false;                                // See ManagerSettings.
+  uint32_t min_failure_timeout_ms = kMinFailureTimeoutMs;      // See ManagerSettings.
   std::filesystem::path checkpoint_directory = "checkpoints";  // Of periodic checkpoints.
   CheckpointStorage checkpoint_storage = CheckpointStorage::kLocal;
   uint32_t checkpoint_interval_s = 600;  // 0: no periodic checkpoints.

@@ -27,6 +27,7 @@ struct ServerStatus {
   StopPhase stop_phase{};
   std::string stop_error;
   std::string fault;  // Not empty if its configuration or its disk keeps it from taking part.
+  RepairTraffic repair_traffic;
 };
 
 /// A range that cannot serve requests, or makes no progress on them.

@@ -36,9 +36,11 @@ struct LinkPing {
 ///     kStreamBegin       joiner          last applied entry     RangeSnapshot
 ///     kStreamFragment    joiner                                 a staged kRequest frame
 ///     kStreamChunk       joiner          chunk number           records of `table`
+///     kStreamReplay      standby joiner  chunk number           applied entries, instead of rows; the first is empty
 ///     kStreamApply       joiner          last applied entry
 ///     kStreamEnd         joiner
 ///     kStreamEcho        tail            last entry             the last chunk number
+///     kReplayRefusal     tail
 ///     kJoinerLogRequest  rebuild source  0: first batch; 1: next
 ///     kJoinerLogBatch    rebuild target                         kRequest and kStreamApply frames; empty at the end
 struct ChainHeader {

@@ -96,6 +96,14 @@ struct ReplicaReport {
   uint64_t row_count = 0;
   uint64_t state_bytes = 0;  // Values plus optimizer state. A joiner reports what it has copied.
   LogIndex last_index = 0;
+  Epoch replay_epoch = 0;  // The first epoch of its ReplayLog, or 0 if it has none.
+  uint64_t replay_bytes = 0;
+};
+
+/// What a server has received as a joiner since it started, apart from the new entries that any member receives.
+struct RepairTraffic {
+  uint64_t row_bytes = 0;
+  uint64_t total_bytes = 0;  // Rows, sessions and replayed entries.
 };
 
 /// Orders the replicas of a range: the greater position has every acknowledged entry that the other has.
@@ -165,6 +173,7 @@ struct ServerHeartbeat {
   uint64_t map_tag = 0;   // The last element of the map's lineage.
   MapPromise promise;
   std::vector<SurveyResult> survey_results;
+  RepairTraffic repair_traffic;
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -49,6 +49,8 @@ enum class FrameType : uint32_t {
   kJoinerLogRequest = 60,
   kJoinerLogBatch = 61,
   kDurable = 62,
+  kStreamReplay = 70,
+  kReplayRefusal = 71,
 
   // chain/log_writer.h, chain/configuration_file.h
   kSyncMarker = 88,

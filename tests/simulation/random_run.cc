@@ -35,6 +35,10 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.counter_origin = uint64_t{1} << random.draw_integer(31, 32);
     options.counter_origin -= random.draw_integer(2, 8);
   }
+  if (random.draw_boolean(30)) options.min_failure_timeout = options.failure_timeout;
+  if (random.draw_boolean(60)) limits.copy_delay = random.draw_choice({0ms, 0ms, 300ms});
+  if (random.draw_boolean(10)) limits.replay_log_bytes = random.draw_choice<size_t>({0, kKiB});
+  if (random.draw_boolean(20)) limits.apply_step_bytes = 1;
   return options;
 }
 

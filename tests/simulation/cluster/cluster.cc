@@ -151,8 +151,12 @@ SimulatedServer& Cluster::start_server(Host& host, const std::string& address, b
 void Cluster::restart_manager(uint32_t manager_index) {
   SimulatedManager*& manager = current_managers_[manager_index];
   if (manager != nullptr) manager->crash();
-  const ManagerSettings settings{options_.server_count, options_.range_count, options_.replica_count,
-                                 options_.failure_timeout, options_.durability};
+  const ManagerSettings settings{.server_count = options_.server_count,
+                                 .range_count = options_.range_count,
+                                 .replica_count = options_.replica_count,
+                                 .failure_timeout = options_.failure_timeout,
+                                 .durability = options_.durability,
+                                 .min_failure_timeout = options_.min_failure_timeout};
   manager =
       &managers_.emplace_back(network_, store_, maps_, ManagerNodeOptions{settings, manager_addresses_, manager_index});
 }

@@ -21,6 +21,7 @@ struct ClusterOptions {
   uint32_t failure_domain_count = 0;  // 0: the servers have no labels.
   uint32_t max_thread_count = 2;      // Each server process draws its own count.
   Duration failure_timeout = ManagerSettings{}.failure_timeout;
+  Duration min_failure_timeout = ManagerSettings{}.min_failure_timeout;
   ServerLimits limits{.copy_window_bytes = kKiB};  // A copy of a few rows then takes many round trips.
   /// If not 0, map versions, epochs, log indexes, owner numbers, ballots, sequences and steps start here.
   uint64_t counter_origin = 0;

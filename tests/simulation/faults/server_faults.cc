@@ -1,4 +1,5 @@
 #include "faults/fault.h"
+#include "faults/frame_filters.h"
 
 namespace chainps::simulation {
 namespace {
@@ -31,16 +32,24 @@ void exhaust_all_memory(FaultContext& context) {
   }
 }
 
-/// Turns a member into a standby, then removes the other members during the copy. Independent faults rarely do that.
-void force_rebuild(FaultContext& context) {
+/// Silences a member of the focus range until requests have passed it by. Returns the task that ends the silence.
+Task evict_member(FaultContext& context) {
   Scheduler& scheduler = context.simulation.scheduler;
-  if (context.get_focus_range().members.empty()) return;
   const ServerId standby = context.random.draw_element(context.get_focus_range().members);
-  const Task restore_standby = context.silence_server(context.cluster.get_server(standby));
+  Task restore_standby = context.silence_server(context.cluster.get_server(standby));
   const Duration timeout = 3 * context.cluster.get_options().failure_timeout;
   scheduler.run_until([&] { return !context.get_focus_range().has_member(standby); }, timeout);
   context.simulation.workload.start_burst();
   scheduler.run_for(context.random.draw_duration(500us, 20ms));
+  return restore_standby;
+}
+
+/// Turns a member into a standby, then removes the other members during the copy. Independent faults rarely do that.
+void force_rebuild(FaultContext& context) {
+  Scheduler& scheduler = context.simulation.scheduler;
+  if (context.get_focus_range().members.empty()) return;
+  const Task restore_standby = evict_member(context);
+  const Duration timeout = 3 * context.cluster.get_options().failure_timeout;
 
   for (const ServerId id : context.get_focus_range().members) {
     SimulatedServer& member = context.cluster.get_server(id);
@@ -51,6 +60,16 @@ void force_rebuild(FaultContext& context) {
   restore_standby();
   if (context.random.draw_boolean(80))
     scheduler.run_until([&] { return context.get_focus_range().members.empty(); }, timeout);
+}
+
+/// Lets a member return soon after its eviction, so that the next fault may strike during its catch-up.
+void force_catch_up(FaultContext& context) {
+  Simulation& simulation = context.simulation;
+  if (context.get_focus_range().members.empty()) return;
+  const Task restore_standby = evict_member(context);
+  restore_standby();
+  const Duration timeout = 3 * context.cluster.get_options().failure_timeout;
+  if (simulation.wait_for_frame(match_frames(FrameType::kStreamReplay), timeout)) simulation.workload.start_burst();
 }
 
 /// Slows the chain links and changes the epoch repeatedly, so that frames of one epoch arrive in a later one.
@@ -76,6 +95,7 @@ std::vector<Fault> list_server_faults() {
           {"exhaust_memory", 5, exhaust_memory},
           {"exhaust_all_memory", 2, exhaust_all_memory},
           {"force_rebuild", 8, force_rebuild},
+          {"force_catch_up", 8, force_catch_up},
           {"overlap_epochs", 6, overlap_epochs}};
 }
 

@@ -28,7 +28,7 @@ TEST(Report, SeparatesTheStallTheCopyAndTheQuietTime) {
   history.faults = {{{.at_s = 2.95}, {"server-1"}}};
   history.trace = {.evictions = {{"server-1", 3.05, 6.95}, {"server-2", 9.0}},
                    .copy_intervals = {{3.05, 6.95}},
-                   .completed_copies = {{6.95, 1000}, {9.5, 7}}};
+                   .repair_traffic = {{6.95, 1000}, {9.5, 7}}};
   history.workers[0].pushes[30].latency_ms = 350;
   history.workers[0].pushes[31].latency_ms = 250;
   history.workers[1].pushes[40].latency_ms = 20;

@@ -16,7 +16,8 @@ using Numbers = std::set<uint64_t>;
 /// Servers 1 to 6 are neighbours in a ring, and server 7 is a spare.
 class FailureDetectorTest : public testing::Test {
  public:
-  FailureDetectorTest() {
+  explicit FailureDetectorTest(const ManagerSettings& settings = {.min_failure_timeout = 500ms})
+      : detector(settings, /*has_peers=*/true, now) {
     map.version = 1;
     detector.update_map(map, now);
     for (const ServerRecord& server : map.servers) detector.record_probe_state(server.info.id, ProbeState::kOpen);
@@ -67,13 +68,71 @@ class FailureDetectorTest : public testing::Test {
 
   TimePoint now{1h};
   ClusterMap map = create_initial_map(make_servers(6, 1), 6, 3);
-  FailureDetector detector{500ms, /*has_peers=*/true, now};
+  FailureDetector detector;
   Numbers unheard;
   Numbers slow;
   uint64_t link_bytes_per_second = 0;
   std::map<std::pair<uint64_t, uint64_t>, TimePoint> cut_times;
   std::vector<ServerId> peer_suspects;
 };
+
+class AdaptiveTimeoutTest : public FailureDetectorTest {
+ public:
+  AdaptiveTimeoutTest() : FailureDetectorTest(ManagerSettings{}) {}
+
+  /// Isolates `server` until it is evicted, readmits it, and returns the duration of its silence.
+  Duration measure_timeout(uint64_t server) {
+    const TimePoint start_time = now;
+    isolate_server(server);
+    while (run_for(kHeartbeatInterval).empty() && now - start_time < 1s) {
+    }
+    const Duration timeout = now - start_time;
+    set_state(server, ServerState::kEvicted);
+    end_isolation();
+    set_state(server, ServerState::kServing);
+    return timeout;
+  }
+
+  void end_isolation() {
+    unheard.clear();
+    cut_times.clear();
+    run_for(kHeartbeatInterval);
+  }
+};
+
+TEST_F(AdaptiveTimeoutTest, BacksOffOnlyForAServerThatKeepsReturning) {
+  for (const Duration expected : {100ms, 200ms, 400ms, 500ms, 500ms}) EXPECT_EQ(measure_timeout(2), expected);
+  EXPECT_EQ(measure_timeout(5), 100ms);
+  run_for(5min);
+  EXPECT_EQ(measure_timeout(2), 100ms);
+}
+
+TEST_F(AdaptiveTimeoutTest, FollowsTheJitterOfTheServerAndOfTheCluster) {
+  unheard = {2};
+  EXPECT_THAT(run_for(100ms), IsEmpty());
+  end_isolation();
+  EXPECT_EQ(measure_timeout(2), 350ms);
+  EXPECT_EQ(measure_timeout(5), 100ms);
+  unheard = {1, 2, 3};
+  EXPECT_THAT(run_for(100ms), IsEmpty());
+  end_isolation();
+  EXPECT_EQ(measure_timeout(6), 350ms);
+  run_for(10s);
+  EXPECT_EQ(measure_timeout(3), 100ms);
+}
+
+TEST_F(AdaptiveTimeoutTest, ASoleMemberGetsTheWholeFailureTimeout) {
+  map.ranges[0].members = make_ids({2});
+  EXPECT_EQ(measure_timeout(2), 500ms);
+}
+
+TEST_F(AdaptiveTimeoutTest, AServerThatReturnsBeforeTheMapArrivesGetsNoQuarantine) {
+  isolate_server(2);
+  EXPECT_THAT(run_for(100ms), ElementsAre(2));
+  end_isolation();
+  set_state(2, ServerState::kEvicted);
+  EXPECT_THAT(get_observations().candidates, ElementsAre(make_server(2)));
+}
 
 TEST_F(FailureDetectorTest, EvictsAdjacentSilentServersWithoutAnotherManager) {
   isolate_server(2);

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "membership/observations.h"
+#include "membership/server_view.h"
+
+namespace chainps {
+
+/// Suspects a silent server before the failure timeout. A wrong suspicion costs only a catch-up, so each server's
+/// timeout is just above the recent jitter of its heartbeats, and doubles whenever it returns from an eviction.
+/// See journal/short-absences.md.
+class Suspicion {
+ public:
+  Suspicion(Duration min_timeout, Duration max_timeout) : min_timeout_(min_timeout), max_timeout_(max_timeout) {}
+
+  /// `gap` is the time between two heartbeats of one thread.
+  void record_heartbeat_gap(ServerView& server, Duration gap, TimePoint now) const;
+  void record_readmission(ServerView& server) const;
+  /// Call it every kHeartbeatInterval.
+  void handle_tick(ServerViews& servers);
+
+  [[nodiscard]] Duration get_timeout(const ServerView& server) const;
+  [[nodiscard]] bool is_overdue(const ServerView& server, TimePoint now) const;
+  /// Whether its silence explains an eviction that takes effect now.
+  [[nodiscard]] bool was_recently_silent(const ServerView& server, TimePoint now) const;
+  /// Requires a chain neighbour as a second witness. A neighbour does not count the time for which it was paused
+  /// itself.
+  [[nodiscard]] std::optional<ServerFailure> find_failure(const ClusterMap& map, const ServerViews& servers,
+                                                          const ServerView& server, TimePoint now) const;
+
+ private:
+  /// Returns a longer timeout if the eviction of `server` would cost more than a catch-up.
+  [[nodiscard]] Duration get_eviction_timeout(const ClusterMap& map, const ServerViews& servers,
+                                              const ServerView& server) const;
+
+  Duration min_timeout_;
+  Duration max_timeout_;
+  Duration median_jitter_{};
+};
+
+}  // namespace chainps
