@@ -20,7 +20,7 @@ Only the chosen rules were built and measured; the others were rejected by argum
 | Evidence | Second witness | Time |
 |---|---|---|
 | A closed and refused port, or another server at the address | see [crash verdicts](crash-verdicts.md) | usually at once |
-| No heartbeat | a chain neighbour, or another manager | 500 ms; 5 s while a neighbour still hears it |
+| No heartbeat | a chain neighbour, or another manager | 500 ms, or [less](short-absences.md); 5 s while a neighbour still hears it |
 | A silent chain link | the other end, or another neighbour | 1 s |
 | Smoothed ping lag above 200 ms, while most other links are fast, unless [load explains it](separate-machines.md#what-the-runs-found) | the same | from 2 s |
 
