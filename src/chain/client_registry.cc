@@ -97,6 +97,7 @@ void ClientRegistry::send_replies(ConnectionId connection, std::span<Buffer> rep
   }
   for (Buffer& reply : replies) {
     if (is_read_reply(reply) && is_backlog_excessive(queued_bytes)) reply = make_retry_reply(reply);
+    get_header<ReplyHeader>(reply).client_count = clients_.size();
     total_queued_bytes_ += reply.size();
     if (queued_bytes > Buffer::kBlockBytes) reply = reply.compact();  // In a backlog, it would pin a whole block.
   }

@@ -59,6 +59,7 @@ Router::Router(Transport& transport, const ClusterMap& map, RouterOptions option
       uses_bfloat16_(options.bfloat16),
       permits_merging_(options.merge_pushes),
       groups_ranges_(options.group_ranges),
+      min_group_client_count_(options.min_group_client_count),
       routes_(transport, *this, {map.cluster_id, select_client_id(transport, options.client), options.coalesce}, map),
       map_fetcher_(transport, routes_, options.managers),
       timer_(transport, [this] { handle_timer(); }) {}

@@ -17,7 +17,8 @@ struct RouterOptions {
   bool bfloat16 = false;
   bool merge_pushes = false;
   bool group_ranges = true;
-  ManagerCaller* managers = nullptr;  // The fallback source of maps. Its owner passes them to update_map().
+  uint64_t min_group_client_count = 0;  // Range groups are used only while server threads report this many clients.
+  ManagerCaller* managers = nullptr;    // The fallback source of maps. Its owner passes them to update_map().
   /// Called when the servers turn out to belong to another cluster. It must not destroy the router.
   std::function<void(const Status&)> handle_failure = [](const Status&) {};
 };
@@ -32,7 +33,7 @@ class Router final : private ConnectionHandler {
   /// While it exists, new requests wait. They are then sent together, as range groups where that saves work.
   class Batch {
    public:
-    explicit Batch(Router& router) : router_(router) { router.is_batching_ = router.groups_ranges_; }
+    explicit Batch(Router& router) : router_(router) { router.is_batching_ = router.should_group_ranges(); }
     ~Batch() { router_.transmit_batch(); }
     Batch(const Batch&) = delete;
     Batch& operator=(const Batch&) = delete;
@@ -77,6 +78,9 @@ class Router final : private ConnectionHandler {
   void reroute_request(PendingRequest& request);
   void cancel_requests(const RequestGroup& group);
   void abandon_request(PendingRequest& request);
+  [[nodiscard]] bool should_group_ranges() const {
+    return groups_ranges_ && reported_client_count_ >= min_group_client_count_;
+  }
   void transmit_batch();
   /// `requests` are of one range group. Returns false if they should be sent singly.
   bool try_transmit_group(std::span<PendingRequest* const> requests);
@@ -107,6 +111,8 @@ class Router final : private ConnectionHandler {
   bool uses_bfloat16_;
   bool permits_merging_;
   bool groups_ranges_;
+  uint64_t min_group_client_count_;
+  uint64_t reported_client_count_ = 0;  // In the last reply.
   bool is_batching_ = false;
   bool is_stopped_ = false;
   std::vector<PendingRequest*> batch_;

@@ -74,6 +74,7 @@ bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
   // Request ids are not reused, so this also discards the replies to requests of earlier ballots.
   if (request == nullptr) return true;
   if (header.client != routes_.get_hello().client || header.operation != request->operation) return false;
+  reported_client_count_ = header.client_count;
   if (header.code != ReplyCode::kOk) return handle_refusal(connection, *request, frame);
 
   std::span<const std::byte> body = get_body<ReplyHeader>(frame);

@@ -136,6 +136,7 @@ struct ReplyHeader {
   uint64_t request_id = 0;
   LogIndex index = 0;  // Of the request's entry; 0 if the head refused it. Both halves of a split continue the index.
   Ballot ballot;       // Echoed from the request.
+  uint64_t client_count = 0;  // The clients that are connected to the sending thread.
 };
 static_assert(std::has_unique_object_representations_v<ReplyHeader>);
 

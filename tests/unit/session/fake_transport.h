@@ -27,6 +27,8 @@ class FakeTransport final : public Transport {
   };
 
   std::map<ConnectionId, Connection> connections;
+  size_t fired_timer_count = 0;
+  size_t pending_request_count = 0;
 
   /// Removes and returns the sent frames of one type.
   std::vector<SentFrame> take_frames(FrameType type) {
@@ -61,6 +63,7 @@ class FakeTransport final : public Transport {
       const auto next = std::ranges::min_element(timers_, {}, [](const auto& entry) { return entry.second.deadline; });
       if (next == timers_.end() || next->second.deadline > end_time) break;
       time_ = std::max(time_, std::exchange(next->second.deadline, TimePoint::max()));
+      ++fired_timer_count;
       std::function{next->second.callback}();
     }
     time_ = end_time;
@@ -74,6 +77,8 @@ class FakeTransport final : public Transport {
   void send_frame(ConnectionId id, Buffer frame) override {
     frames_.push_back({id, connections.at(id).endpoint.address, std::move(frame)});
   }
+  void add_pending_request(size_t /*row_bytes*/) override { ++pending_request_count; }
+  void remove_pending_request() override { --pending_request_count; }
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override { return connections.at(id).queued_bytes; }
   [[nodiscard]] TimePoint get_time() const override { return time_; }
   uint64_t generate_random() override { return random_value_++; }

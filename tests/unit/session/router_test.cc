@@ -216,6 +216,57 @@ TEST_F(RouterTest, SharesAConnectionAfterAFailoverAndLaterOpensOnePerRange) {
   }
 }
 
+TEST_F(RouterTest, GroupsRangesOnlyWhileServersReportEnoughClients) {
+  open_session({.worker_name = "worker", .min_group_client_count = 8});
+  for (const uint64_t client_count : {7, 8, 7}) {
+    client_count_ = client_count;
+    for (const char* server : {"s0", "s1", "s2"}) send_message(server, MapNotice{});
+    pull_rows({lower_id_});
+    answer_requests(kPull, 1, 0.0F);
+
+    pull_rows({lower_id_, upper_id_});
+    const auto requests = answer_requests(kPull, 2, 0.0F);
+    EXPECT_EQ(requests[0].connection == requests[1].connection, client_count == 8);
+  }
+}
+
+TEST_F(RouterTest, AStepFiresNoTimer) {
+  transport_.advance_time(1min);
+  transport_.fired_timer_count = 0;
+  push_rows({lower_id_, upper_id_}, 1);
+  EXPECT_EQ(transport_.pending_request_count, 2U);
+  answer_requests(Operation::kStage, 2);
+  pull_rows({lower_id_, upper_id_});
+  transport_.advance_time(10ms);
+  answer_requests(kPull, 2, 0.0F);
+  transport_.advance_time(1min);
+  EXPECT_EQ(transport_.fired_timer_count, 0U);
+  EXPECT_EQ(transport_.pending_request_count, 0U);
+}
+
+TEST_F(RouterTest, AsksTheLastServerThatRepliedForTheNextMap) {
+  pull_rows({lower_id_});
+  const Request answered = answer_requests(kPull, 1, 0.0F)[0];
+  pull_rows({upper_id_});
+  transport_.advance_time(60ms);
+  const auto polls = transport_.take_frames(FrameType::kMapRequest);
+  ASSERT_EQ(polls.size(), 1U);
+  EXPECT_EQ(polls[0].connection, answered.connection);
+}
+
+TEST_F(RouterTest, StopsPollingAndProbingOnceAHighLatencyIsUsual) {
+  std::vector<size_t> frame_counts;
+  for (int index = 0; index < 10; ++index) {
+    pull_rows({lower_id_});
+    transport_.advance_time(200ms);
+    answer_requests(kPull, 1, 0.0F);
+    frame_counts.push_back(transport_.take_frames(FrameType::kMapRequest).size() +
+                           transport_.take_frames(FrameType::kClientHeartbeat).size());
+  }
+  EXPECT_GT(frame_counts.front(), 0U);
+  EXPECT_EQ(frame_counts.back(), 0U);
+}
+
 TEST_F(RouterTest, RequestsTheNextMapWhenAnIdleConnectionCloses) {
   transport_.break_connection(transport_.find_connection("s0"));
   transport_.advance_time(1ms);

@@ -64,6 +64,7 @@ class ScriptedTest : public testing::Test {
   void send_reply(const Request& request, ReplyCode code = ReplyCode::kOk, const Body& body = {}) {
     ReplyHeader header = make_reply_header(request.header, code);
     header.index = log_index_;
+    header.client_count = client_count_;
     transport_.deliver_frame(request.connection, encode_frame(header, body));
   }
 
@@ -96,6 +97,7 @@ class ScriptedTest : public testing::Test {
   FakeTransport transport_;
   ClusterMap map_ = make_test_map();
   LogIndex log_index_ = 100;
+  uint64_t client_count_ = 1;
 };
 
 /// An open session on two ranges. Completions append their codes to outcomes_.
