@@ -6,6 +6,7 @@
 #include <mutex>
 #include <new>
 
+#include "base/huge_page_arena.h"
 #include "base/thread_instance.h"
 
 namespace chainps {
@@ -13,6 +14,8 @@ namespace {
 
 constexpr size_t kMaxPoolBytes = 64 * kMiB;
 constexpr size_t kMaxPooledBlockBytes = 32 * kMiB;
+/// A process with less in flight, such as a worker with small calls, would use only a fraction of a huge page.
+constexpr size_t kMinArenaDemandBytes = 2 * kHugePageBytes;
 
 std::atomic<size_t> referenced_bytes = 0;
 
@@ -29,20 +32,33 @@ bool is_pooled_capacity(size_t capacity) {
 }  // namespace
 
 /// A LIFO cache of free blocks, so that a reused block is mapped and probably in the CPU cache.
+/// A busy process takes its standard blocks from huge pages first, which saves TLB misses in every pass over a frame.
 /// It never waits for its mutex, which makes it safe in a child forked while another thread held it.
 class Buffer::BlockPool {
  public:
   static Block* acquire_block(size_t capacity) {
+    if (HugePageArena* arena = capacity == kBlockBytes ? find_or_create_arena() : nullptr) {
+      if (std::byte* slot = arena->try_acquire_slot()) return new (slot) Block{.capacity = capacity};
+    }
     if (Block* block = is_pooled_capacity(capacity) ? try_pop(capacity) : nullptr) return block;
     return new (operator new(sizeof(Block) + capacity, kAlignment)) Block{.capacity = capacity};
   }
 
   static void release_block(Block* block) {
+    if (HugePageArena* arena = arena_; arena != nullptr && arena->try_release_slot(block)) return;
     if (!is_pooled_capacity(block->capacity) || !try_push(block)) operator delete(block, kAlignment);
   }
 
  private:
   static constexpr std::align_val_t kAlignment{alignof(Block)};
+
+  /// Returns null until the process has had kMinArenaDemandBytes in flight. The arena is never destroyed.
+  static HugePageArena* find_or_create_arena() {
+    if (arena_ == nullptr && referenced_bytes >= kMinArenaDemandBytes && !is_arena_requested_.test_and_set()) {
+      arena_ = new HugePageArena(sizeof(Block) + kBlockBytes);
+    }
+    return arena_;
+  }
 
   static Block* try_pop(size_t capacity) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
@@ -68,6 +84,8 @@ class Buffer::BlockPool {
     return block;
   }
 
+  static inline std::atomic<HugePageArena*> arena_ = nullptr;
+  static inline std::atomic_flag is_arena_requested_;
   static inline std::mutex mutex_;
   static inline std::array<Block*, kMaxPoolBytes / kBlockBytes> blocks_;
   static inline size_t block_count_ = 0;

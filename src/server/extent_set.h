@@ -10,8 +10,6 @@
 
 namespace chainps {
 
-inline constexpr size_t kHugePageBytes = 2 * kMiB;
-
 /// The bytes [offset, offset + size) of an address range that starts on a huge page.
 struct Extent {
   size_t offset = 0;
