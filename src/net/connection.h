@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/acknowledgement_policy.h"
 #include "net/channel.h"
 #include "net/frame_reader.h"
 #include "net/poller.h"
@@ -38,6 +39,10 @@ class Connection {
   [[nodiscard]] ConnectionHandler& get_handler() const { return handler_; }
 
  private:
+  /// These are both false for a chain link, whose steady traffic needs no control of its ACKs.
+  [[nodiscard]] bool sends_requests() const { return !is_chain_link() && channel_.role == ConnectionRole::kConnector; }
+  [[nodiscard]] bool sends_replies() const { return !is_chain_link() && channel_.role == ConnectionRole::kAcceptor; }
+
   ConnectionId id_;
   ConnectionHandler& handler_;
   Poller& poller_;
@@ -45,6 +50,7 @@ class Connection {
   SendMode send_mode_ = SendMode::kBatched;
   bool is_socket_full_ = false;
   StallDetector stall_detector_;
+  AcknowledgementPolicy acknowledgements_;
   FrameReader reader_;
   SendQueue queue_;
 };

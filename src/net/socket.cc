@@ -103,6 +103,8 @@ void Socket::close_early_on_exit(int rank) {
 
 void Socket::delay_acknowledgement() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
 
+void Socket::send_acknowledgement() { set_option(IPPROTO_TCP, TCP_QUICKACK, 1); }
+
 size_t Socket::receive_bytes(const ReceiveRegions& regions) const {
   std::array<iovec, 2> vectors = {
       {{regions.first.data(), regions.first.size()}, {regions.second.data(), regions.second.size()}}};
