@@ -36,16 +36,16 @@ TEST(PagePoolTest, AllocatesPastTheLimitAndReportsIt) {
   PagePool pool(kMiB);
   std::byte* memory = pool.allocate(5 * kMiB);
   std::fill_n(memory, 5 * kMiB, std::byte{1});
-  EXPECT_TRUE(pool.is_full());
+  EXPECT_GT(pool.get_allocated_bytes(), pool.get_limit_bytes());
   pool.deallocate(memory, 5 * kMiB);
-  EXPECT_FALSE(pool.is_full());
+  EXPECT_EQ(pool.get_allocated_bytes(), 0U);
 }
 
 TEST(PagePoolTest, LogSegmentsDoNotCountAgainstTheLimitAndAreReleased) {
   PagePool pool(kMiB);
   auto segment = pool.allocate_log_segment(2 * kIdleBytes);
   EXPECT_GE(pool.get_resident_bytes(), 2 * kIdleBytes);
-  EXPECT_FALSE(pool.is_full());
+  EXPECT_EQ(pool.get_allocated_bytes(), 0U);
   segment.reset();
   EXPECT_TRUE(wait_until([&] { return pool.get_resident_bytes() <= kIdleBytes; }));
 }
