@@ -85,7 +85,7 @@ def test_server_that_cannot_write_is_replaced(cluster):
         pid = next(server["pid"] for server in cluster.get_status()["servers"] if server["name"] == "server-0")
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (4096, 4096))
         cluster.wait_for_status(lambda status: "server-3" in list_servers(status, "serving"))
-    assert "File too large" in (cluster.data_directory / "logs/server-0.log").read_text()
+    wait_until((cluster.data_directory / "logs/server-0.log").read_text, lambda text: "File too large" in text)
 
 
 def test_two_servers_cannot_share_a_data_directory(cluster):
