@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "store/prefetch.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -15,6 +16,19 @@ std::shared_ptr<Link> acquire_neighbour_link(const ServerContext& server, const 
   const bool is_upstream = direction == LinkDirection::kUpstream;
   if (server.id == (is_upstream ? config.members.front() : config.members.back())) return nullptr;
   return server.acquire_link(config, std::ranges::find(config.members, server.id)[is_upstream ? -1 : 1], direction);
+}
+
+constexpr LogIndex kPrefetchedEntryCount = 8;
+
+/// Starts to load what the entries after the applied index, up to `last_index`, access first. They have left the cache
+/// while they awaited their acknowledgement. The iterations of each loop are independent, so their misses overlap.
+void prefetch_entries(const RangeLog& log, LogIndex last_index) {
+  for (LogIndex index = log.get_applied_index() + 1; index <= last_index; ++index) {
+    prefetch_bytes(log.get_entry(index).data(), sizeof(RequestHeader) + sizeof(SectionHeader));
+  }
+  for (LogIndex index = log.get_applied_index() + 1; index <= last_index; ++index) {
+    log.get_state().sessions.prefetch_session(get_header<RequestHeader>(log.get_entry(index)).worker);
+  }
 }
 
 }  // namespace
@@ -250,7 +264,13 @@ void Member::apply_and_acknowledge() {
   const TableSet& tables = log_->get_state().tables;
   const uint64_t end_bytes = tables.get_applied_bytes() + server_.limits.apply_step_bytes;
   const auto has_backlog = [this] { return log_->get_applied_index() < acknowledged_index_; };
-  while (has_backlog() && tables.get_applied_bytes() < end_bytes) apply_entries(log_->get_applied_index() + 1);
+  for (LogIndex prefetched_index = 0; has_backlog() && tables.get_applied_bytes() < end_bytes;) {
+    if (log_->get_applied_index() >= prefetched_index) {
+      prefetched_index = std::min(acknowledged_index_, log_->get_applied_index() + kPrefetchedEntryCount);
+      prefetch_entries(*log_, prefetched_index);
+    }
+    apply_entries(log_->get_applied_index() + 1);
+  }
   if (has_backlog()) acknowledge_timer_.fire_within(0s);
   send_acknowledgement();
 }

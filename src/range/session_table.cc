@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "store/prefetch.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -36,6 +37,14 @@ SessionTable::SessionTable(TableSet& tables, RowReservations& reservations, cons
 SessionTable::Session* SessionTable::find_session(WorkerId worker) {
   const auto found = sessions_.find(worker);
   return found == sessions_.end() ? nullptr : &found->second;
+}
+
+void SessionTable::prefetch_session(WorkerId worker) const {
+  constexpr size_t kMaxByteCount = 512;
+  const auto found = sessions_.find(worker);
+  if (found == sessions_.end() || found->second.staged.empty()) return;
+  const Buffer& fragment = found->second.staged.front().frame;
+  prefetch_bytes(fragment.data(), std::min(fragment.size(), kMaxByteCount));
 }
 
 void SessionTable::insert_fragment(Session& session, Buffer fragment, RowReservation reservation) {

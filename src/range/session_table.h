@@ -50,6 +50,9 @@ class SessionTable {
   Outcome resolve_session(const RequestHeader& request);
   Outcome close_session(const RequestHeader& request);
 
+  /// Starts to load the record of `worker`, and the first ids of its oldest staged fragment.
+  void prefetch_session(WorkerId worker) const;
+
   /// Returns UINT64_MAX if no fragment awaits its commit.
   [[nodiscard]] LogIndex find_oldest_staged_index() const;
   /// Returns the sessions with a fragment that already awaited its commit at the previous call. Moves fragments that

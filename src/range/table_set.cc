@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "range/row_separation.h"
+#include "range/section_rows.h"
 #include "store/optimizer_step.h"
 #include "wire/row_records.h"
 #include "wire/sections.h"
@@ -20,6 +21,24 @@ int get_apply_count(const RequestHeader& fragment, const TableSpec& spec) {
   if (is_bug_seeded("lose_update")) return 0;
   const bool is_adagrad = spec.optimizer.kind == OptimizerKind::kAdagrad;
   return is_bug_seeded("double_update") || (is_adagrad && is_bug_seeded("double_adagrad_update")) ? 2 : 1;
+}
+
+void write_slice(const RequestHeader& fragment, const SectionSlice& slice, MissingRows missing) {
+  const auto& [section, table, first_row, found] = slice;
+  const SectionHeader& header = section.header;
+  Buffer storage;
+  const float* values = section.decode_rows(first_row, found.ids.size(), storage).data();
+  if (header.has_gradients()) {
+    for (int count = get_apply_count(fragment, table.get_spec()); count > 0; --count) {
+      table.update_found_rows(found, values, header.learning_rate, missing);
+    }
+  } else if (header.kind == SectionKind::kAssignState) {
+    table.assign_states(found.ids, values, missing);
+  } else {
+    table.assign_rows(found.ids, values, missing);
+    // The replay of a log must produce the rows that its writer served.
+    if (header.kind == SectionKind::kAssignVersion1) table.reset_states(found.ids);
+  }
 }
 
 }  // namespace
@@ -54,16 +73,6 @@ const TableSet& TableSet::get_own_rows() const { return separation_ ? separation
 RowTable* TableSet::find_table(TableId table) const {
   const auto found = table_index_.find(table);
   return found == table_index_.end() ? nullptr : found->second;
-}
-
-void TableSet::prefetch_short_sections(const Buffer& request, bool is_read) const {
-  constexpr size_t kMaxRowCount = 8;
-  for (const auto prefetch : {&RowTable::prefetch_buckets, &RowTable::prefetch_records}) {
-    for_each_section(request, is_read, [&](const Section& section) {
-      if (section.ids.size() > kMaxRowCount) return;
-      if (const RowTable* table = find_table(section.header.table)) (table->*prefetch)(section.ids);
-    });
-  }
 }
 
 void TableSet::create_table(const TableRecord& record) {
@@ -147,45 +156,26 @@ void TableSet::apply_fragment(const Buffer& fragment) {
   if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
   if (separation_) separation_->get_copy().apply_fragment(fragment);
   applied_bytes_ += fragment.size();
-  prefetch_short_sections(fragment, false);
-  for_each_section(fragment, [&](const Section& section) {
-    RowTable* table = find_table(section.header.table);
-    if (table == nullptr) return;
-    const uint64_t previous_row_count = table->get_row_count();
-    if (section.header.kind == SectionKind::kAssign) {
-      table->assign_rows(section.ids, section.values.data(), missing_rows_);
-    } else if (section.header.kind == SectionKind::kAssignVersion1) {
-      // The replay of a log must produce the rows that its writer served.
-      table->assign_rows(section.ids, section.values.data(), missing_rows_);
-      table->reset_states(section.ids);
-    } else if (section.header.kind == SectionKind::kAssignState) {
-      table->assign_states(section.ids, section.values.data(), missing_rows_);
-    } else {
-      Buffer storage;
-      const float* gradients = section.decode_values(storage).data();
-      for (int count = get_apply_count(get_header<RequestHeader>(fragment), table->get_spec()); count > 0; --count) {
-        table->apply_gradients(section.ids, gradients, section.header.learning_rate, missing_rows_);
-      }
-    }
-    created_bytes_ += count_new_rows(*table, previous_row_count);
+  for_each_section_slice(*this, fragment, /*is_read=*/false, [&](const SectionSlice& slice) {
+    const uint64_t previous_row_count = slice.table.get_row_count();
+    write_slice(get_header<RequestHeader>(fragment), slice, missing_rows_);
+    created_bytes_ += count_new_rows(slice.table, previous_row_count);
   });
 }
 
 Buffer TableSet::answer_pull(const Buffer& request) const {
   if (const Outcome outcome = check_sections(request, true); !outcome.is_ok()) return encode_reply(request, outcome);
-  prefetch_short_sections(request, true);
 
   const ReplyHeader header = make_reply_header(get_header<RequestHeader>(request), ReplyCode::kOk);
   Buffer reply = allocate_frame(header, count_read_bytes(request));
   auto* values = reinterpret_cast<float*>(get_body<ReplyHeader>(reply).data());
-  for_each_read_section(request, [&](const Section& section) {
-    const RowTable& table = *find_table(section.header.table);
-    if (section.header.kind == SectionKind::kReadState) {
-      table.read_states(section.ids, values);
+  for_each_section_slice(*this, request, /*is_read=*/true, [&](const SectionSlice& slice) {
+    if (slice.section.header.kind == SectionKind::kReadState) {
+      slice.table.read_found_states(slice.found, values);
     } else {
-      table.read_rows(section.ids, values);
+      slice.table.read_found_rows(slice.found, values);
     }
-    values += section.ids.size() * section.header.dim;
+    values += slice.found.ids.size() * slice.section.header.dim;
   });
   if (is_bug_seeded("backward_pull") && get_header<RequestHeader>(request).commit.sequence == 7) {
     std::ranges::fill(get_body<ReplyHeader>(reply), std::byte{0});

@@ -65,8 +65,6 @@ class TableSet {
   }
 
  private:
-  /// Overlaps the cache misses of sections that are too short to overlap their own.
-  void prefetch_short_sections(const Buffer& request, bool is_read) const;
   /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.
   uint64_t count_new_rows(const RowTable& table, uint64_t previous_row_count);
 

@@ -58,7 +58,9 @@ class RowArray {
   };
 
   [[nodiscard]] Location locate_row(RowIndex index) const {
-    const auto shift = std::clamp<uint32_t>(std::bit_width(index / (2 * kChunksPerDoubling)), min_shift_, max_shift_);
+    // Setting the bit applies the lower bound without a branch, which RowLookup would mispredict.
+    const uint32_t unlimited_shift = std::bit_width(index / kChunksPerDoubling | 1U << min_shift_ | 1U) - 1;
+    const uint32_t shift = std::min(unlimited_shift, uint32_t{max_shift_});
     const uint32_t capacity = 1U << shift;
     return {(shift - min_shift_) * kChunksPerDoubling + (index >> shift), capacity, index & (capacity - 1)};
   }

@@ -1,5 +1,9 @@
 #pragma once
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -21,10 +25,53 @@ namespace chainps {
 /// frees old segments as it allocates new ones.
 class RowIndexMap {
  public:
+  static constexpr uint32_t kBucketCapacity = 8;
+  static constexpr uint32_t kEmptyHash = 0;
+
+  struct alignas(kCacheLineBytes) Bucket {
+    std::array<uint32_t, kBucketCapacity> hashes{};  // Slots fill in order.
+    std::array<RowIndex, kBucketCapacity> indexes{};
+
+    [[nodiscard]] bool is_full() const { return hashes.back() != kEmptyHash; }
+
+    /// Returns a bit mask of the slots that have `hash`.
+    [[nodiscard]] uint32_t match_slots(uint32_t hash) const {
+#ifdef __SSE2__
+      const auto* halves = reinterpret_cast<const __m128i*>(hashes.data());
+      const __m128i pattern = _mm_set1_epi32(static_cast<int>(hash));
+      const __m128i words = _mm_packs_epi32(_mm_cmpeq_epi32(halves[0], pattern), _mm_cmpeq_epi32(halves[1], pattern));
+      return _mm_movemask_epi8(_mm_packs_epi16(words, _mm_setzero_si128()));
+#else
+      static constexpr std::array<uint32_t, kBucketCapacity> kSlotBits{1, 2, 4, 8, 16, 32, 64, 128};
+      uint32_t slots = 0;
+#pragma GCC unroll 2
+      for (uint32_t slot = 0; slot < kBucketCapacity; ++slot) {
+        slots |= kSlotBits[slot] & -static_cast<uint32_t>(hashes[slot] == hash);
+      }
+      return slots;
+#endif
+    }
+
+    /// Returns the index in the first of `slots`, or 0 if there is none, without a branch.
+    [[nodiscard]] RowIndex get_first_index_or_zero(uint32_t slots) const {
+      return indexes[std::countr_zero(slots | 1U << (kBucketCapacity - 1))] & -static_cast<uint32_t>(slots != 0);
+    }
+  };
+
   explicit RowIndexMap(MemorySource& memory) : memory_(memory) {}
   ~RowIndexMap();
   RowIndexMap(const RowIndexMap&) = delete;
   RowIndexMap& operator=(const RowIndexMap&) = delete;
+
+  /// Never kEmptyHash. Ring positions are independent of it, because they add a nonzero offset before mixing.
+  static uint32_t hash_id(uint64_t id) { return mix_bits(id) >> 32 | 1; }
+
+  /// Whether the map has entries and all are in buckets. A probe sequence then ends at a bucket that is not full.
+  [[nodiscard]] bool has_only_buckets() const { return entry_count_ > 0 && overflow_.empty(); }
+  /// Returns a bucket of the probe sequence of `hash`. The map must not be empty.
+  [[nodiscard]] const Bucket& get_bucket(uint32_t hash, uint32_t distance) const {
+    return get_probe_sequence(hash).get_bucket(distance);
+  }
 
   /// Starts loading the buckets that find_index(id) is likely to read.
   void prefetch_buckets(uint64_t id) const {
@@ -59,27 +106,7 @@ class RowIndexMap {
   [[nodiscard]] static size_t compute_allocated_bytes(uint32_t entry_count);
 
  private:
-  static constexpr uint32_t kBucketCapacity = 8;
-  static constexpr uint32_t kEmptyHash = 0;
   static constexpr uint32_t kMaxBucketCount = 1024;
-
-  struct alignas(kCacheLineBytes) Bucket {
-    std::array<uint32_t, kBucketCapacity> hashes{};  // Slots fill in order.
-    std::array<RowIndex, kBucketCapacity> indexes{};
-
-    [[nodiscard]] bool is_full() const { return hashes.back() != kEmptyHash; }
-
-    /// Returns a bit mask of the slots that have `hash`. This form of the loop vectorizes with SSE2.
-    [[nodiscard]] uint32_t match_slots(uint32_t hash) const {
-      static constexpr std::array<uint32_t, kBucketCapacity> kSlotBits{1, 2, 4, 8, 16, 32, 64, 128};
-      uint32_t slots = 0;
-#pragma GCC unroll 2
-      for (uint32_t slot = 0; slot < kBucketCapacity; ++slot) {
-        slots |= kSlotBits[slot] & -static_cast<uint32_t>(hashes[slot] == hash);
-      }
-      return slots;
-    }
-  };
 
   struct ProbeSequence {
     Bucket* segment;
@@ -109,9 +136,6 @@ class RowIndexMap {
               static_cast<uint32_t>(scale_hash(hash) * bucket_count >> 32)};
     }
   };
-
-  /// Never kEmptyHash. Ring positions are independent of it, because they add a nonzero offset before mixing.
-  static uint32_t hash_id(uint64_t id) { return mix_bits(id) >> 32 | 1; }
 
   [[nodiscard]] ProbeSequence get_probe_sequence(uint32_t hash) const {
     return (current_.get_segment_index(hash) < migrated_segment_count_ ? next_ : current_).get_probe_sequence(hash);

@@ -1,29 +1,17 @@
 #include "store/row_table.h"
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <utility>
 
 #include "base/check.h"
 #include "store/optimizer_step.h"
+#include "store/row_lookup.h"
 
 namespace chainps {
 namespace {
 
-constexpr size_t kBatchSize = 32;
 constexpr size_t kImportPrefetchDistance = 16;
-/// The hardware prefetcher loads the remainder of a longer record.
-constexpr size_t kMaxPrefetchBytes = 1024;
-
-using RowBatch = std::span<float* const>;
-
-void prefetch_bytes(const std::byte* bytes, size_t byte_count) {
-  for (size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) __builtin_prefetch(bytes + offset);
-  __builtin_prefetch(bytes + byte_count - 1);  // An unaligned record can end in one more line.
-}
-
-constexpr auto kSkipMissingRow = [](uint64_t /*id*/) -> float* { return nullptr; };
 
 }  // namespace
 
@@ -33,7 +21,7 @@ RowTable::RowTable(TableSpec spec, MemorySource& memory)
       initializer_(spec),
       spec_(std::move(spec)) {}
 
-inline float* RowTable::find_row(uint64_t id) const {
+float* RowTable::find_row(uint64_t id) const {
   const auto has_id = [&](RowIndex index) { return read_record_id(rows_.get_record(index)) == id; };
   const RowIndex index = row_indexes_.find_index(id, has_id);
   return index == kNoRow ? nullptr : get_record_row(rows_.get_record(index));
@@ -44,69 +32,42 @@ float* RowTable::append_row(uint64_t id) {
   return get_record_row(rows_.append_record(id));
 }
 
-inline std::byte* RowTable::prefetch_candidate(uint64_t id, size_t accessed_bytes) const {
-  const RowIndex row_index = row_indexes_.find_index(id, [](RowIndex) { return true; });
-  if (row_index == kNoRow) return nullptr;
-  std::byte* candidate = rows_.get_record(row_index);
-  prefetch_bytes(candidate, std::min(accessed_bytes, kMaxPrefetchBytes));
-  return candidate;
-}
-
-[[gnu::flatten]] void RowTable::prefetch_buckets(std::span<const uint64_t> ids) const {
-  for (const uint64_t id : ids) row_indexes_.prefetch_buckets(id);
-}
-
-[[gnu::flatten]] void RowTable::prefetch_records(std::span<const uint64_t> ids) const {
-  for (const uint64_t id : ids) prefetch_candidate(id, get_record_bytes());
-}
-
-/// Resolves `ids`, and calls process_batch(first_index, rows) for consecutive batches.
-/// on_missing(id) supplies the row, or null, of an id that has none.
-///
-/// A lookup is two dependent cache misses, the bucket and the first `accessed_bytes` of the record. Issuing each kind
-/// for a whole batch overlaps them.
-template <class OnMissing, class ProcessBatch>
-[[gnu::flatten]] void RowTable::visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, OnMissing on_missing,
-                                           ProcessBatch process_batch) const {
-  prefetch_buckets(ids.first(std::min(ids.size(), kBatchSize)));
-  std::array<std::byte*, kBatchSize> candidates;
-  std::array<float*, kBatchSize> batch;
-  for (size_t first = 0; first < ids.size(); first += kBatchSize) {
-    const size_t end = std::min(first + kBatchSize, ids.size());
-    for (size_t index = first; index < end; ++index) {
-      if (index + kBatchSize < ids.size()) row_indexes_.prefetch_buckets(ids[index + kBatchSize]);
-      candidates[index - first] = prefetch_candidate(ids[index], accessed_bytes);
-    }
-    for (size_t index = first; index < end; ++index) {
-      const uint64_t id = ids[index];
-      std::byte* candidate = candidates[index - first];
-      // The second lookup resolves hash collisions, and finds a row that this batch has created.
-      float* row = candidate != nullptr && read_record_id(candidate) == id ? get_record_row(candidate) : find_row(id);
-      batch[index - first] = row != nullptr ? row : on_missing(id);
-    }
-    process_batch(first, RowBatch(batch.data(), end - first));
+template <class ProcessBatch>
+void RowTable::visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, ProcessBatch process_batch) const {
+  RowLookup lookup;
+  for (size_t first = 0; first < ids.size(); first += RowLookup::kCapacity) {
+    const auto batch_ids = ids.subspan(first, std::min(RowLookup::kCapacity, ids.size() - first));
+    lookup.add_ids(*this, batch_ids, accessed_bytes);
+    process_batch(first, FoundRows{batch_ids, lookup.find_rows()});
   }
 }
 
 void RowTable::read_rows(std::span<const uint64_t> ids, float* values) const {
+  visit_rows(ids, sizeof(uint64_t) + spec_.dim * sizeof(float),
+             [&](size_t first, const FoundRows& found) { read_found_rows(found, values + first * spec_.dim); });
+}
+
+void RowTable::read_found_rows(const FoundRows& found, float* values) const {
   const size_t dim = spec_.dim;
-  const size_t accessed_bytes = sizeof(uint64_t) + dim * sizeof(float);
-  visit_rows(ids, accessed_bytes, kSkipMissingRow, [&](size_t index, RowBatch rows) {
-    for (const float* row : rows) {
-      if (row != nullptr) {
-        std::copy_n(row, dim, values + index * dim);
-      } else {
-        initializer_.fill_values(ids[index], values + index * dim);
-      }
-      ++index;
+  for (size_t index = 0; index < found.ids.size(); ++index, values += dim) {
+    if (const float* row = found.rows[index]) {
+      std::copy_n(row, dim, values);
+    } else {
+      initializer_.fill_values(found.ids[index], values);
     }
-  });
+  }
 }
 
 void RowTable::read_states(std::span<const uint64_t> ids, float* states) const {
+  visit_rows(ids, get_record_bytes(), [&](size_t first, const FoundRows& found) {
+    read_found_states(found, states + first * get_state_dim(spec_));
+  });
+}
+
+void RowTable::read_found_states(const FoundRows& found, float* states) const {
   const size_t state_dim = get_state_dim(spec_);
-  for (const uint64_t id : ids) {
-    if (const float* row = find_row(id)) {
+  for (const float* row : found.rows) {
+    if (row != nullptr) {
       std::copy_n(row + spec_.dim, state_dim, states);
     } else {
       initializer_.fill_state(states);
@@ -121,11 +82,11 @@ bool RowTable::contains_rows(std::span<const uint64_t> ids) const {
 
 std::vector<uint64_t> RowTable::list_missing_ids(std::span<const uint64_t> ids) const {
   std::vector<uint64_t> missing_ids;
-  const auto record_id = [&](uint64_t id) -> float* {
-    missing_ids.push_back(id);
-    return nullptr;
-  };
-  visit_rows(ids, sizeof(uint64_t), record_id, [](size_t /*index*/, RowBatch /*rows*/) {});
+  visit_rows(ids, sizeof(uint64_t), [&](size_t /*first*/, const FoundRows& found) {
+    for (size_t index = 0; index < found.ids.size(); ++index) {
+      if (found.rows[index] == nullptr) missing_ids.push_back(found.ids[index]);
+    }
+  });
   return missing_ids;
 }
 
@@ -140,22 +101,35 @@ size_t RowTable::compute_growth_bytes(uint64_t new_row_count) const {
 
 void RowTable::apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate,
                                MissingRows missing) {
-  const auto create_row = [&](uint64_t id) -> float* {
-    if (missing == MissingRows::kSkip) return nullptr;
-    float* row = append_row(id);
-    initializer_.fill_values(id, row);
-    initializer_.fill_state(row + spec_.dim);
-    return row;
-  };
-  visit_rows(ids, get_record_bytes(), create_row, [&](size_t index, RowBatch rows) {
-    apply_optimizer_steps(spec_.optimizer, learning_rate, spec_.dim, rows, gradients + index * spec_.dim);
+  visit_rows(ids, get_record_bytes(), [&](size_t first, const FoundRows& found) {
+    update_found_rows(found, gradients + first * spec_.dim, learning_rate, missing);
   });
 }
 
+void RowTable::create_missing_rows(const FoundRows& found, bool initializes_rows) {
+  for (size_t index = 0; index < found.ids.size(); ++index) {
+    float*& row = found.rows[index];
+    if (row != nullptr) continue;
+    const uint64_t id = found.ids[index];
+    row = find_row(id);  // An earlier occurrence of the id may have created it.
+    if (row != nullptr) continue;
+    row = append_row(id);
+    if (!initializes_rows) continue;
+    initializer_.fill_values(id, row);
+    initializer_.fill_state(row + spec_.dim);
+  }
+}
+
+void RowTable::update_found_rows(const FoundRows& found, const float* gradients, float learning_rate,
+                                 MissingRows missing) {
+  if (missing == MissingRows::kCreate) create_missing_rows(found, /*initializes_rows=*/true);
+  apply_optimizer_steps(spec_.optimizer, learning_rate, spec_.dim, found.rows, gradients);
+}
+
 void RowTable::assign_rows(std::span<const uint64_t> ids, const float* values, MissingRows missing) {
-  const auto create_row = [&](uint64_t id) { return missing == MissingRows::kSkip ? nullptr : append_row(id); };
-  visit_rows(ids, get_record_bytes(), create_row, [&](size_t index, RowBatch rows) {
-    for (float* row : rows) {
+  visit_rows(ids, get_record_bytes(), [&](size_t index, const FoundRows& found) {
+    if (missing == MissingRows::kCreate) create_missing_rows(found, /*initializes_rows=*/false);
+    for (float* row : found.rows) {
       if (row != nullptr) {
         std::copy_n(values + index * spec_.dim, spec_.dim, row);
         initializer_.fill_state(row + spec_.dim);

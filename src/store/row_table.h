@@ -16,6 +16,12 @@ namespace chainps {
 /// What a write does with an id that has no row. An incomplete copy skips it.
 enum class MissingRows : uint8_t { kCreate, kSkip };
 
+/// Ids of one table, and what a RowLookup found for each. A row that was missing may have been created since.
+struct FoundRows {
+  std::span<const uint64_t> ids;
+  std::span<float*> rows;
+};
+
 /// The rows of one table in one range, with their optimizer state. Not thread-safe.
 ///
 /// Rows are never deleted, and a row's index is its position in creation order. Equal call sequences therefore
@@ -27,10 +33,6 @@ class RowTable {
   [[nodiscard]] const TableSpec& get_spec() const { return spec_; }
   [[nodiscard]] uint64_t get_row_count() const { return rows_.get_row_count(); }
   [[nodiscard]] uint64_t get_id(RowIndex row_index) const { return read_record_id(rows_.get_record(row_index)); }
-
-  /// The two dependent loads of a lookup, for a caller that overlaps the cache misses of several tables.
-  void prefetch_buckets(std::span<const uint64_t> ids) const;
-  void prefetch_records(std::span<const uint64_t> ids) const;
 
   /// Writes ids.size() * dim values. A missing row reads as its initial value and is not created.
   void read_rows(std::span<const uint64_t> ids, float* values) const;
@@ -52,6 +54,11 @@ class RowTable {
   /// Overwrites the optimizer state. A new row receives its initial values.
   void assign_states(std::span<const uint64_t> ids, const float* states, MissingRows missing);
 
+  /// For a caller that looks up the rows of several tables together: read_rows(), read_states(), apply_gradients().
+  void read_found_rows(const FoundRows& found, float* values) const;
+  void read_found_states(const FoundRows& found, float* states) const;
+  void update_found_rows(const FoundRows& found, const float* gradients, float learning_rate, MissingRows missing);
+
   /// A record is a row's 8-byte id, its values and its optimizer state, without padding.
   [[nodiscard]] size_t get_record_bytes() const { return rows_.get_record_bytes(); }
   void export_records(uint64_t first_row_index, size_t row_count, std::byte* records) const;
@@ -59,16 +66,18 @@ class RowTable {
   void import_records(std::span<const std::byte> records);
 
  private:
+  friend class RowLookup;
+
   /// Returns the row's values, which its optimizer state follows, or null.
   [[nodiscard]] float* find_row(uint64_t id) const;
-  /// Returns the first record whose hash matches that of `id`, or null, and starts to load its first `accessed_bytes`.
-  std::byte* prefetch_candidate(uint64_t id, size_t accessed_bytes) const;
   /// Creates an uninitialized row for `id`, which must have none.
   float* append_row(uint64_t id);
+  /// Replaces each null in found.rows.
+  void create_missing_rows(const FoundRows& found, bool initializes_rows);
 
-  template <class OnMissing, class ProcessBatch>
-  void visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, OnMissing on_missing,
-                  ProcessBatch process_batch) const;
+  /// Calls process_batch(first_index, found) for consecutive batches of `ids`.
+  template <class ProcessBatch>
+  void visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, ProcessBatch process_batch) const;
 
   RowIndexMap row_indexes_;
   RowArray rows_;

@@ -46,11 +46,14 @@ Buffer copy_request_in_arc(const Buffer& request, const Arc& arc) {
 
 }  // namespace
 
-std::span<const float> Section::decode_values(Buffer& storage) const {
-  if (!header.is_bfloat16()) return values;
-  storage = Buffer::allocate(header.get_value_count() * sizeof(float));
-  const std::span result(reinterpret_cast<float*>(storage.data()), header.get_value_count());
-  decode_bfloat16({reinterpret_cast<Bfloat16*>(get_value_bytes().data()), result.size()}, result.data());
+std::span<const float> Section::decode_rows(size_t first_row, size_t row_count, Buffer& storage) const {
+  if (header.is_read()) return {};
+  const size_t offset = first_row * header.dim;
+  const size_t value_count = row_count * header.dim;
+  if (!header.is_bfloat16()) return values.subspan(offset, value_count);
+  storage = Buffer::allocate(value_count * sizeof(float));
+  const std::span result(reinterpret_cast<float*>(storage.data()), value_count);
+  decode_bfloat16({reinterpret_cast<Bfloat16*>(get_value_bytes().data()) + offset, value_count}, result.data());
   return result;
 }
 

@@ -67,7 +67,9 @@ struct Section {
     return {reinterpret_cast<std::byte*>(values.data()), header.get_value_bytes()};
   }
   /// Returns the values of any kind of section. The result may refer to `storage`.
-  std::span<const float> decode_values(Buffer& storage) const;
+  std::span<const float> decode_values(Buffer& storage) const { return decode_rows(0, ids.size(), storage); }
+  /// The same for `row_count` rows from `first_row`.
+  std::span<const float> decode_rows(size_t first_row, size_t row_count, Buffer& storage) const;
 };
 
 inline Section view_section(std::byte* position) {

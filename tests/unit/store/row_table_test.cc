@@ -78,6 +78,40 @@ TEST(RowTableTest, DistinguishesIdsWithTheSameIndexHash) {
   EXPECT_TRUE(table.rows.contains_rows(ids));
 }
 
+/// Creates the even elements of `ids` in batches, and after each reads some rows that exist and some that do not.
+void check_lookups_during_growth(const Ids& ids) {
+  constexpr size_t kBatchSize = 150;
+  TestTable table({"item", 1, Optimizer::make_sgd(1)});
+  for (size_t end = kBatchSize; end <= ids.size(); end += kBatchSize) {
+    Ids new_ids;
+    Values gradients;
+    Ids read_ids;
+    Values expected;
+    for (size_t index = end - kBatchSize; index < end; index += 2) {
+      new_ids.push_back(ids[index]);
+      gradients.push_back(-static_cast<float>(index + 1));
+      const size_t read_index = mix_bits(index) % end;
+      read_ids.push_back(ids[read_index]);
+      expected.push_back(read_index % 2 == 0 ? static_cast<float>(read_index + 1) : 0);
+    }
+    table.apply_gradients(new_ids, gradients);
+    ASSERT_EQ(table.rows.get_row_count(), end / 2);
+    ASSERT_EQ(table.read_rows(read_ids), expected);
+  }
+}
+
+TEST(RowTableTest, FindsRowsThroughoutTheGrowthOfTheIndex) {
+  check_lookups_during_growth(make_sequential_ids(300'000));
+}
+
+TEST(RowTableTest, FindsRowsWhoseHashesOverflowOneSegment) {
+  Ids ids;
+  for (uint64_t id = 0; ids.size() < 24'000; ++id) {
+    if (mix_bits(id) >> 60 == 0) ids.push_back(id);
+  }
+  check_lookups_during_growth(ids);
+}
+
 TEST(RowTableTest, RecordsAreUnpaddedAndInCreationOrder) {
   TestTable table({"item", 1, Optimizer::make_sgd(1)});
   table.apply_gradients({9, 4}, {-1, -2});

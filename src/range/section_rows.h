@@ -1,0 +1,54 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include <algorithm>
+
+#include "range/table_set.h"
+#include "store/row_lookup.h"
+#include "wire/sections.h"
+
+namespace chainps {
+
+/// Consecutive ids of a section, with their rows.
+struct SectionSlice {
+  Section section;
+  RowTable& table;
+  size_t first_row;  // The index in section.ids of found.ids[0].
+  FoundRows found;
+};
+
+/// Like for_each_section(), but calls `visitor` with slices, in order, and skips the tables that `tables` lacks.
+/// Lookups are batched across sections, so the cache misses of many short sections overlap like those of a long one.
+template <class Visitor>
+void for_each_section_slice(const TableSet& tables, const Buffer& request, bool is_read, const Visitor& visitor) {
+  RowLookup lookup;
+  boost::container::static_vector<SectionSlice, RowLookup::kCapacity> slices;
+  const auto visit_batch = [&] {
+    std::span<float*> rows = lookup.find_rows();
+    for (SectionSlice& slice : slices) {
+      slice.found.rows = rows.first(slice.found.ids.size());
+      rows = rows.subspan(slice.found.ids.size());
+      visitor(slice);
+    }
+    slices.clear();
+  };
+  for_each_section(request, is_read, [&](const Section& section) {
+    RowTable* table = tables.find_table(section.header.table);
+    if (table == nullptr) return;
+    const size_t accessed_bytes = section.header.kind == SectionKind::kRead
+                                      ? sizeof(uint64_t) + section.header.dim * sizeof(float)
+                                      : table->get_record_bytes();
+    for (size_t first_row = 0; first_row < section.ids.size();) {
+      const auto ids =
+          section.ids.subspan(first_row, std::min(section.ids.size() - first_row, lookup.get_free_count()));
+      lookup.add_ids(*table, ids, accessed_bytes);
+      slices.push_back({section, *table, first_row, {.ids = ids}});
+      first_row += ids.size();
+      if (lookup.get_free_count() == 0) visit_batch();
+    }
+  });
+  visit_batch();
+}
+
+}  // namespace chainps
