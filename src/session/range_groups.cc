@@ -1,8 +1,10 @@
 #include "session/range_groups.h"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include <algorithm>
+#include <iterator>
 #include <numeric>
 #include <span>
 
@@ -15,51 +17,89 @@ namespace {
 
 constexpr size_t kUncoalescedGroupSize = 3;
 
-std::span<const ServerId> list_possible_gateways(const RangeConfig& range) {
-  return std::span(range.members).first(std::min<size_t>(range.members.size(), GatewayAddress::kMaxMemberIndex + 1));
+using ServerList = boost::container::small_vector<ServerId, 4>;
+
+/// With `includes_joiners`, the joiners that replace missing members count as members.
+ServerList list_possible_gateways(const ClusterMap& map, const RangeConfig& range, bool includes_joiners) {
+  ServerList servers(range.members.begin(), range.members.end());
+  for (const ServerId joiner : range.joiners) {
+    if (includes_joiners && servers.size() < map.replica_count) servers.push_back(joiner);
+  }
+  servers.resize(std::min<size_t>(servers.size(), GatewayAddress::kMaxMemberIndex + 1));
+  return servers;
 }
 
+/// Each group begins where the previous one ends. If a failed server shortened a group, all clients would continue from
+/// the same range, and a third of the servers would be the gateways of everyone. So the groups are planned as if the
+/// repairs were complete, and only those whose gateway is still a joiner are divided.
 class GroupPlanner {
  public:
   GroupPlanner(const ClusterMap& map, ClientId client, bool coalesce)
-      : map_(map), client_(to_underlying(client)), coalesce_(coalesce), is_grouped_(map.ranges.size()) {
+      : map_(map), client_(to_underlying(client)), coalesce_(coalesce) {
     for (uint32_t index = 0; index < map.ranges.size(); ++index) {
-      for (const ServerId member : list_possible_gateways(map.ranges[index])) ranges_of_[member].push_back(index);
+      for (const ServerId server : list_possible_gateways(map, map.ranges[index], /*includes_joiners=*/true)) {
+        ranges_of_[server].push_back(index);
+      }
     }
   }
 
-  std::vector<RangeGroup> plan_groups() {
-    std::vector<RangeGroup> groups;
+  [[nodiscard]] std::vector<RangeGroup> plan_groups() const {
+    std::vector<uint32_t> range_indexes;
     const size_t range_count = map_.ranges.size();
     for (size_t offset = 0; offset < range_count; ++offset) {
       const size_t range_index = (client_ % range_count + offset) % range_count;
-      if (is_grouped_[range_index] || map_.ranges[range_index].members.empty()) continue;
-      RangeGroup& group = groups.emplace_back(find_largest_group(range_index));
-      group.thread_index = select_thread(group);
-      for (const uint32_t index : group.range_indexes) is_grouped_[index] = true;
+      if (!map_.ranges[range_index].members.empty()) range_indexes.push_back(range_index);
     }
+    std::vector<RangeGroup> groups;
+    for (RangeGroup& group : cover_ranges(range_indexes, /*includes_joiners=*/true)) {
+      const auto is_served = [&](uint32_t index) { return can_be_gateway(group.gateway, index); };
+      if (std::ranges::all_of(group.range_indexes, is_served)) {
+        groups.push_back(std::move(group));
+        continue;
+      }
+      // Both neighbours of the failed server take a part of its clients.
+      if (mix_bits(client_) % 2 == 0) std::ranges::reverse(group.range_indexes);
+      std::ranges::move(cover_ranges(group.range_indexes, /*includes_joiners=*/false), std::back_inserter(groups));
+    }
+    for (RangeGroup& group : groups) group.thread_index = select_thread(group);
     return groups;
   }
 
  private:
-  [[nodiscard]] RangeGroup find_largest_group(size_t range_index) const {
-    const std::span<const ServerId> members = list_possible_gateways(map_.ranges[range_index]);
-    RangeGroup largest;
-    for (size_t offset = 0; offset < members.size(); ++offset) {  // Clients break ties differently.
-      const ServerId member = members[(client_ / map_.ranges.size() + offset) % members.size()];
-      std::vector<uint32_t> range_indexes = list_ungrouped_ranges(member, range_index);
-      if (range_indexes.size() > largest.range_indexes.size()) largest = {member, 0, std::move(range_indexes)};
-    }
-    return largest;
+  [[nodiscard]] bool can_be_gateway(ServerId server, uint32_t range_index) const {
+    return contains_value(list_possible_gateways(map_, map_.ranges[range_index], /*includes_joiners=*/false), server);
   }
 
-  [[nodiscard]] std::vector<uint32_t> list_ungrouped_ranges(ServerId gateway, size_t first_index) const {
-    std::vector<uint32_t> range_indexes = ranges_of_.at(gateway);
-    std::erase_if(range_indexes, [&](uint32_t index) {
-      const size_t distance = (index + map_.ranges.size() - first_index) % map_.ranges.size();
-      return is_grouped_[index] || (!coalesce_ && distance >= kUncoalescedGroupSize);
-    });
-    return range_indexes;
+  /// Takes the largest group of each of `range_indexes` in turn.
+  [[nodiscard]] std::vector<RangeGroup> cover_ranges(std::span<const uint32_t> range_indexes,
+                                                     bool includes_joiners) const {
+    std::vector<bool> is_ungrouped(map_.ranges.size());
+    for (const uint32_t index : range_indexes) is_ungrouped[index] = true;
+    std::vector<RangeGroup> groups;
+    for (const uint32_t first_index : range_indexes) {
+      if (!is_ungrouped[first_index]) continue;
+      groups.push_back(find_largest_group(first_index, is_ungrouped, includes_joiners));
+      for (const uint32_t index : groups.back().range_indexes) is_ungrouped[index] = false;
+    }
+    return groups;
+  }
+
+  [[nodiscard]] RangeGroup find_largest_group(size_t first_index, const std::vector<bool>& is_ungrouped,
+                                              bool includes_joiners) const {
+    const size_t range_count = map_.ranges.size();
+    const ServerList gateways = list_possible_gateways(map_, map_.ranges[first_index], includes_joiners);
+    RangeGroup largest;
+    for (size_t offset = 0; offset < gateways.size(); ++offset) {  // Clients break ties differently.
+      const ServerId gateway = gateways[(client_ / range_count + offset) % gateways.size()];
+      std::vector<uint32_t> range_indexes = ranges_of_.at(gateway);
+      std::erase_if(range_indexes, [&](uint32_t index) {
+        if (!is_ungrouped[index]) return true;
+        if (!includes_joiners) return !can_be_gateway(gateway, index);  // A divided group is within the size limit.
+        return !coalesce_ && (index + range_count - first_index) % range_count >= kUncoalescedGroupSize;
+      });
+      if (range_indexes.size() > largest.range_indexes.size()) largest = {gateway, 0, std::move(range_indexes)};
+    }
+    return largest;
   }
 
   /// Serving clients is about as much work as the replicas are, so the threads with few replicas take more clients.
@@ -84,7 +124,6 @@ class GroupPlanner {
   const ClusterMap& map_;
   uint64_t client_;
   bool coalesce_;
-  std::vector<bool> is_grouped_;
   boost::unordered_flat_map<ServerId, std::vector<uint32_t>> ranges_of_;
 };
 

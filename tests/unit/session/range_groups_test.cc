@@ -55,6 +55,38 @@ TEST(RangeGroups, AGroupStaysOnOneThreadWhenServersHaveManyRanges) {
   }
 }
 
+/// Returns the number of ranges that 1,920 clients send through each gateway.
+std::map<ServerId, size_t> count_gateway_requests(const ClusterMap& map, bool coalesce) {
+  std::map<ServerId, size_t> request_counts;
+  for (uint64_t client = 1; client <= 1920; ++client) {
+    std::vector<int> group_counts(map.ranges.size());
+    for (const RangeGroup& group : plan_range_groups(map, ClientId{client}, coalesce)) {
+      request_counts[group.gateway] += group.range_indexes.size();
+      for (const uint32_t index : group.range_indexes) {
+        EXPECT_TRUE(map.ranges[index].has_member(group.gateway));
+        ++group_counts[index];
+      }
+    }
+    EXPECT_THAT(group_counts, testing::Each(1));
+  }
+  return request_counts;
+}
+
+TEST(RangeGroups, LoadStaysEvenWhileAFailedServerIsReplaced) {
+  for (const uint32_t server_count : {8U, 64U}) {
+    ClusterMap map = make_ring_map(server_count, 64, 2);
+    for (RangeConfig& range : map.ranges) {
+      if (std::erase(range.members, ServerId{4}) > 0) range.joiners = make_ids({100});
+    }
+    for (const bool coalesce : {true, false}) {
+      SCOPED_TRACE(testing::Message() << server_count << " servers, coalesce " << coalesce);
+      const size_t mean_count = 1920 * 64 / server_count;
+      EXPECT_THAT(count_gateway_requests(map, coalesce),
+                  testing::Each(testing::Pair(testing::_, testing::Lt(mean_count * 8 / 5))));
+    }
+  }
+}
+
 using RangeGroupRoutingTest = SessionTest;
 
 TEST_F(RangeGroupRoutingTest, SendsACallToOneGatewayAndRetriesDirectly) {
