@@ -18,12 +18,17 @@ struct CopyQueue {
   using Rank = std::pair<size_t, RangeId>;
 
   std::multiset<Rank> ranks;
-  size_t window_bytes = 0;  // Of the first copy.
+  size_t window_bytes = 0;       // Of the first copy.
+  uint64_t link_sent_bytes = 0;  // Of all frames: chunks, log entries and others.
   Duration min_round_trip{};
+  std::optional<Duration> last_round_trip;
+  Duration jitter{};  // The mean difference between successive round trips.
 };
 
-/// Limits the row bytes that a copy has in flight. Log entries queue behind them, so the window starts small and
-/// doubles only after a round trip without queueing delay. It never shrinks: other load must not starve a repair.
+/// Limits the row bytes that a copy has in flight to what the bandwidth and CPU time left by training can carry. Any
+/// more would wait in a socket, a switch or the joiner, ahead of log entries. The window is resized once per round
+/// trip, to keep that wait near a target. Delay from other causes must not starve a repair, so jitter raises the
+/// target, and the copy keeps a minimum share of the link's traffic, which is larger for a range with a sole member.
 class CopyWindow {
  public:
   /// Adds the copy to `queue`, which must outlive it.
@@ -43,10 +48,15 @@ class CopyWindow {
   struct Sample {
     uint64_t chunk_number = 0;
     TimePoint send_time;
+    uint64_t link_sent_bytes = 0;
   };
 
   [[nodiscard]] bool is_first() const { return position_ == queue_.ranks.begin(); }
   [[nodiscard]] size_t get_window_bytes() const;
+  /// Returns the factor by which the window should change to meet the target delay.
+  double record_round_trip(Duration round_trip);
+  /// Whether the copy has had its minimum share of the link's traffic since `sample` was sent.
+  [[nodiscard]] bool has_min_share(const Sample& sample) const;
 
   CopyQueue& queue_;
   std::multiset<CopyQueue::Rank>::iterator position_;

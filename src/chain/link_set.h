@@ -28,6 +28,7 @@ class Link {
   void send_frame(Buffer frame) {
     if (!is_open_) return;
     recent_bytes_ += frame.size();
+    copy_queue_.link_sent_bytes += frame.size();
     transport_.send_frame(connection_, std::move(frame));
   }
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/hash.h"
 #include "base/units.h"
 
 namespace chainps {
@@ -42,7 +43,7 @@ TEST(CopyWindow, FillsLinksOfAnySpeedWithoutALongQueue) {
   for (const int64_t bytes_per_us : {12, 25, 125, 1250}) {
     SCOPED_TRACE(bytes_per_us);
     const CopyOutcome outcome = simulate_copy(bytes_per_us, 2ms);
-    EXPECT_LT(outcome.max_queueing_delay, 40ms);
+    EXPECT_LT(outcome.max_queueing_delay, 20ms);
     EXPECT_LT(outcome.duration, 64 * kMiB / bytes_per_us * 1us + 20ms);
   }
 }
@@ -61,6 +62,42 @@ size_t run_round_trips(CopyWindow& window, int round_count, Duration round_trip)
     window.record_echo(window.get_sent_chunk_number(), TimePoint(round_trip));
   }
   return sent_bytes;
+}
+
+TEST(CopyWindow, ShrinksWhenOtherTrafficTakesTheBandwidthAndGrowsAgain) {
+  CopyQueue queue;
+  CopyWindow window(queue, {2, RangeId{0}}, kMiB);
+  EXPECT_EQ(run_round_trips(window, 10, 1ms), kMiB);
+  EXPECT_EQ(run_round_trips(window, 20, 10ms), kMiB / 32);
+  EXPECT_EQ(run_round_trips(window, 10, 1ms), kMiB);
+}
+
+TEST(CopyWindow, KeepsAShareOfAnOverloadedLinkThatIsLargerForASoleMember) {
+  const auto measure_share = [](size_t member_count) {
+    CopyQueue queue;
+    CopyWindow window(queue, {member_count, RangeId{0}}, 3 * kMiB);
+    run_round_trips(window, 10, 1ms);
+    double chunk_bytes = 0;
+    for (int round = 0; round < 1000; ++round) {
+      for (; !window.is_full(); window.record_chunk({})) chunk_bytes += static_cast<double>(window.get_chunk_bytes());
+      queue.link_sent_bytes += 4 * kMiB;
+      window.record_echo(window.get_sent_chunk_number(), TimePoint(20ms));
+    }
+    return chunk_bytes / (chunk_bytes + static_cast<double>(queue.link_sent_bytes));
+  };
+  EXPECT_NEAR(measure_share(2), 0.2, 0.02);
+  EXPECT_NEAR(measure_share(1), 0.25, 0.02);
+}
+
+TEST(CopyWindow, IsNotStarvedByJitterOrALongerPath) {
+  CopyQueue queue;
+  CopyWindow window(queue, {2, RangeId{0}}, kMiB);
+  size_t sent_bytes = 0;
+  for (uint64_t round = 0; round < 1000; ++round) {
+    sent_bytes += run_round_trips(window, 1, 1ms + static_cast<int>(mix_bits(round) % 20) * 1ms);
+  }
+  EXPECT_GT(sent_bytes, 500 * kMiB);
+  EXPECT_EQ(run_round_trips(window, 40, 100ms), kMiB);
 }
 
 TEST(CopyWindow, FavoursTheRangeWithFewestMembersAndThenPassesToTheNext) {
