@@ -38,8 +38,8 @@ struct ClientOptions {
   /// links between servers are the limit and workers push mostly the same rows. See journal/wire-trade-offs.md.
   bool merge_pushes = false;
   /// Sends a call's small requests for several ranges to one of their common members, which saves up to two thirds of
-  /// the socket writes. Turn it off if the links between servers are the limit: relaying adds up to half to their
-  /// traffic. See journal/range-groups.md.
+  /// the socket writes. It takes effect only while the servers have 8 clients or more. Turn it off if the links between
+  /// servers are the limit: relaying adds up to half to their traffic. See journal/range-groups.md.
   bool group_ranges = true;
   /// While incomplete calls hold more than this, a new call waits. One call of any size is always admitted.
   size_t max_pending_bytes = size_t{256} << 20;

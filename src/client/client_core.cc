@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kInterruptCheckInterval = 50ms;
 /// Keeps deadlines from overflowing.
 constexpr Duration kMaxTimeout = std::chrono::years(100);
+/// Range groups save the servers' CPU time but add two hops to a call, so a few workers are faster without them.
+/// See journal/worker-wakeups.md.
+constexpr uint64_t kMinGroupClientCount = 8;
 
 /// Calls `cleanup` if `action` throws, and rethrows.
 template <class Action, class Cleanup>
@@ -27,8 +30,14 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
     throw Error(StatusCode::kInvalidArgument, R"(merge_pushes requires atomicity "range", got "push")");
   }
   if (!options.io_thread) options.io_thread = std::make_shared<EventLoopThread>(cluster.read_credentials());
-  const SessionOptions session_options{cluster.managers, options.worker_id,    options.coalesce,    options.atomicity,
-                                       options.bfloat16, options.merge_pushes, options.group_ranges};
+  const SessionOptions session_options{.manager_addresses = cluster.managers,
+                                       .worker_name = options.worker_id,
+                                       .coalesce = options.coalesce,
+                                       .atomicity = options.atomicity,
+                                       .bfloat16 = options.bfloat16,
+                                       .merge_pushes = options.merge_pushes,
+                                       .group_ranges = options.group_ranges,
+                                       .min_group_client_count = kMinGroupClientCount};
   std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
     if (!core->io_thread_.is_inherited()) delete core;
   });
