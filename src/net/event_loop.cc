@@ -9,6 +9,8 @@ namespace {
 // starve the tails of the ranges that it heads, and the ring would alternate between idle and overloaded servers.
 constexpr size_t kConnectionBudgetBytes = 256 * kKiB;
 constexpr size_t kAllClientsBudgetBytes = 1 * kMiB;
+/// A little less than the window with which Linux starts a connection.
+constexpr size_t kMinReceiveWindowBytes = 48 * kKiB;
 /// A close that outlasted a partition would make Linux cache a round trip of seconds for the peer's machine, and derive
 /// the first retransmission timeout of new connections from it.
 constexpr Duration kCloseTimeout = 500ms;
@@ -26,7 +28,8 @@ EventLoop::EventLoop(const Credentials& credentials)
       connector_(credentials, poller_, tasks_,
                  {std::bind_front(&EventLoop::attach_channel, this),
                   [this](ConnectionId id, CloseReason reason) { fail_connection(id, ConnectionFailure(reason)); }}),
-      random_engine_(create_random_engine()) {}
+      random_engine_(create_random_engine()),
+      is_worker_(credentials.is_worker) {}
 
 EventLoop::~EventLoop() {
   tasks_->take_tasks();  // What they own may still call this loop from its destructor.
@@ -46,6 +49,7 @@ void EventLoop::run_iteration(Duration max_wait) {
   handle_events();
   tasks_->run_tasks();
   connector_.run_due_attempts(now);
+  if (stall_check_time_ <= now) close_stalled_connections();
   timers_.run_due_timers(now);
   flush_connections();
   iteration_time_.reset();
@@ -56,10 +60,24 @@ void EventLoop::wait_for_events(Duration max_wait) {
   if (!unhandled_events_.empty()) return;
   flush_connections();  // Frames may have been sent between iterations.
   const TimePoint now = TimePoint::clock::now();
-  const TimePoint deadline = std::min(timers_.get_next_deadline(), connector_.get_next_deadline());
-  unhandled_events_ = poller_.wait_until(now + std::min(max_wait, deadline - now));
+  // No request waits for the stall check of an idle worker, so the check may share the wake-up of the next call.
+  const Duration stall_check_slack = is_idle_worker() ? StallDetector::kCheckInterval : Duration{};
+  TimePoint deadline = std::min(timers_.get_next_deadline(), connector_.get_next_deadline());
+  deadline = std::min(deadline - stall_check_slack, stall_check_time_) + stall_check_slack;
+  deadline = now + std::min(max_wait, deadline - now);
+
+  if (is_idle_worker()) {
+    unhandled_events_ = poller_.wait_idle_until(deadline);
+  } else if (const Duration delay = reply_polls_.get_poll_delay(now); is_worker_ && delay > Duration{}) {
+    tasks_->wait_for_task(std::min(now + delay, deadline));
+    unhandled_events_ = poller_.wait_until(now);
+  } else {
+    unhandled_events_ = poller_.wait_until(deadline);
+  }
   has_all_ready_events_ = unhandled_events_.size() < Poller::kMaxEvents;
 }
+
+bool EventLoop::is_idle_worker() const { return is_worker_ && !reply_polls_.has_requests(); }
 
 void EventLoop::handle_events() {
   const auto take_event = [this] { return std::exchange(unhandled_events_, unhandled_events_.subspan(1)).front(); };
@@ -79,11 +97,15 @@ void EventLoop::handle_events() {
 size_t EventLoop::serve_connection(ConnectionId id, uint32_t events) {
   const auto entry = connections_.find(id);
   if (entry == connections_.end()) return 0;
-  if ((events & EPOLLOUT) != 0) unflushed_connections_.push_back(id);
+  if ((events & EPOLLOUT) != 0) {
+    unflushed_connections_.push_back(id);
+    reply_polls_.record_full_socket();
+  }
   if (events == EPOLLOUT) return 0;
   try {
     const std::shared_ptr connection = entry->second;
     const size_t byte_count = connection->receive_frames(kConnectionBudgetBytes);
+    if (byte_count >= kMinReceiveWindowBytes) reply_polls_.record_full_socket();
     if (!connection->is_chain_link()) return byte_count;
   } catch (const ConnectionFailure& failure) {
     // An open connection that times out after a firewall's ICMP error reports ECONNREFUSED too.
@@ -103,11 +125,16 @@ void EventLoop::flush_connections() {
   unflushed_connections_.clear();
 }
 
+void EventLoop::schedule_stall_check() {
+  if (stall_check_time_ == TimePoint::max()) stall_check_time_ = get_time() + StallDetector::kCheckInterval;
+}
+
 void EventLoop::close_stalled_connections() {
+  stall_check_time_ = TimePoint::max();
   std::vector<ConnectionId> stalled_connections;
   for (const auto& [id, connection] : connections_) {
     if (connection->detect_stall()) stalled_connections.push_back(id);
-    if (connection->is_waiting_for_peer()) stall_timer_.fire_within(StallDetector::kCheckInterval);
+    if (connection->is_waiting_for_peer()) schedule_stall_check();
   }
   for (const ConnectionId id : stalled_connections) {
     fail_connection(id, ConnectionFailure(CloseReason::kBroken, "the peer does not respond"));
@@ -148,14 +175,15 @@ void EventLoop::set_send_mode(ConnectionId id, SendMode mode) {
 }
 
 void EventLoop::send_frames(ConnectionId id, std::span<Buffer> frames) {
+  if (reply_polls_.has_requests()) reply_polls_.record_output(get_time());
   Connection* connection = find_connection(id);
   if (connection != nullptr && connection->send_frames(frames)) unflushed_connections_.push_back(id);
-  stall_timer_.fire_within(StallDetector::kCheckInterval);
+  schedule_stall_check();
 }
 
 void EventLoop::expect_input(ConnectionId id) {
   if (Connection* connection = find_connection(id)) connection->expect_input();
-  stall_timer_.fire_within(StallDetector::kCheckInterval);
+  schedule_stall_check();
 }
 
 size_t EventLoop::get_queued_bytes(ConnectionId id) const {

@@ -12,6 +12,7 @@
 #include "net/connection.h"
 #include "net/connector.h"
 #include "net/credentials.h"
+#include "net/reply_poll_schedule.h"
 #include "net/timer_queue.h"
 #include "wire/transport.h"
 
@@ -49,6 +50,8 @@ class EventLoop final : public Transport {
   void send_frame(ConnectionId id, Buffer frame) override { send_frames(id, {&frame, 1}); }
   void send_frames(ConnectionId id, std::span<Buffer> frames) override;
   void expect_input(ConnectionId id) override;
+  void add_pending_request(size_t row_bytes) override { reply_polls_.add_request(get_time(), row_bytes); }
+  void remove_pending_request() override { reply_polls_.remove_request(get_time()); }
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override;
   [[nodiscard]] TimePoint get_time() const override;
   uint64_t generate_random() override;
@@ -58,6 +61,7 @@ class EventLoop final : public Transport {
 
  private:
   [[nodiscard]] Connection* find_connection(ConnectionId id) const;
+  [[nodiscard]] bool is_idle_worker() const;
   ConnectionId add_connection(ConnectionHandler& handler);
   Socket remove_connection(ConnectionId id);
   void attach_channel(ConnectionId id, Channel channel);
@@ -67,6 +71,7 @@ class EventLoop final : public Transport {
   void handle_events();
   size_t serve_connection(ConnectionId id, uint32_t events);
   void flush_connections();
+  void schedule_stall_check();
   void close_stalled_connections();
 
   Poller poller_;
@@ -77,7 +82,9 @@ class EventLoop final : public Transport {
   FailureLog failure_log_;
   std::mt19937_64 random_engine_;
   std::optional<TimePoint> iteration_time_;
+  bool is_worker_;
   bool is_stopping_ = false;
+  ReplyPollSchedule reply_polls_;
 
   // Shared, so that a connection survives the handler call that closes it.
   boost::unordered_flat_map<ConnectionId, std::shared_ptr<Connection>> connections_;
@@ -86,7 +93,7 @@ class EventLoop final : public Transport {
   std::vector<ConnectionId> unflushed_connections_;
   std::span<const epoll_event> unhandled_events_;
   bool has_all_ready_events_ = false;  // `unhandled_events_` names every connection that is ready.
-  Timer stall_timer_{*this, [this] { close_stalled_connections(); }};
+  TimePoint stall_check_time_ = TimePoint::max();
 };
 
 /// Runs a loop on a new thread. The destructor stops the loop and joins the thread.

@@ -63,16 +63,24 @@ std::span<const epoll_event> Poller::wait_until(TimePoint deadline) {
   return events;
 }
 
+std::span<const epoll_event> Poller::wait_idle_until(TimePoint deadline) {
+  remaining_sleep_count_ = 0;
+  if (deadline > timer_deadline_) set_timer(deadline);
+  return poll_events(deadline);
+}
+
+void Poller::set_timer(TimePoint deadline) {
+  const Duration time = deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
+  CHAINPS_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  timer_deadline_ = deadline;
+}
+
 std::span<const epoll_event> Poller::poll_events(TimePoint deadline) {
   const TimePoint now = TimePoint::clock::now();
   const bool may_block = deadline > now;
   // A pending timer is never postponed: one early return is cheaper than a system call for each change of deadline.
-  if (may_block && (deadline < timer_deadline_ || timer_deadline_ <= now)) {
-    const Duration time = deadline.time_since_epoch();
-    const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
-    CHAINPS_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
-    timer_deadline_ = deadline;
-  }
+  if (may_block && (deadline < timer_deadline_ || timer_deadline_ <= now)) set_timer(deadline);
   const int event_count = epoll_wait(epoll_.get(), events_.data(), kMaxEvents, may_block ? -1 : 0);
   CHAINPS_CHECK(event_count >= 0 || errno == EINTR);
   return std::span(events_).first(std::max(event_count, 0));

@@ -31,8 +31,11 @@ class Poller {
 
   /// May return early. The result is valid until the next call. Successive calls rotate through all ready descriptors.
   std::span<const epoll_event> wait_until(TimePoint deadline);
+  /// Like wait_until(), for a thread that expects no input: it neither polls nor wakes for an earlier call's deadline.
+  std::span<const epoll_event> wait_idle_until(TimePoint deadline);
 
  private:
+  void set_timer(TimePoint deadline);
   bool change_registration(int operation, int descriptor, uint64_t token, uint32_t events);
   std::span<const epoll_event> poll_events(TimePoint deadline);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <vector>
@@ -14,6 +15,8 @@ class TaskQueue {
   explicit TaskQueue(Poller& poller);
 
   void post_task(std::function<void()> task);
+  /// Blocks until there is a task, or until `deadline`.
+  void wait_for_task(TimePoint deadline);
   /// Runs the tasks that were posted before this call.
   void run_tasks();
   std::vector<std::function<void()>> take_tasks();
@@ -21,6 +24,7 @@ class TaskQueue {
  private:
   FileDescriptor wakeup_;
   std::mutex mutex_;
+  std::condition_variable task_posted_;
   std::vector<std::function<void()>> tasks_;
 };
 

@@ -40,6 +40,28 @@ TEST_F(EventLoopTest, ZeroDelayRunsOncePerIteration) {
   }
 }
 
+TEST(WorkerLoopTest, ACancelledTimerDoesNotEndAnIdleWait) {
+  EventLoop loop({.is_worker = true});
+  Timer cancelled(loop, [] {});
+  cancelled.fire_within(10ms);
+  loop.post([&] { cancelled.cancel(); });
+  loop.run_iteration(1h);
+
+  bool has_fired = false;
+  Timer timer(loop, [&] { has_fired = true; });
+  timer.fire_within(30ms);
+  loop.run_iteration(1h);
+  EXPECT_TRUE(has_fired);
+}
+
+TEST(WorkerLoopTest, APostedTaskEndsTheSleepBetweenPolls) {
+  Poller poller;
+  TaskQueue tasks(poller);
+  const std::jthread poster([&] { tasks.post_task([] {}); });
+  tasks.wait_for_task(TimePoint::clock::now() + 1h);
+  EXPECT_EQ(tasks.take_tasks().size(), 1U);
+}
+
 TEST_F(EventLoopTest, TimerMayDestroyItself) {
   std::string result;
   std::optional<Timer> timer;
