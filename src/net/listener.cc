@@ -1,23 +1,14 @@
 #include "net/listener.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 namespace chainps {
 namespace {
 
-constexpr uint64_t kListeningToken = 1;
-constexpr size_t kMaxAcceptsPerIteration = 64;
+constexpr size_t kMaxAcceptorCount = 8;
 constexpr size_t kMaxHandshakes = 4096;
 constexpr int kListenerCloseRank = 4;
 constexpr int kLivenessCloseRank = 32;
-constexpr Duration kOverloadPause = 20ms;
-constexpr Duration kOverloadHandshakeTimeout = 1s;
-
-/// Returns how many descriptors workers must leave for chain links, heartbeats, files and the operator's commands.
-/// A failover needs new ones, and a server that cannot open them would be evicted.
-int get_reserved_descriptor_count(int descriptor_limit) { return std::clamp(descriptor_limit / 8, 48, 4096); }
 
 }  // namespace
 
@@ -25,79 +16,31 @@ Listener::Listener(std::string_view address, const Credentials& credentials)
     : credentials_(credentials), address_(HostPort::parse(address)), socket_(Socket::listen_on(address_)) {
   socket_.close_early_on_exit(kListenerCloseRank);
   address_.port = socket_.get_local_address().port;
-  if (!poller_.add_descriptor(socket_.get_descriptor(), kListeningToken)) throw_errno("cannot watch {}", address);
-}
-
-Listener::~Listener() {
-  tasks_.post_task([this] { is_stopping_ = true; });
+  acceptors_.emplace_back(socket_);
 }
 
 void Listener::start(std::vector<Target> targets, ServerId server) {
-  server_ = server;
   targets_ = std::move(targets);
-  thread_ = std::jthread([this] { run(); });
-}
-
-void Listener::run() {
-  while (!is_stopping_) {
-    for (const epoll_event& event : poller_.wait_until(std::min(resume_time_, handshakes_.get_next_deadline()))) {
-      event.data.u64 == kListeningToken ? accept_connections() : handshakes_.handle_event(event.data.u64);
-    }
-    const TimePoint now = TimePoint::clock::now();
-    handshakes_.expire_handshakes(now);
-    if (resume_time_ <= now) {
-      handshakes_.expire_handshakes(now, kOverloadHandshakeTimeout);
-      poller_.set_events(socket_.get_descriptor(), kListeningToken, EPOLLIN);
-      resume_time_ = TimePoint::max();
-    }
-    tasks_.run_tasks();
+  // A TLS handshake costs as much as several steps, and all workers of a job connect at once.
+  while (acceptors_.size() < std::min(targets_.size(), kMaxAcceptorCount)) acceptors_.emplace_back(socket_);
+  for (Acceptor& acceptor : acceptors_) {
+    acceptor.start({.address = get_address(),
+                    .credentials = credentials_,
+                    .server = server,
+                    .max_handshake_count = kMaxHandshakes / acceptors_.size(),
+                    .dispatch_connection = std::bind_front(&Listener::dispatch_connection, this)});
   }
 }
 
-void Listener::accept_connections() {
-  for (size_t count = 0; count < kMaxAcceptsPerIteration; ++count) {
-    if (handshakes_.size() >= kMaxHandshakes) {
-      pause_accepting(fmt::format("{} handshakes are unfinished", handshakes_.size()));
-      return;
-    }
-    Socket socket = socket_.accept_connection();
-    if (!socket.is_open()) {
-      if (errno != EAGAIN && errno != ECONNABORTED) pause_accepting(std::generic_category().message(errno));
-      return;
-    }
-    // The kernel assigns the lowest free descriptor, so at most this many remain.
-    const int descriptor_limit = getdtablesize();
-    const int free_count = descriptor_limit - socket.get_descriptor();
-    const int reserved_count = get_reserved_descriptor_count(descriptor_limit);
-    handshakes_.add_handshake(Handshake(std::move(socket), ConnectionRole::kAcceptor, credentials_, {server_},
-                                        /*refuses_workers=*/free_count <= reserved_count),
-                              std::bind_front(&Listener::dispatch_connection, this));
-    // Only its handshake identifies a worker, and the handshakes of refused workers must not use up the reserve.
-    if (free_count <= reserved_count / 2) {
-      pause_accepting(fmt::format("nearly all of {} file descriptors are in use", descriptor_limit));
-      return;
-    }
-  }
-}
-
-/// New connections wait in the kernel's backlog meanwhile.
-void Listener::pause_accepting(std::string_view cause) {
-  failure_log_.write_line(fmt::format("cannot accept connections on {}: {}", get_address(), cause));
-  poller_.set_events(socket_.get_descriptor(), kListeningToken, 0);
-  resume_time_ = TimePoint::clock::now() + kOverloadPause;
-}
-
-void Listener::dispatch_connection(Handshake& handshake, const ConnectionFailure* failure) {
-  const std::string peer_address = handshake.get_peer_address().to_string();
+void Listener::dispatch_connection(Handshake& handshake) const {
   const bool is_liveness_probe = handshake.get_thread_index() == kLivenessThreadIndex;
-  if (failure != nullptr) {
-    failure_log_.record_failure(peer_address, failure->what());
-  } else if (const uint32_t index = is_liveness_probe ? 0 : handshake.get_thread_index(); index < targets_.size()) {
-    if (is_liveness_probe) handshake.get_channel().socket.close_early_on_exit(kLivenessCloseRank);
-    targets_[index].loop->adopt_channel(std::move(handshake.get_channel()), *targets_[index].handler);
-  } else {
-    failure_log_.record_failure(peer_address, fmt::format("thread index {} is not below {}", index, targets_.size()));
+  const uint32_t index = is_liveness_probe ? 0 : handshake.get_thread_index();
+  if (index >= targets_.size()) {
+    throw ConnectionFailure(CloseReason::kBroken,
+                            fmt::format("thread index {} is not below {}", index, targets_.size()));
   }
+  if (is_liveness_probe) handshake.get_channel().socket.close_early_on_exit(kLivenessCloseRank);
+  targets_[index].loop->adopt_channel(std::move(handshake.get_channel()), *targets_[index].handler);
 }
 
 }  // namespace chainps

@@ -1,15 +1,17 @@
 #pragma once
 
+#include <deque>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "net/acceptor.h"
 #include "net/event_loop.h"
 
 namespace chainps {
 
-/// Accepts and authenticates connections on its own thread, then hands each to the loop that its connector named.
-/// Destroy it before the loops and handlers of its targets.
+/// Accepts and authenticates connections on its own threads, one per target, then hands each to the loop that its
+/// connector named. Destroy it before the loops and handlers of its targets.
 class Listener {
  public:
   struct Target {
@@ -19,7 +21,6 @@ class Listener {
 
   /// Binds "host:port"; port 0 selects a free port. Throws an Error that names the address.
   Listener(std::string_view address, const Credentials& credentials);
-  ~Listener();
 
   /// The host as given, with the bound port.
   [[nodiscard]] std::string get_address() const { return address_.to_string(); }
@@ -27,23 +28,13 @@ class Listener {
   void start(std::vector<Target> targets, ServerId server = {});
 
  private:
-  void run();
-  void accept_connections();
-  void pause_accepting(std::string_view cause);
-  void dispatch_connection(Handshake& handshake, const ConnectionFailure* failure);
+  void dispatch_connection(Handshake& handshake) const;
 
   Credentials credentials_;
   HostPort address_;
   Socket socket_;
   std::vector<Target> targets_;
-  ServerId server_{};
-  Poller poller_;
-  TaskQueue tasks_{poller_};
-  HandshakePool handshakes_{poller_};
-  FailureLog failure_log_;
-  TimePoint resume_time_ = TimePoint::max();
-  bool is_stopping_ = false;
-  std::jthread thread_;
+  std::deque<Acceptor> acceptors_;
 };
 
 }  // namespace chainps

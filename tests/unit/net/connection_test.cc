@@ -47,6 +47,17 @@ TEST_P(ConnectionTest, SendsMoreBuffersThanOneSystemCallTakes) {
   EXPECT_EQ(view_as_text(server.frames.back()), view_as_text(frame));
 }
 
+TEST_P(ConnectionTest, ChainLinkWritesAFullBatchAtOnceAndTheRestAfterTheIteration) {
+  const ConnectionId connection = connect_and_wait(endpoint);
+  loop.set_send_mode(connection, SendMode::kChainLink);
+  for (int count = 0; count < 5; ++count) loop.send_frame(connection, make_frame(8 * kKiB));
+  EXPECT_EQ(loop.get_queued_bytes(connection), 40 * kKiB);
+  loop.send_frame(connection, make_frame(8 * kKiB));
+  EXPECT_LT(loop.get_queued_bytes(connection), 48 * kKiB);
+  loop.send_frame(connection, make_frame(64));
+  run_until([&] { return server.frames.size() == 7; });
+}
+
 TEST_P(ConnectionTest, CloseDeliversQueuedFramesAndIsOrderly) {
   const ConnectionId connection = connect_and_wait(endpoint);
   loop.send_frame(connection, make_frame(64));

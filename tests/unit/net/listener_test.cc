@@ -21,6 +21,27 @@ TEST_F(ListenerTest, DispatchesByThreadIndex) {
   EXPECT_TRUE(server.connections.empty());
 }
 
+TEST_F(ListenerTest, SeveralAcceptorsDispatchEachConnectionOfABurstOnce) {
+  constexpr size_t kConnectionsPerTarget = 50;
+  std::array<RecordingHandler, 4> handlers;
+  std::vector<Listener::Target> targets;
+  Listener four_threads("127.0.0.1:0", {credentials.secret, Encryption::kAlways});
+  for (uint32_t index = 0; index < handlers.size(); ++index) {
+    targets.push_back({&loop, &handlers[index]});
+    for (size_t count = 0; count < kConnectionsPerTarget; ++count) {
+      loop.send_frame(loop.open_connection({four_threads.get_address(), index}, client), make_frame(16, index));
+    }
+  }
+  four_threads.start(targets);
+
+  for (size_t index = 0; index < handlers.size(); ++index) {
+    run_until([&] { return handlers[index].frames.size() == kConnectionsPerTarget; });
+    for (const Buffer& frame : handlers[index].frames)
+      EXPECT_EQ(view_as_text(frame), view_as_text(make_frame(16, index)));
+  }
+  EXPECT_TRUE(client.close_reasons.empty());
+}
+
 TEST_F(ListenerTest, HostNameReachesAnIpv4Listener) {
   const Endpoint endpoint{fmt::format("localhost:{}", HostPort::parse(start_listener(credentials).address).port)};
   connect_and_wait(endpoint);
