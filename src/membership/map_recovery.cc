@@ -43,6 +43,7 @@ void promote_caught_up_joiners(const ClusterMap& map, const ServerViews& servers
     if (report == nullptr || report->epoch != range.epoch || report->phase != ReplicaPhase::kCaughtUp) continue;
     record_probe("recovery_promotes_joiner");
     range.members.push_back(joiner);
+    range.is_lost = false;
     std::erase(range.joiners, joiner);
     std::erase_if(range.standbys, [&](const Standby& standby) { return standby.server == joiner; });
   }
