@@ -15,6 +15,8 @@ constexpr size_t kLineageLength = 32;
 constexpr Duration kReadInterval = 500ms;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kWriteCheckInterval = 2s;
+/// Live servers hand a new manager their maps within this time. An operator must not abandon those maps before.
+constexpr Duration kMinUptimeForRemoval = 1s;
 constexpr const char* kImpossibleRecord = "?";
 
 }  // namespace
@@ -34,7 +36,7 @@ void MapPublisher::propose_map(MapDecision decision) {
 }
 
 void MapPublisher::advance_recovery(const ServerViews& servers, const std::vector<ServerId>& removed_servers) {
-  if (!can_write()) return;
+  if (!can_write() || (!removed_servers.empty() && transport_.get_time() - start_time_ < kMinUptimeForRemoval)) return;
   const std::vector<ServerId> missing_witnesses = list_missing_witnesses(map_, *fence_, servers);
   const auto is_removed = [&](ServerId server) { return contains_value(removed_servers, server); };
   if (!std::ranges::all_of(missing_witnesses, is_removed)) return;

@@ -63,6 +63,7 @@ class MapPublisher {
 
   Transport& transport_;
   ConfigStore& store_;
+  TimePoint start_time_ = transport_.get_time();
   std::function<void(bool)> on_new_map_;
   Timer read_timer_;
   TimePoint next_write_check_time_;
