@@ -48,6 +48,13 @@ std::vector<ServerId> DataDirectoryOptions::list_stopped_servers() const {
   return servers;
 }
 
+bool DataDirectoryOptions::has_saved_cluster() const {
+  return std::ranges::any_of(file_names, [](const std::string& text) {
+    const auto name = DataFileName::parse_text(text);
+    return name && name->kind == DataFileKind::kStopMarker && name->cluster != ClusterId{};
+  });
+}
+
 DataDirectory::DataDirectory(FileSystem& file_system, const DataDirectoryOptions& options, const Transport& transport,
                              const ClusterMap& map, ServerId server)
     : file_system_(file_system), transport_(transport), map_(map), server_(server), path_(options.path) {
@@ -103,7 +110,8 @@ void DataDirectory::remove_obsolete_inherited_files() {
     const auto needs_file = [&](const RangeConfig& range) {
       return name.arc.contains(range.arc) && contains_value(range.list_referenced_servers(), name.server);
     };
-    const bool is_obsolete = name.cluster == map_.cluster_id && std::ranges::none_of(map_.ranges, needs_file);
+    const bool is_obsolete = (name.cluster == map_.cluster_id || name.cluster == ClusterId{}) &&
+                             std::ranges::none_of(map_.ranges, needs_file);
     if (is_obsolete) file_system_.remove_file(get_path(name));
     return is_obsolete;
   });

@@ -42,6 +42,8 @@ struct DataDirectoryOptions {
 
   /// Returns the earlier processes that have left a stop marker.
   [[nodiscard]] std::vector<ServerId> list_stopped_servers() const;
+  /// Whether one of those had adopted a map. Otherwise they saved nothing, and their markers have cluster id 0.
+  [[nodiscard]] bool has_saved_cluster() const;
 };
 
 /// One server thread's view of the data directory. It names the files and removes those that nothing needs.

@@ -36,7 +36,8 @@ bool OrderlyStop::are_files_durable() const {
 void OrderlyStop::write_marker() {
   CHAINPS_CHECK(are_files_durable());
   if (phase_ == StopPhase::kStopped || std::exchange(is_writing_marker_, true)) return;
-  if (server_.is_durable() || server_.map.version == 0) return handle_marker_write({});
+  if (server_.is_durable()) return handle_marker_write({});
+  // Even without a map this server may be a joiner. Its marker then proves to a rebuild that its log is empty.
   DataDirectory& directory = server_.directory;
   const DataFileName name{server_.map.cluster_id, server_.map.version,      0, server_.id,
                           {0, UINT64_MAX},        DataFileKind::kStopMarker};

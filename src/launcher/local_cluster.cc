@@ -61,7 +61,7 @@ bool has_stop_marker(const fs::path& data_directory, const LocalNode& node) {
   std::error_code error;  // A missing directory has no entries.
   for (const auto& entry : fs::directory_iterator(data_directory / kServersDirectoryName / node.name, error))
     directory.file_names.push_back(entry.path().filename());
-  return !directory.list_stopped_servers().empty();
+  return directory.has_saved_cluster();
 }
 
 bool is_running_server(const LocalNode& node) { return node.role == NodeRole::kServer && is_running(node.process); }

@@ -56,7 +56,7 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
     }
   }
   std::ranges::sort(options_.file_names);
-  if (durability != Durability::kDisk && options_.list_stopped_servers().empty()) return;
+  if (durability != Durability::kDisk && !options_.has_saved_cluster()) return;
   configuration_ = load_configuration(options_, read_file_bytes);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "membership/map_record.h"
+#include "membership/map_recovery.h"
 #include "ring/balance.h"
 
 namespace chainps::simulation {
@@ -38,7 +39,9 @@ void remove_dead_witnesses(Simulation& simulation) {
     if (!is_gone(cluster, server)) continue;
     // The checkers accept no loss, so this operator finds a backup of a map that has died with a server.
     const auto has_newer_map = [&](const ServerNode& node) { return node.get_map().version > stored.map.version; };
-    if (std::ranges::any_of(server.nodes, has_newer_map) ||
+    // No witness has the maps that followed an earlier removal of all of them, so a second removal would fork those.
+    const bool has_lost_recovery = cluster.get_map().version >= stored.map.version + kRecoveryVersionGap;
+    if (has_lost_recovery || std::ranges::any_of(server.nodes, has_newer_map) ||
         (has_left_files(server) && cluster.get_map().version > stored.map.version)) {
       records[kMapKey] = encode_record(cluster.get_map());
       return restore_store(simulation, records);
@@ -71,6 +74,14 @@ void start_removing_dead_witnesses(Simulation& simulation) {
   });
 }
 
+void publish_successor_map(Simulation& simulation, ClusterMap map) {
+  ++map.version;
+  map.lineage.push_back(simulation.scheduler.get_random().draw_bits());
+  simulation.cluster.get_store().records[kMapKey] = encode_record(map);
+  simulation.cluster.record_map(map);
+  send_to_managers(simulation, encode_message(MapUpdate{map}));
+}
+
 bool try_split_range(Simulation& simulation, RingPosition position) {
   ClusterMap map = simulation.cluster.get_map();
   VirtualStore& store = simulation.cluster.get_store();
@@ -79,11 +90,7 @@ bool try_split_range(Simulation& simulation, RingPosition position) {
   if (!store.is_available || store.records[kMapKey] != encode_record(map)) return false;
   if (!map.is_stable(range) || position == range.arc.last) return false;
   split_range(map, range_index, position);
-  ++map.version;
-  map.lineage.push_back(simulation.scheduler.get_random().draw_bits());
-  store.records[kMapKey] = encode_record(map);
-  simulation.cluster.record_map(map);
-  send_to_managers(simulation, encode_message(MapUpdate{map}));
+  publish_successor_map(simulation, std::move(map));
   return true;
 }
 

@@ -1,4 +1,5 @@
 #include "base/test_hooks.h"
+#include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
 #include "scenarios/scenario.h"
@@ -200,6 +201,29 @@ TEST(OrderlyStop, AServerThatInheritsTheLatestMapIsAdmittedAfterADelay) {
     scenario.train_for(3s);
     scenario.network.remove_rule(rule);
     scenario.wait_for_repair();
+  });
+}
+
+TEST(OrderlyStop, AJoinerThatStopsBeforeItsFirstMapStillPermitsTheRebuild) {
+  run_scenario({.cluster = {.server_count = 3, .range_count = 1}}, [](Scenario& scenario) {
+    SimulatedServer& spare = scenario.cluster.add_server(/*is_spare=*/true);
+    const RuleId rule = scenario.network.add_rule(
+        {.destinations = {&spare.get_host()}, .frame_filter = match_frames(FrameType::kMapUpdate)});
+    // The managers admit only a server that hears them, so the map is written directly.
+    ClusterMap map = scenario.cluster.get_map();
+    map.servers.push_back({spare.info, ServerState::kSpare});
+    publish_successor_map(scenario, map);
+    SimulatedServer& standby = scenario.get_member(kHead);
+    stop_servers(scenario, {&standby});
+    scenario.wait_until("the joiner", [&] { return scenario.get_range().has_joiner(spare.info.id); });
+    scenario.crash_members();
+    stop_servers(scenario, {&spare});
+    EXPECT_EQ(spare.nodes.front().get_map().version, 0);
+    scenario.network.remove_rule(rule);
+    for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) scenario.cluster.restart_server(*server);
+    scenario.wait_until("the repair", [&] { return scenario.cluster.is_repaired(); });
+    scenario.train_for(1s);
+    for (const auto& [path, file] : spare.data_disk.files) EXPECT_FALSE(path.ends_with(".stopped"));
   });
 }
 
