@@ -12,6 +12,18 @@ constexpr Duration kClientHeartbeatInterval = kOwnerSilenceTimeout / 5;
 constexpr Backoff kPreemptionBackoff{1ms, 20ms};
 constexpr Duration kLostRangeRetryDelay = 1s;
 
+/// Invariant: the fragments of a push that reach one range have distinct indexes, or it would take one for a duplicate.
+/// Fragments that were built for the parts of a split, which a rollback of etcd has undone, are therefore renumbered.
+/// That is safe only before their first transmission under a ballot.
+void renumber_misaligned_fragments(const RouteTable& routes, const std::vector<Buffer>& fragments) {
+  const auto is_aligned = [&](const Buffer& fragment) {
+    return routes.is_aligned(get_header<RequestHeader>(fragment).arc);
+  };
+  if (std::ranges::all_of(fragments, is_aligned)) return;
+  for (uint32_t index = 0; index < fragments.size(); ++index)
+    get_header<RequestHeader>(fragments[index]).fragment_index = index;
+}
+
 }  // namespace
 
 PushPipeline::Push::Push(PushPipeline& pipeline, std::vector<Buffer> fragments, uint64_t step, Completion completion)
@@ -95,6 +107,7 @@ void PushPipeline::send_push(Push& push) {
   // Until every range has resolved, one may still hold an aborted fragment with the sequence that this push reuses.
   CHAINPS_CHECK(is_open_ && !recovery_.has_pending_requests());
   push.sequence = ++last_sequence_;
+  renumber_misaligned_fragments(router_.get_routes(), push.fragments);
   // Fragments that are applied on arrival take one route, so that those of successive pushes stay in order.
   std::optional<Router::Batch> batch;
   if (atomicity_ == Atomicity::kPush) batch.emplace(router_);

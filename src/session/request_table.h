@@ -14,7 +14,8 @@ struct PendingRequest {
   Buffer frame;
   uint64_t tag = 0;
   uint64_t id = 0;
-  Arc arc;
+  Arc arc;      // Of its range.
+  Arc row_arc;  // It has all of the submitted request's rows in this part of `arc`, and no others.
   Operation operation{};
   bool was_sent = false;
   bool has_probed = false;  // The members were probed since the last transmission.

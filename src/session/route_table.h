@@ -78,6 +78,14 @@ class RouteTable {
     for (uint32_t index = range_index_->find_range_index(arc.first); index <= last; ++index) visitor(index);
   }
 
+  /// Whether `arc` consists of whole ranges. That of an earlier range does, unless a rollback of etcd has undone a
+  /// split.
+  [[nodiscard]] bool is_aligned(const Arc& arc) const {
+    const Arc& first_arc = map_.ranges[range_index_->find_range_index(arc.first)].arc;
+    return first_arc == arc ||
+           (first_arc.first == arc.first && map_.ranges[range_index_->find_range_index(arc.last)].arc.last == arc.last);
+  }
+
   /// Closes the connections to peers that are no longer participants.
   void adopt_map(const ClusterMap& map);
   /// Prefers the head and the tail, unless `needs_gateway`. If either is silent, chooses another member as a gateway.

@@ -36,6 +36,13 @@ bool has_sections(Operation operation) { return operation == Operation::kStage |
 
 bool carries_commit(Operation operation) { return has_sections(operation) || operation == Operation::kCommit; }
 
+/// Whether a range may answer the requests for each of its parts, after a rollback of etcd has undone its split.
+/// It would take a second fragment for a duplicate, report its content twice, or delete a worker's home record.
+bool may_repeat_on_range(Operation operation) {
+  return operation != Operation::kStage && operation != Operation::kFence && operation != Operation::kCloseSession &&
+         operation != Operation::kListRows && operation != Operation::kListSessions;
+}
+
 bool is_serving(const RangeConfig& range) { return !range.is_lost && !range.members.empty(); }
 
 void count_transmission(const PendingRequest& request, ClientCounters& counters) {
@@ -82,7 +89,7 @@ void Router::stop() {
   map_fetcher_.stop();
 }
 
-void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay) {
+void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay, const Arc& row_arc) {
   if (is_stopped_) return;
   const RequestHeader header = get_header<RequestHeader>(frame);
   if (uses_bfloat16_ && has_sections(header.operation)) frame = narrow_request(frame);
@@ -94,6 +101,7 @@ void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Dur
                     .frame = std::move(part),
                     .tag = tag,
                     .arc = range.arc,
+                    .row_arc = {std::max(range.arc.first, row_arc.first), std::min(range.arc.last, row_arc.last)},
                     .operation = header.operation,
                     .range_index = range_index,
                     .epoch = range.epoch},
@@ -125,11 +133,13 @@ void Router::erase_request(PendingRequest& request) {
 void Router::reroute_request(PendingRequest& request) {
   request.range_index = routes_.get_range_index()->find_range_index(request.arc.first);
   const RangeConfig& range = routes_.get_map().ranges[request.range_index];
-  if (range.arc != request.arc) {
+  if (!routes_.is_aligned(request.arc) && !may_repeat_on_range(request.operation)) {
+    delay_request(request, {});  // handle_deadline() fails it.
+  } else if (range.arc != request.arc) {
     record_probe("request_divided_after_split");
     const PendingRequest original = request;
     erase_request(request);
-    submit_request(*original.group, original.frame, original.tag, {});
+    submit_request(*original.group, original.frame, original.tag, {}, original.row_arc);
   } else if (range.epoch != request.epoch) {
     request.epoch = range.epoch;
     request.refusal_count = request.timeout_count = 0;
@@ -252,6 +262,15 @@ void Router::handle_deadline(PendingRequest& request) {
     map_fetcher_.schedule_poll();  // The range returns if a crash verdict is withdrawn.
     return fail_request(request, make_status(StatusCode::kDataLoss, "range {} is lost: all its replicas have failed",
                                              to_underlying(range.id)));
+  }
+  if (range.arc != request.arc) {
+    record_probe("request_of_undone_split");
+    // As after a stale ballot, a push or a recovery starts again under a new one.
+    const Ballot ballot;
+    return fail_request(request,
+                        make_status(StatusCode::kConflict, "a rollback of etcd has undone a split of range {}",
+                                    to_underlying(range.id)),
+                        std::as_bytes(std::span(&ballot, 1)));
   }
   if (request.is_in_flight()) {
     const ConnectionId connection = request.entry_point.connection;

@@ -72,7 +72,7 @@ class Router final : private ConnectionHandler {
   };
 
   // router.cc: sending and resending.
-  void submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay);
+  void submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay, const Arc& row_arc = {});
   void insert_request(PendingRequest request, Duration delay);
   void erase_request(PendingRequest& request);
   void reroute_request(PendingRequest& request);

@@ -147,7 +147,8 @@ void Router::complete_request(PendingRequest& request, LogIndex index, std::span
   if (request.is_in_flight()) smoothed_latency_ += (transport_.get_time() - request.send_time - smoothed_latency_) / 8;
 
   if (request.operation == Operation::kPull) body = body.first(request.value_bytes);
-  const Reply reply{{}, request.arc, request.tag, index, body};
+  const Reply reply{
+      {}, request.operation == Operation::kPull ? request.row_arc : request.arc, request.tag, index, body};
   RequestGroup& group = *request.group;
   if (request.operation != Operation::kDigest) erase_request(request);
   group.handle_reply(reply);

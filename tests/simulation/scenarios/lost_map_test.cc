@@ -1,3 +1,4 @@
+#include "base/test_hooks.h"
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
@@ -6,7 +7,7 @@
 #include "workload/operations.h"
 #include "workload/row_encoding.h"
 
-// Rollbacks of etcd that lose records which only servers outside the chains have received.
+// Rollbacks of etcd that lose records which only workers, or servers outside the chains, have received.
 namespace chainps::simulation {
 namespace {
 
@@ -19,25 +20,34 @@ SimulationOptions make_lost_map_options(uint32_t server_count, Durability durabi
           .workload = {.initial_row_count = 1000, .operation_mask = kPushAndPullMask}};
 }
 
+/// Keeps every map before the recovered one from all servers except `receiver`.
+void hold_maps(Scenario& scenario, const SimulatedServer* receiver) {
+  NetworkRule rule{.frame_filter = [](const Buffer& frame) {
+    const auto update = decode_message<MapUpdate>(frame);
+    return update && update->map.version < kRecoveryVersionGap;
+  }};
+  for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+    if (server != receiver) rule.destinations.push_back(&server->get_host());
+  }
+  scenario.network.add_rule(rule);
+}
+
+void restore_store_and_managers(Scenario& scenario, const VirtualStore::Records& backup) {
+  restore_store(scenario, backup);
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+}
+
 /// Lets only the paused `server` learn that the running copy has ended, and then rolls the store back to before that.
 void lose_map_that_drops_data(Scenario& scenario, SimulatedServer& server) {
   Cluster& cluster = scenario.cluster;
   const VirtualStore::Records backup = cluster.get_store().records;
   scenario.scheduler.run_for(3ms);  // Delivers the current map on every link.
-  NetworkRule rule{.frame_filter = [](const Buffer& frame) {
-    const auto update = decode_message<MapUpdate>(frame);
-    return update && update->map.version < kRecoveryVersionGap;
-  }};
-  for (const SimulatedServer* other : cluster.list_live_servers()) {
-    if (other != &server) rule.destinations.push_back(&other->get_host());
-  }
-  scenario.network.add_rule(rule);
+  hold_maps(scenario, &server);
   scenario.wait_until("the end of the copy", [&] { return scenario.get_range().standbys.empty(); });
   server.resume();
   scenario.wait_until("the data is dropped", [&] { return server.nodes[0].get_replicas().build_reports().empty(); });
   server.pause();
-  restore_store(scenario, backup);
-  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
+  restore_store_and_managers(scenario, backup);
 }
 
 void wait_for_recovered_map(Scenario& scenario) {
@@ -121,6 +131,33 @@ TEST(LostMap, AServerWithAnInheritedMapStoresNewTables) {
 
     cut_power(cluster, random);
     restore_store(scenario, backup);
+  });
+}
+
+TEST(LostMap, CallsSurviveASplitThatIsUndone) {
+  run_scenario(make_lost_map_options(3), [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    TrackedRows rows(8);
+    for (TrackedRow*& row : rows) row = scenario.create_row();
+    scenario.wait_for_success(worker.push(rows));
+    const VirtualStore::Records backup = scenario.cluster.get_store().records;
+    hold_maps(scenario, nullptr);
+    const RuleId rule = scenario.hold_frames(match_frames(FrameType::kRequest));
+
+    // The first two calls are divided by the split, and the others are built for its parts.
+    std::vector<const Call*> calls = {&worker.push(rows), &worker.pull(rows)};
+    ASSERT_TRUE(try_split_range(scenario, UINT64_MAX / 2));
+    const Worker& opening_worker = scenario.workload.start_worker("worker0");
+    scenario.train_for(2s);
+    calls.insert(calls.end(), {&worker.push(rows), &worker.pull(rows), &worker.push_pull(rows, rows),
+                               &opening_worker.get_record().get_open_call()});
+    restore_store_and_managers(scenario, backup);
+    wait_for_recovered_map(scenario);
+    scenario.train_for(2s);
+    scenario.network.remove_rule(rule);
+    for (const Call* call : calls) scenario.wait_for_success(*call);
+    for (TrackedRow* row : rows) EXPECT_EQ(scenario.count_applied_pushes(worker, row), 4);
+    EXPECT_TRUE(take_probe_counts().contains("request_of_undone_split"));
   });
 }
 
