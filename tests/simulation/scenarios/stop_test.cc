@@ -217,6 +217,7 @@ TEST(OrderlyStop, AJoinerThatStopsBeforeItsFirstMapStillPermitsTheRebuild) {
     stop_servers(scenario, {&standby});
     scenario.wait_until("the joiner", [&] { return scenario.get_range().has_joiner(spare.info.id); });
     scenario.crash_members();
+    scenario.scheduler.run_for(2s);
     stop_servers(scenario, {&spare});
     EXPECT_EQ(spare.nodes.front().get_map().version, 0);
     scenario.network.remove_rule(rule);
