@@ -25,8 +25,8 @@ def make_tables(count: int = 1, **keys: object) -> dict[str, object]:
     return {"tables": [{"name": f"table{index}", **defaults, **keys} for index in range(count)]}
 
 
-def make_mixed_tables(count: int, rows_per_step: int, optimizers: tuple[str, ...] = OPTIMIZERS) -> dict[str, object]:
-    shapes = zip(range(count), itertools.cycle((1, 4, 8, 10, 16, 32, 64, 128)), itertools.cycle(optimizers))
+def make_mixed_tables(count: int, rows_per_step: int) -> dict[str, object]:
+    shapes = zip(range(count), itertools.cycle((1, 4, 8, 10, 16, 32, 64, 128)), itertools.cycle(OPTIMIZERS))
     keys = {"rows": 2**16, "rows_per_step": rows_per_step}
     return {"tables": [{"name": f"table{index}", "dim": dim, "optimizer": name, **keys} for index, dim, name in shapes]}
 
@@ -50,7 +50,7 @@ VARIANTS: dict[str, dict[str, object]] = {
     **{f"rows_{count}": make_tables(rows_per_step=count) | {"workers": 8} for count in (12800, 128000)},
     "mixed": make_mixed_tables(40, rows_per_step=16),
     "mixed_large": make_mixed_tables(40, rows_per_step=256) | {"workers": 32},
-    "mixed_fused": make_mixed_tables(40, rows_per_step=16, optimizers=("sgd", "adagrad", "adam")) | {"push_pull": True},
+    "mixed_fused": make_mixed_tables(40, rows_per_step=16) | {"push_pull": True},
     "fused": {"push_pull": True},
     "narrow_1": make_growing_table(1, "ftrl"),
     "narrow_8": make_growing_table(8, "adagrad"),

@@ -2,13 +2,22 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 
 namespace chainps::bench {
 
 ReadChecker::ReadChecker(const TablePlan& plan)
     : plan_(plan), observations_(std::bit_ceil(std::max<size_t>(256, 2 * size_t{plan.get_table().rows_per_step}))) {}
 
-ReadViolations ReadChecker::check_pull(std::span<const RowUpdate> updates, std::span<const float> values) {
+ReadViolations ReadChecker::check_pull(std::span<const RowUpdate> updates, std::span<const float> values,
+                                       std::span<const RowUpdate> fused_updates) {
+  // Updates that commit after a preview enlarge a row-wise accumulator, and so shrink the previewed step without
+  // raising this column. Such a preview is checked like any read, but is no lower bound for later reads.
+  std::vector<uint32_t> provisional_rows;
+  if (plan_.get_table().optimizer == OptimizerKind::kRowWiseAdagrad) {
+    std::ranges::transform(fused_updates, std::back_inserter(provisional_rows), &RowUpdate::row);
+    std::ranges::sort(provisional_rows);
+  }
   const size_t dim = plan_.get_table().dim;
   const size_t index_mask = observations_.size() - 1;
   ReadViolations violations;
@@ -21,6 +30,7 @@ ReadViolations ReadChecker::check_pull(std::span<const RowUpdate> updates, std::
     const bool is_backward = !(value >= observation.value);
     violations.backward_count += is_known & is_backward;
     violations.stale_count += is_known & !is_backward & (value - observation.value < observation.min_increase);
+    if (std::ranges::binary_search(provisional_rows, update.row)) continue;
     observation = {update.row, value, plan_.get_min_increase(update)};
   }
   return violations;

@@ -21,7 +21,9 @@ class ReadChecker {
   explicit ReadChecker(const TablePlan& plan);
 
   /// `values` holds the pulled rows of `updates`. The worker must have `updates` acknowledged before its next pull.
-  ReadViolations check_pull(std::span<const RowUpdate> updates, std::span<const float> values);
+  /// For a push_pull call, `fused_updates` is its push.
+  ReadViolations check_pull(std::span<const RowUpdate> updates, std::span<const float> values,
+                            std::span<const RowUpdate> fused_updates = {});
 
  private:
   struct Observation {

@@ -78,7 +78,8 @@ void Worker::generate_rows(uint64_t step) {
 
 void Worker::check_rows() {
   for (TableRows& rows : rows_) {
-    const ReadViolations violations = rows.checker.check_pull(rows.updates, rows.values);
+    const auto fused_updates = workload_.push_pull ? std::span(rows.pushed_updates) : std::span<RowUpdate>();
+    const ReadViolations violations = rows.checker.check_pull(rows.updates, rows.values, fused_updates);
     // Rounding can hide an increase, but cannot cause a decrease.
     if (!workload_.bfloat16) state_.counters.stale_read_count += violations.stale_count;
     state_.counters.backward_read_count += violations.backward_count;

@@ -179,6 +179,22 @@ TEST_P(HotRow, StaysExactAndRaisesNoFalseAlarm) {
 INSTANTIATE_TEST_SUITE_P(KindsOfCounter, HotRow,
                          testing::Values(OptimizerKind::kSgd, OptimizerKind::kRowWiseAdagrad, OptimizerKind::kFtrl));
 
+TEST(ReadChecker, ARowWisePreviewIsCheckedButBoundsNoLaterRead) {
+  const Model model(
+      {.name = "item", .optimizer = OptimizerKind::kRowWiseAdagrad, .row_count = 1, .dim = 1, .rows_per_step = 1},
+      kStepCount);
+  const std::vector<RowUpdate> updates{{0, 0, 1}};
+  ReadChecker checker(model.plan);
+  const auto check_preview = [&](float value) { return checker.check_pull(updates, {&value, 1}, updates); };
+  checker.check_pull(updates, std::vector<float>{5});
+  for (const float value : {7.0F, 6.0F}) {
+    const ReadViolations violations = check_preview(value);
+    EXPECT_EQ(violations.stale_count + violations.backward_count, 0);
+  }
+  EXPECT_EQ(check_preview(5).stale_count, 1);
+  EXPECT_EQ(check_preview(4).backward_count, 1);
+}
+
 TEST(TablePlan, AWorkerRereadsARowOfALargeUniformTable) {
   const Model model({.name = "item", .row_count = 250'000'000, .dim = 4, .rows_per_step = 8, .prefill = false},
                     kStepCount);
