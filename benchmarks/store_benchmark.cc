@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ctime>
 #include <deque>
 #include <map>
 #include <memory>
@@ -13,8 +14,10 @@
 #include "base/simd.h"
 #include "base/time.h"
 #include "base/value_check.h"
+#include "range/table_set.h"
 #include "server/page_pool.h"
 #include "store/row_table.h"
+#include "wire/sections.h"
 
 namespace chainps {
 namespace {
@@ -103,6 +106,82 @@ void benchmark_lookups() {
   }
 }
 
+double get_thread_cpu_ns() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
+}
+
+struct RequestShape {
+  std::string_view name;
+  std::vector<TableSpec> tables;
+  uint32_t section_row_count = 0;
+  uint64_t id_count = 0;  // Per table.
+  bool is_prefilled = true;
+};
+
+Buffer build_random_request(const RequestShape& shape, Operation operation, uint64_t& counter) {
+  const SectionKind kind = operation == Operation::kPull ? SectionKind::kRead : SectionKind::kGradients;
+  std::vector<SectionHeader> headers;
+  size_t body_bytes = 0;
+  for (uint32_t index = 0; index < shape.tables.size(); ++index) {
+    const auto row_count = static_cast<uint32_t>(1 + mix_bits(++counter) % (2 * shape.section_row_count - 1));
+    headers.push_back({TableId{index + 1}, kind, row_count, shape.tables[index].dim, kLearningRate});
+    body_bytes += headers.back().get_section_bytes();
+  }
+  Buffer request = allocate_frame(RequestHeader{.operation = operation}, body_bytes);
+  std::byte* position = get_body<RequestHeader>(request).data();
+  for (const SectionHeader& header : headers) {
+    const Section section = append_section(position, header);
+    for (uint64_t& id : section.ids) id = mix_bits(++counter) % shape.id_count;
+    std::ranges::fill(section.values, 0.5F);
+  }
+  return request;
+}
+
+void benchmark_request_shape(const RequestShape& shape) {
+  PagePool pool(SIZE_MAX);
+  TableSet tables(pool);
+  for (uint32_t index = 0; index < shape.tables.size(); ++index) {
+    tables.create_table({TableId{index + 1}, shape.tables[index]});
+    if (shape.is_prefilled) append_rows(*tables.find_table(TableId{index + 1}), shape.id_count);
+  }
+  uint64_t counter = 0;
+  const auto measure_row_ns = [&](Operation operation, auto handle_request) {
+    std::vector<Buffer> requests;
+    uint64_t row_count = 0;
+    while (row_count < 2'000'000) {
+      row_count += count_rows(requests.emplace_back(build_random_request(shape, operation, counter)));
+      std::swap(requests.back(), requests[mix_bits(++counter) % requests.size()]);
+    }
+    const double start_ns = get_thread_cpu_ns();
+    for (const Buffer& request : requests) handle_request(request);
+    return (get_thread_cpu_ns() - start_ns) / static_cast<double>(row_count);
+  };
+  const double check_ns =
+      measure_row_ns(Operation::kStage, [&](const Buffer& request) { return tables.check_sections(request); });
+  const double apply_ns =
+      measure_row_ns(Operation::kStage, [&](const Buffer& request) { tables.apply_fragment(request); });
+  const double pull_ns =
+      measure_row_ns(Operation::kPull, [&](const Buffer& request) { return tables.answer_pull(request); });
+  fmt::print("{:10} check {:5.1f}, apply {:5.1f}, pull {:5.1f} ns of CPU time per row\n", shape.name, check_ns,
+             apply_ns, pull_ns);
+}
+
+/// Whole requests that have left the cache, as staged fragments have, with uniformly random ids.
+void benchmark_requests() {
+  const std::array optimizers{Optimizer::make_sgd(1), Optimizer::make_adagrad(1), Optimizer::make_rowwise_adagrad(1),
+                              Optimizer::make_adam(1), Optimizer::make_ftrl(1)};
+  constexpr std::array<uint32_t, 8> kDims{1, 4, 8, 10, 16, 32, 64, 128};
+  std::vector<TableSpec> mixed_tables(optimizers.size() * kDims.size());
+  for (size_t index = 0; index < mixed_tables.size(); ++index) {
+    mixed_tables[index] = {"item", kDims[index % kDims.size()], optimizers[index % optimizers.size()]};
+  }
+  benchmark_request_shape({"one table", {{"item", kDim, Optimizer::make_sgd(1)}}, 32, 1 << 20});
+  benchmark_request_shape({"40 tables", mixed_tables, 4, 1 << 14});
+  benchmark_request_shape({"growing", {{"item", 1, Optimizer::make_ftrl(1)}}, 1024, 1 << 23, false});
+}
+
 /// Copies a 1.5 GB table to a prefaulted pool, as a repair does, and frees it.
 void benchmark_copy() {
   constexpr size_t kChunkRowCount = 1000;
@@ -174,6 +253,7 @@ void benchmark_moves() {
 int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> benchmarks{{"kernels", chainps::benchmark_kernels},
                                                      {"lookups", chainps::benchmark_lookups},
+                                                     {"requests", chainps::benchmark_requests},
                                                      {"copy", chainps::benchmark_copy},
                                                      {"moves", chainps::benchmark_moves}};
   const std::vector<chainps::SimdLevel> levels = chainps::list_simd_levels();

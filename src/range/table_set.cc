@@ -9,6 +9,7 @@
 #include "range/row_separation.h"
 #include "range/section_rows.h"
 #include "store/optimizer_step.h"
+#include "store/prefetch.h"
 #include "wire/row_records.h"
 #include "wire/sections.h"
 
@@ -21,6 +22,13 @@ int get_apply_count(const RequestHeader& fragment, const TableSpec& spec) {
   if (is_bug_seeded("lose_update")) return 0;
   const bool is_adagrad = spec.optimizer.kind == OptimizerKind::kAdagrad;
   return is_bug_seeded("double_update") || (is_adagrad && is_bug_seeded("double_adagrad_update")) ? 2 : 1;
+}
+
+/// Each section header gives the address of the next, so a request that has left the cache costs one dependent miss
+/// per section. If the sections are short, it is faster to load all its bytes.
+void prefetch_short_sections(const Buffer& request, size_t table_count) {
+  constexpr size_t kMaxMeanSectionBytes = 1 * kKiB;
+  if (request.size() <= table_count * kMaxMeanSectionBytes) prefetch_bytes(request.data(), request.size());
 }
 
 void write_slice(const RequestHeader& fragment, const SectionSlice& slice, MissingRows missing) {
@@ -127,6 +135,7 @@ Outcome TableSet::import_rows(const Buffer& request) {
 }
 
 Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
+  prefetch_short_sections(request, tables_.size());
   Outcome outcome;
   std::vector<TableId> unknown_tables;
   for_each_section(request, is_read, [&](const Section& section) {
@@ -156,6 +165,7 @@ void TableSet::apply_fragment(const Buffer& fragment) {
   if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
   if (separation_) separation_->get_copy().apply_fragment(fragment);
   applied_bytes_ += fragment.size();
+  prefetch_short_sections(fragment, tables_.size());
   for_each_section_slice(*this, fragment, /*is_read=*/false, [&](const SectionSlice& slice) {
     const uint64_t previous_row_count = slice.table.get_row_count();
     write_slice(get_header<RequestHeader>(fragment), slice, missing_rows_);

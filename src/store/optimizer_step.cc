@@ -42,13 +42,18 @@ float sum_squares(const float* values, size_t count) {
   return sum;
 }
 
-/// Exponentiation by squaring. Results of std::pow differ between versions of libm.
-double compute_power(double base, uint32_t exponent) {
-  double power = 1;
-  for (; exponent != 0; exponent /= 2, base *= base) {
-    power *= std::array{1.0, base}[exponent % 2];  // A branch would be unpredictable.
+/// Returns sqrt(1 - beta2^step_count) / (1 - beta1^step_count). Results of std::pow differ between versions of libm, so
+/// it exponentiates by squaring.
+double compute_bias_correction(double beta1, double beta2, uint32_t step_count) {
+  using Pair [[gnu::vector_size(16)]] = double;
+  using PairBits [[gnu::vector_size(16)]] = uint64_t;
+  constexpr Pair kOnes{1, 1};
+  Pair powers = kOnes;
+  for (Pair bases{beta1, beta2}; step_count != 0; step_count /= 2, bases *= bases) {
+    const uint64_t mask = -uint64_t{step_count % 2};  // A branch would be unpredictable.
+    powers *= std::bit_cast<Pair>((std::bit_cast<PairBits>(bases) & mask) | (std::bit_cast<PairBits>(kOnes) & ~mask));
   }
-  return power;
+  return std::sqrt(1 - powers[1]) / (1 - powers[0]);
 }
 
 struct SgdStep {
@@ -97,8 +102,7 @@ struct AdamStep {
     float* first_moments = state;
     float* second_moments = state + dim;
     const auto step_count = static_cast<uint32_t>(++state[2 * dim]);
-    const double bias_correction =
-        std::sqrt(1 - compute_power(beta2, step_count)) / (1 - compute_power(beta1, step_count));
+    const double bias_correction = compute_bias_correction(beta1, beta2, step_count);
     const auto step_size = static_cast<float>(std::min<double>(learning_rate * bias_correction, kMaxFloat));
     const auto first_weight = static_cast<float>(1 - beta1);
     const auto second_weight = static_cast<float>(1 - beta2);

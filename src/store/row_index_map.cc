@@ -4,6 +4,8 @@
 #include <span>
 #include <utility>
 
+#include "store/prefetch.h"
+
 namespace chainps {
 namespace {
 
@@ -41,24 +43,37 @@ size_t RowIndexMap::compute_allocated_bytes(uint32_t entry_count) {
          sizeof(Bucket);
 }
 
+inline void RowIndexMap::count_new_entry() {
+  if (current_.count_migrated_segments(++entry_count_) <= migrated_segment_count_) return;
+  if (migrated_segment_count_ == 0) start_migration();
+  migrate_segment();
+}
+
 void RowIndexMap::insert_index(uint64_t id, RowIndex index) {
-  if (entry_count_++ == 0) append_segment(current_);
-  if (current_.count_migrated_segments(entry_count_) > migrated_segment_count_) {
-    if (migrated_segment_count_ == 0) start_migration();
-    migrate_segment();
-  }
+  if (entry_count_ == 0) append_segment(current_);
   const uint32_t hash = hash_id(id);
   store_entry(get_probe_sequence(hash), hash, index);
+  count_new_entry();
+}
+
+bool RowIndexMap::try_insert_unique_hash(uint32_t hash, RowIndex index) {
+  if (!has_only_buckets()) return false;
+  const ProbeSequence probes = get_probe_sequence(hash);
+  for (uint32_t distance = 0; distance < probes.bucket_count; ++distance) {
+    Bucket& bucket = probes.get_bucket(distance);
+    if (bucket.match_slots(hash) != 0) return false;
+    if (bucket.is_full()) continue;
+    bucket.append_entry(hash, index);
+    count_new_entry();
+    return true;
+  }
+  return false;
 }
 
 inline void RowIndexMap::store_entry(const ProbeSequence& probes, uint32_t hash, RowIndex index) {
   for (uint32_t distance = 0; distance < probes.bucket_count; ++distance) {
     Bucket& bucket = probes.get_bucket(distance);
-    if (bucket.is_full()) continue;
-    const uint32_t slot = std::countr_zero(bucket.match_slots(kEmptyHash));
-    bucket.hashes[slot] = hash;
-    bucket.indexes[slot] = index;
-    return;
+    if (!bucket.is_full()) return bucket.append_entry(hash, index);
   }
   overflow_.emplace(hash, index);
 }
@@ -74,9 +89,20 @@ void RowIndexMap::migrate_segment() {
   while (next_.segments.size() * current_.segment_count < (source_index + 1) * next_.segment_count) {
     append_segment(next_);
   }
-  for (const Bucket& bucket : std::span(current_.segments[source_index], current_.bucket_count)) {
-    for (uint32_t slot = 0; slot < kBucketCapacity && bucket.hashes[slot] != kEmptyHash; ++slot) {
-      store_entry(next_.get_probe_sequence(bucket.hashes[slot]), bucket.hashes[slot], bucket.indexes[slot]);
+  const std::span<const Bucket> source(current_.segments[source_index], current_.bucket_count);
+  prefetch_bytes(source.data(), source.size_bytes());
+  // Loading a bucket just after a store to it stalls, so consecutive entries come from buckets that are far apart.
+  constexpr size_t kStride = 37;
+  std::array<const Bucket*, kMaxBucketCount> buckets;
+  size_t bucket_count = source.size();
+  for (size_t index = 0; index < bucket_count; ++index) buckets[index] = &source[index * kStride & (bucket_count - 1)];
+  for (uint32_t slot = 0; slot < kBucketCapacity; ++slot) {
+    for (const Bucket* bucket : std::span(buckets).first(std::exchange(bucket_count, 0))) {
+      buckets[bucket_count] = bucket;
+      bucket_count += bucket->hashes[slot] != kEmptyHash ? 1 : 0;
+    }
+    for (const Bucket* bucket : std::span(buckets).first(bucket_count)) {
+      store_entry(next_.get_probe_sequence(bucket->hashes[slot]), bucket->hashes[slot], bucket->indexes[slot]);
     }
   }
   free_segment(current_, source_index);

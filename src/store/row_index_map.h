@@ -52,6 +52,12 @@ class RowIndexMap {
 #endif
     }
 
+    void append_entry(uint32_t hash, RowIndex index) {
+      const uint32_t slot = std::countr_zero(match_slots(kEmptyHash));
+      hashes[slot] = hash;
+      indexes[slot] = index;
+    }
+
     /// Returns the index in the first of `slots`, or 0 if there is none, without a branch.
     [[nodiscard]] RowIndex get_first_index_or_zero(uint32_t slots) const {
       return indexes[std::countr_zero(slots | 1U << (kBucketCapacity - 1))] & -static_cast<uint32_t>(slots != 0);
@@ -102,6 +108,14 @@ class RowIndexMap {
 
   /// `id` must be absent.
   void insert_index(uint64_t id, RowIndex index);
+  /// Returns find_index(id, is_match). If that is kNoRow it inserts `new_index`, usually without a second probe.
+  template <class Predicate>
+  RowIndex find_or_insert_index(uint64_t id, RowIndex new_index, Predicate is_match) {
+    if (try_insert_unique_hash(hash_id(id), new_index)) return kNoRow;
+    const RowIndex index = find_index(id, is_match);
+    if (index == kNoRow) insert_index(id, new_index);
+    return index;
+  }
   /// Returns the memory that a map has allocated when it holds `entry_count` entries.
   [[nodiscard]] static size_t compute_allocated_bytes(uint32_t entry_count);
 
@@ -142,6 +156,10 @@ class RowIndexMap {
   }
 
   void store_entry(const ProbeSequence& probes, uint32_t hash, RowIndex index);
+  /// Succeeds only if no entry has `hash`.
+  bool try_insert_unique_hash(uint32_t hash, RowIndex index);
+  /// Migrates a segment if the new count calls for it.
+  void count_new_entry();
   void start_migration();
   void migrate_segment();
   void append_segment(Generation& generation);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -22,14 +23,16 @@ RowTable::RowTable(TableSpec spec, MemorySource& memory)
       spec_(std::move(spec)) {}
 
 float* RowTable::find_row(uint64_t id) const {
-  const auto has_id = [&](RowIndex index) { return read_record_id(rows_.get_record(index)) == id; };
+  const auto has_id = [&](RowIndex index) { return get_id(index) == id; };
   const RowIndex index = row_indexes_.find_index(id, has_id);
   return index == kNoRow ? nullptr : get_record_row(rows_.get_record(index));
 }
 
-float* RowTable::append_row(uint64_t id) {
-  row_indexes_.insert_index(id, rows_.get_row_count());
-  return get_record_row(rows_.append_record(id));
+std::pair<float*, bool> RowTable::find_or_append_row(uint64_t id) {
+  const auto has_id = [&](RowIndex index) { return get_id(index) == id; };
+  const RowIndex index = row_indexes_.find_or_insert_index(id, rows_.get_row_count(), has_id);
+  const bool is_new = index == kNoRow;
+  return {get_record_row(is_new ? rows_.append_record(id) : rows_.get_record(index)), is_new};
 }
 
 template <class ProcessBatch>
@@ -111,10 +114,10 @@ void RowTable::create_missing_rows(const FoundRows& found, bool initializes_rows
     float*& row = found.rows[index];
     if (row != nullptr) continue;
     const uint64_t id = found.ids[index];
-    row = find_row(id);  // An earlier occurrence of the id may have created it.
-    if (row != nullptr) continue;
-    row = append_row(id);
-    if (!initializes_rows) continue;
+    // An earlier occurrence of the id may have created the row.
+    bool is_new = false;
+    std::tie(row, is_new) = find_or_append_row(id);
+    if (!is_new || !initializes_rows) continue;
     initializer_.fill_values(id, row);
     initializer_.fill_state(row + spec_.dim);
   }
@@ -151,7 +154,7 @@ void RowTable::assign_states(std::span<const uint64_t> ids, const float* states,
   for (const uint64_t id : ids) {
     float* row = find_row(id);
     if (row == nullptr && missing == MissingRows::kCreate) {
-      row = append_row(id);
+      row = find_or_append_row(id).first;
       initializer_.fill_values(id, row);
     }
     if (row != nullptr) std::copy_n(states, state_dim, row + spec_.dim);
@@ -173,8 +176,7 @@ void RowTable::import_records(std::span<const std::byte> records) {
     const size_t prefetch_offset = offset + kImportPrefetchDistance * record_bytes;
     if (prefetch_offset < records.size()) row_indexes_.prefetch_buckets(read_record_id(&records[prefetch_offset]));
     const uint64_t id = read_record_id(&records[offset]);
-    float* row = find_row(id);
-    std::memcpy(row != nullptr ? row : append_row(id), &records[offset + sizeof(id)], row_bytes);
+    std::memcpy(find_or_append_row(id).first, &records[offset + sizeof(id)], row_bytes);
   }
 }
 

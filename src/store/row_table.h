@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "chainps/table_spec.h"
@@ -70,8 +71,8 @@ class RowTable {
 
   /// Returns the row's values, which its optimizer state follows, or null.
   [[nodiscard]] float* find_row(uint64_t id) const;
-  /// Creates an uninitialized row for `id`, which must have none.
-  float* append_row(uint64_t id);
+  /// Returns the row and whether it is new. A new row is uninitialized.
+  std::pair<float*, bool> find_or_append_row(uint64_t id);
   /// Replaces each null in found.rows.
   void create_missing_rows(const FoundRows& found, bool initializes_rows);
 
