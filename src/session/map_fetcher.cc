@@ -4,6 +4,8 @@ namespace chainps {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
+/// At least the longest backoff of a request, whose retries would otherwise poll the same server forever.
+constexpr Duration kIdlePeriod = 200ms;
 constexpr size_t kMinPollsPerManagerPoll = 8;
 
 }  // namespace
@@ -33,11 +35,11 @@ void MapFetcher::poll_map() {
   const bool is_outdated = known_version < announced_version_;
   if (!std::exchange(is_poll_scheduled_, false) && !is_outdated) return;
   if (is_outdated) timer_.fire_within(kPollInterval);
-  const bool is_first_poll = transport_.get_time() > next_poll_time_ + 2 * kPollInterval;
+  const bool is_first_poll = transport_.get_time() > next_poll_time_ + kIdlePeriod;
   next_poll_time_ = transport_.get_time() + kPollInterval;
   // A random server could be the one that has failed.
   if (is_first_poll && routes_.has_connection(last_reply_sender_)) {
-    return transport_.send_frame(last_reply_sender_, encode_message(MapRequest{known_version}));
+    return transport_.send_frame(std::exchange(last_reply_sender_, {}), encode_message(MapRequest{known_version}));
   }
 
   // Asking a manager costs it a handshake just when it must evict a server. A larger cluster has more clients, so each

@@ -228,5 +228,21 @@ TEST(OrderlyStop, AJoinerThatStopsBeforeItsFirstMapStillPermitsTheRebuild) {
   });
 }
 
+TEST(OrderlyStop, WorkersLeaveARebuildEpochAlthoughTheirLastReplyWasFromADeadServer) {
+  run_scenario({.cluster = {.server_count = 3, .range_count = 1}}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) scenario.hold_frames(*server, worker);
+    stop_every_server(scenario);
+    for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) scenario.cluster.move_disk(*server);
+    scenario.wait_until("the rebuild", [&] { return scenario.get_range().rebuild.has_value(); });
+    scenario.cluster.get_store().is_available = false;
+    const Call& push = worker.push({scenario.create_row()});
+    scenario.scheduler.run_for(3s);
+    scenario.cluster.get_store().is_available = true;
+    scenario.scheduler.run_for(5s);
+    EXPECT_TRUE(push.has_status(StatusCode::kOk));
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
