@@ -12,7 +12,7 @@ constexpr ChainMessageBuilder kStoredMessages;
 }  // namespace
 
 ReplicaStore::ReplicaStore(const ServerContext& server, const Arc& arc, RangeLog& log, const ReplicaStore* whole)
-    : server_(server), arc_(arc), log_(log), epoch_(whole != nullptr ? whole->epoch_ : 0) {
+    : server_(server), arc_(arc), log_(log), epoch_(whole != nullptr ? whole->epoch_ : kFirstEpoch) {
   if (whole == nullptr || !whole->get_synced_index()) {
     start_snapshot();
     return;

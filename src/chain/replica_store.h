@@ -38,6 +38,9 @@ class ReplicaStore {
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
 
  private:
+  /// No file has epoch 0, which marks those of format version 1. A rebuild assumes that such a file is current.
+  static constexpr Epoch kFirstEpoch = 1;
+
   [[nodiscard]] std::optional<LogIndex> get_synced_index() const;
   [[nodiscard]] Buffer build_apply_message() const;
   std::unique_ptr<LogWriter> create_writer(DataFileKind kind);
@@ -57,7 +60,7 @@ class ReplicaStore {
   std::function<void()> observer_;
   LogIndex recorded_applied_index_ = 0;
   Epoch epoch_ = 0;
-  Epoch synced_epoch_ = 0;
+  Epoch synced_epoch_ = kFirstEpoch;
 
   std::vector<DataFile> retired_files_;  // Needed until a later snapshot is durable.
   std::optional<LogIndex> retired_index_;

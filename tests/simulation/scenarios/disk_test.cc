@@ -218,5 +218,31 @@ TEST(DiskDurability, ARestartedServerDoesNotJoinItsEarlierProcess) {
   });
 }
 
+TEST(DiskDurability, AnOldDiskFromBeforeTheFirstEpochOfItsServerIsNotTheMostAdvanced) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Scenario scenario({.cluster = {.server_count = 3, .range_count = 1, .durability = Durability::kDisk}}, seed, false);
+    scenario.wait_until("the first map", [&] { return scenario.cluster.get_map().version > 0; });
+    SimulatedServer& server = scenario.get_member(kMiddle);
+    scenario.cluster.permit_false_verdicts();
+    const RuleId rule = scenario.isolate_process(server, RuleEffect::kStopProxy);
+    scenario.start();
+    // Its first map makes it a standby, which writes a snapshot without rows.
+    scenario.cluster.get_store().is_available = false;
+    scenario.network.remove_rule(rule);
+    scenario.train_for(1s);
+    const VirtualDisk::Image image = server.data_disk.take_image();
+    scenario.cluster.get_store().is_available = true;
+    scenario.wait_for_repair();
+
+    // No server adopts the last epoch.
+    ClusterMap map = scenario.cluster.get_map();
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    ++map.ranges[0].epoch;
+    publish_successor_map(scenario, map);
+    server.data_disk.restore_image(image);
+    scenario.finish();
+  }
+}
+
 }  // namespace
 }  // namespace chainps::simulation
