@@ -195,6 +195,7 @@ class RangePlanner {
     next.members.clear();
     next.joiners.clear();
     record_standbys(next);
+    prune_repair_state(next);  // The stop files of a removed server may still be readable.
     next.rebuild = plan_rebuild(map_, next, observations_.stored_replicas).rebuild;
     if (!next.rebuild) return std::nullopt;
     record_probe("manager_plans_rebuild");
