@@ -85,7 +85,8 @@ void CrashDetector::update_verdict(const ServerViews& servers, ServerView& serve
     server.crash_reason = "it closed its connections and its port refuses a new one";
   } else if (is_replaced && (is_witnessed || has_current_view)) {
     server.crash_reason = "a new process has its address";
-  } else if (has_moved && is_witnessed) {
+  } else if (has_moved && is_witnessed && has_current_view) {
+    // After a pause, the queued heartbeats of the earlier process would suggest that it has replaced this one.
     server.crash_reason = "a new process has its data directory";
   }
 }
