@@ -163,6 +163,7 @@ class ServerProcess::State {
 
   std::string render_metrics() {
     std::vector<ServerThreadSample> samples;
+    samples.reserve(threads_.size());
     for (ServerThread& thread : threads_) {
       samples.push_back(query_loop(thread.loop, [&node = thread.node] { return sample_server_thread(node); }));
     }
