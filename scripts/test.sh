@@ -1,46 +1,77 @@
-# Test groups. Each builds what it needs before it starts, and groups run in turn, so that tests with real processes
-# and timeouts never compete with the compiler for CPU.
+# Test groups. Each builds what it needs before it starts.
 
 run_tests() {
   set_up_environment build development
   case ${1:-default} in
-    default) run_groups unit api simulation pytest lint ;;
-    all) run_groups unit api simulation pytest lint asan tsan fuzz ;;
+    default) run_groups "release hooks" "simulation lint" "unit api pytest" ;;
+    all) run_groups "release hooks asan tsan fuzz" "simulation asan-simulation lint" "unit api pytest asan tsan fuzz" ;;
+    *) run_group "$@" ;;
+  esac
+}
+
+run_group() {
+  case $1 in
     unit) run_unit_tests "${@:2}" ;;
     api) run_ctest release tests/api "${@:2}" ;;
     simulation) run_ctest hooks tests/simulation "${@:2}" ;;
     asan | tsan) run_sanitizer_tests "$@" ;;
+    # The filter excludes the sweeps of thousands of seeds.
+    asan-simulation) GTEST_FILTER='-*/SeededBug.*:RandomRun.FixedSeeds*' run_ctest asan tests/simulation "${@:2}" ;;
     fuzz) run_fuzzers "${@:2}" ;;
     large) run_large_tests ;;
     pytest) run_pytest "${@:2}" ;;
     lint) lint_files "${@:2}" ;;
-    *) exit_with_error "unknown test group '$1'; expected unit, api, simulation, pytest, lint, asan, tsan, fuzz, large or all" ;;
+    *) exit_with_error "unknown test group '$1'; see ./dev help" ;;
   esac
 }
 
+# Builds PRESETS and runs CONCURRENT_GROUPS, whose results depend on no clock, all at once. Then runs TIMED_GROUPS in
+# turn, so that tests with real processes and timeouts never compete with a compiler for CPU.
 run_groups() {
-  local groups=() group failed_groups=()
-  mkdir -p "$root/build"
-  for group in "$@"; do
-    if [[ $group == lint || $group == fuzz ]] && ! uses_conda; then
-      log_message "skipping $group, which requires a conda tool"
-      continue
-    fi
-    groups+=("$group")
-    log_message "running ./dev test $group"
-    SECONDS=0
-    if "$root/dev" test "$group" 2>&1 | tee "$root/build/$group.log"; then
-      log_message "$group passed in $SECONDS s"
-    else
-      failed_groups+=("$group")
-    fi
-  done
-  for group in "${failed_groups[@]}"; do
-    log_message "failures in build/$group.log:"
-    grep -E -m 30 '^E  |FAILED|Failure$|error:|^SUMMARY' "$root/build/$group.log" | cut -c 1-300 >&2 || true
-  done
-  ((${#failed_groups[@]} == 0)) || exit_with_error "failed test groups: ${failed_groups[*]}"
-  log_message "all test groups passed: ${groups[*]}"
+  local presets=$1 concurrent_groups=$2 timed_groups=$3 preset group failure_file=$root/build/failed_steps.txt
+  mkdir -p "$root/build" && rm -f "$failure_file"
+  (
+    job_pool_count=$(wc -w <<<"$presets lint")
+    for preset in $presets; do run_step "build-$preset" build_test_targets "$preset" & done
+    for group in $concurrent_groups; do run_step "$group" run_group "$group" & done
+    wait
+  )
+  for group in $timed_groups; do run_step "$group" run_group "$group"; done
+  if [[ -f $failure_file ]]; then exit_with_failures; fi
+  log_message "no test group failed"
+}
+
+# Runs COMMAND and copies its output to build/NAME.log. Appends NAME to $failure_file if COMMAND fails.
+run_step() {
+  local name=$1 start_s=$SECONDS result=passed
+  if [[ $name == lint || $name == *fuzz ]] && ! uses_conda; then
+    log_message "skipping $name, which requires a conda tool"
+    return
+  fi
+  log_message "running $name"
+  # COMMAND is a background job, because Bash ignores `set -e` throughout the left side of ||.
+  { "${@:2}" 2>&1 | tee "$root/build/$name.log"; } &
+  wait $! || { result=failed && echo "$name" >>"$failure_file"; }
+  log_message "$name $result in $((SECONDS - start_s)) s"
+}
+
+exit_with_failures() {
+  local name
+  while read -r name; do
+    log_message "failures in build/$name.log:"
+    grep -E -m 30 '^E  |FAILED|Failure$|error:|^SUMMARY' "$root/build/$name.log" | cut -c 1-300 >&2 || true
+  done <"$failure_file"
+  exit_with_error "failed steps: $(paste -sd ' ' "$failure_file")"
+}
+
+# Builds all that the test groups need from PRESET.
+build_test_targets() {
+  case $1 in
+    release) build_targets release all chainps_python ;;
+    hooks) build_targets hooks chainps tests/simulation/all ;;
+    asan | tsan) build_targets "$1" tests/all ;;
+    fuzz) build_targets fuzz tests/fuzz/all ;;
+  esac
 }
 
 run_unit_tests() {
@@ -68,26 +99,25 @@ run_pytest() {
 }
 
 run_pytest_workers() {
-  python -m pytest --numprocesses "$(get_job_count 6 6144)" "$@"
+  python -m pytest --numprocesses "$(get_job_count 3 6144)" --durations 10 "$@"
 }
 
-# Runs the C++ tests and, unless CTEST_ARGUMENTs select tests, the Python tests marked "sanitized".
+# Runs the unit and API tests and, unless CTEST_ARGUMENTs select tests, the Python tests marked "sanitized".
 # Reports go to files, because nothing checks the exit status of a server that a test kills.
 run_sanitizer_tests() {
   local preset=$1 build_directory report_directory
   build_directory=$(get_build_directory "$preset")
   report_directory=$build_directory/reports
-  build_targets "$preset" tests/all
+  build_test_targets "$preset"
   build_targets release chainps_python
   rm -rf "$report_directory" && mkdir "$report_directory"
   export {ASAN,UBSAN,TSAN}_OPTIONS="log_path='$report_directory/report'"
   TSAN_OPTIONS+=" suppressions='$root/tests/tsan_suppressions.txt'"
   (
     trap 'find "$report_directory" -type f -exec cat {} + >&2' EXIT
-    # Sanitizers distort the resident memory and the evictions that the first two suites assert on. The other two
-    # patterns match sweeps of thousands of simulator seeds.
-    export GTEST_FILTER='-OverloadTest.*:LargeCallTest.*:*/SeededBug.*:RandomRun.FixedSeeds*'
-    run_ctest "$preset" tests "${@:2}"
+    # Sanitizers distort the resident memory and the evictions that these suites assert on.
+    export GTEST_FILTER='-OverloadTest.*:LargeCallTest.*'
+    run_ctest "$preset" tests --exclude-regex simulation_test "${@:2}"
     (($# > 1)) || PATH=$build_directory/bin:$PATH run_pytest_workers "$root/tests/cluster" -m sanitized
   )
   rmdir "$report_directory" 2>/dev/null || exit_with_error "$preset wrote reports to $report_directory"
@@ -97,7 +127,7 @@ run_sanitizer_tests() {
 run_fuzzers() {
   local duration_s=${1:-20} source name output pid pids=() failure_count=0
   uses_conda || exit_with_error "fuzz requires micromamba, mamba or conda"
-  build_targets fuzz tests/fuzz/all
+  build_test_targets fuzz
   for source in "$root"/tests/fuzz/${2:-*}_fuzzer.cc; do
     name=$(basename "$source" .cc)
     output=$(get_build_directory fuzz)/runs/$name
