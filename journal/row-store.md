@@ -60,7 +60,7 @@ not let a test select the variant. Cached rows, AVX-512, lookup included (`store
 | uniform initializer | 15 | 18 | 31 | 25 | 224 |
 | normal initializer | 45 | 48 | 132 | 128 | 1,673 |
 
-Odd widths pay for a scalar remainder loop. Masked remainders were not tried.
+Odd widths pay for a scalar remainder loop.
 
 The golden hashes are the same with g++ 12 and 14 on SSE2, AVX2 and AVX-512, and on AArch64 under QEMU. After 1,000
 random steps, the largest differences from PyTorch 2.13 were 1.9e-6 (SGD), 3.6e-7 (Adagrad) and 4.8e-7 (SparseAdam), on
@@ -82,3 +82,33 @@ keeps its free lists outside the memory.
 - Freeing a 1.5 GB table takes its caller 0.25 ms, because the extents are only queued.
 - Over 1,200 table replacements of mixed widths, 400 MiB of tables held 486-498 MiB, with no trend. Only whole huge pages
   return to the operating system, so the gaps between interleaved tables stay resident until they are reused.
+
+## Lookups of whole requests
+
+With range groups, lookups became the largest user-space item of a server after encryption. `store_benchmark requests`
+times requests that have left the cache, as a staged fragment has. Cells are ns of CPU time per row: medians and ranges of
+seven alternating runs, at a load average above 100. Each row of the table includes the changes above it.
+
+| Change | One table: apply | pull | 40 tables: check | apply | pull | Growing, width 1: apply | pull |
+|---|---|---|---|---|---|---|---|
+| Before | 142 (119-150) | 99 (81-110) | 48 (45-54) | 217 (210-225) | 122 (119-134) | 128 (118-130) | 67 (59-73) |
+| `RowLookup`: branchless, 64 ids of any tables | 138 (124-149) | 87 (74-94) | 48 (43-53) | 174 (159-186) | 81 (75-84) | 129 (113-137) | 53 (46-57) |
+| Prefetch requests with short sections; one loop for Adam's two powers | 126 (115-132) | 76 (68-79) | 16 (13-17) | 132 (119-145) | 74 (64-79) | 128 (114-144) | 52 (49-61) |
+
+The last change does not affect one table, so those two columns show the noise: about 10%. The Adam loop by itself saves
+at most 10 ns per Adam row. Section headers form a linked list, which cost one dependent miss per table.
+
+Creating a row with one probe instead of a lookup and an insertion took the growing table from 132 to 119 ns, and an import
+from 1.8-2.0 to 2.2-2.5 GB/s (three runs each). Migrating a segment in a strided order avoids loading a bucket just after a
+store to it. That halved the migration's samples in a profile, but the total did not change beyond the noise.
+
+Heads and middle members also prefetch the sessions and staged ids of eight entries at a time. The prototype gained 3-4% of
+capacity from this, with batching at the tail too. It could not be resolved at this load.
+
+| Attempt that did not pay | Apply, ns per row | Without it |
+|---|---|---|
+| Also prefetch the bucket after the home bucket | One table: 138; growing: 122 | 126; 128 |
+| [Prefetch gradients during the lookup](patches/prefetch-gradients.patch) | One table: 122; 40 tables: 136 | 126; 132 |
+| Masked remainder loops (`--param vect-partial-vector-usage=1`); width 63 gains, width 1 loses | 40 tables: 157; growing: 142 | 132; 128 |
+| [A kernel compiled for width 1](patches/kernel-for-width-one.patch) | Growing: 124 | 119 |
+| Migrate slot by slot, but in bucket order | Growing: 128 | 129 |

@@ -53,3 +53,19 @@ A profile has 36% of the time in copies and about 7% in page faults. The probabl
 leave the cache before their commit. The gap remains, at 1.45 times the CPU per byte for ten times the size.
 
 Also unexplained: at width 1, throughput is no higher than at width 64, although servers are only 60% busy.
+
+## Mixed tables, narrow rows and tensors with TLS
+
+| Variant | Largest items in the profile | Server CPU per pair, us: 0.1.0, then with the [new lookups](row-store.md#lookups-of-whole-requests) |
+|---|---|---|
+| `mixed`: 40 tables, eight widths, five optimizers | Lookups and section headers, twice as much as encryption | 400, 301 |
+| `narrow_1`: a growing FTRL table of width 1 | Lookups and row creation, seven times as much as encryption | 884, 711 |
+| `tensor_1m` | Encryption 21%, copies 16%, lookups and optimizer steps 9% | Not compared; the store has little to gain |
+
+These are single runs at a load average above 100, where `narrow_1` varied by 30% between similar builds. The second figure
+also includes range groups and the cheaper TLS records. The client's partitioning and row copies were under 4% of the samples
+in each profile, so they were left alone.
+
+`mixed_fused` failed with about 1,400 backward reads, in 0.1.0 too. Of Adagrad, row-wise Adagrad, Adam and FTRL, only the second
+reproduced it. Its columns share an accumulator, so updates of other columns that commit after a preview shrink the previewed step,
+as the guarantees allow. The bench now checks such a preview against earlier reads, but does not use it as a bound on later ones.
