@@ -10,7 +10,7 @@ constexpr Duration kInterruptCheckInterval = 50ms;
 constexpr Duration kMaxTimeout = std::chrono::years(100);
 /// Range groups save the servers' CPU time but add two hops to a call, so a few workers are faster without them.
 /// See journal/worker-wakeups.md.
-constexpr uint64_t kMinGroupClientCount = 8;
+constexpr uint64_t kSharedClientCount = 8;
 
 /// Calls `cleanup` if `action` throws, and rethrows.
 template <class Action, class Cleanup>
@@ -37,7 +37,7 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
                                        .bfloat16 = options.bfloat16,
                                        .merge_pushes = options.merge_pushes,
                                        .group_ranges = options.group_ranges,
-                                       .min_group_client_count = kMinGroupClientCount};
+                                       .shared_client_count = kSharedClientCount};
   std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
     if (!core->io_thread_.is_inherited()) delete core;
   });

@@ -1,20 +1,23 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
+#include <optional>
 
 #include "base/time.h"
+#include "base/units.h"
 
 namespace chainps {
 
 /// Decides when a worker's thread polls for replies instead of waking for each. See journal/worker-wakeups.md.
 ///
-/// A round lasts while the thread has unanswered requests, and its queueing delay is its latency over the lowest seen.
-/// Polling delays the end of a round, so the thread polls only if the last rounds were queued, at a quarter of their
-/// queueing delay. A lone worker and the workers of a lightly loaded cluster therefore wait for no poll.
+/// A round lasts while the thread has unanswered requests. Its queueing delay is the excess of its latency over the
+/// lowest of any round of its size. Polling delays the end of a round, so the thread polls only if the last rounds were
+/// queued, at a quarter of their queueing delay. The workers of a lightly loaded cluster therefore wait for no poll.
 class ReplyPollSchedule {
  public:
-  /// `row_bytes` is the size of the rows in the request and its reply.
+  /// See Transport::add_pending_request().
   void add_request(TimePoint now, size_t row_bytes);
   void remove_request(TimePoint now);
   /// Output after the start of a round ends its polling: calls overlap, or a failover needs several exchanges.
@@ -27,6 +30,9 @@ class ReplyPollSchedule {
   [[nodiscard]] Duration get_poll_delay(TimePoint now) const;
 
  private:
+  /// More may fill a socket's buffer, and a transfer must not wait for a poll.
+  static constexpr size_t kMaxPolledRoundBytes = 1 * kMiB;
+
   [[nodiscard]] bool is_round_pollable() const;
 
   size_t request_count_ = 0;
@@ -35,7 +41,8 @@ class ReplyPollSchedule {
   bool has_late_output_ = false;
   bool had_full_socket_ = false;
   TimePoint round_start_time_;
-  Duration min_latency_ = Duration::max();
+  /// By the bit width of a round's bytes, because a larger call takes longer without any queueing.
+  std::array<std::optional<Duration>, std::bit_width(kMaxPolledRoundBytes) + 1> min_latencies_;
   // Of the last two rounds, which are the pull and the push of a step.
   std::array<Duration, 2> queueing_delays_{};
 };

@@ -66,7 +66,7 @@ Router::Router(Transport& transport, const ClusterMap& map, RouterOptions option
       uses_bfloat16_(options.bfloat16),
       permits_merging_(options.merge_pushes),
       groups_ranges_(options.group_ranges),
-      min_group_client_count_(options.min_group_client_count),
+      shared_client_count_(options.shared_client_count),
       routes_(transport, *this, {map.cluster_id, select_client_id(transport, options.client), options.coalesce}, map),
       map_fetcher_(transport, routes_, options.managers),
       timer_(transport, [this] { handle_timer(); }) {}
@@ -117,7 +117,8 @@ void Router::insert_request(PendingRequest request, Duration delay) {
   }
   if (carries_commit(request.operation)) request.commit_sequence = progress.sent_commit = commit_.sequence;
 
-  transport_.add_pending_request(has_sections(request.operation) ? request.frame.size() + request.value_bytes : 0);
+  const bool may_poll = has_sections(request.operation) && are_servers_shared();
+  transport_.add_pending_request(may_poll ? request.frame.size() + request.value_bytes : 0);
   PendingRequest& inserted = requests_.insert_request(std::move(request));
   if (delay > Duration{}) return delay_request(inserted, delay);
   if (is_batching_ && is_serving(routes_.get_map().ranges[inserted.range_index])) return batch_.push_back(&inserted);

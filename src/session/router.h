@@ -17,8 +17,10 @@ struct RouterOptions {
   bool bfloat16 = false;
   bool merge_pushes = false;
   bool group_ranges = true;
-  uint64_t min_group_client_count = 0;  // Range groups are used only while server threads report this many clients.
-  ManagerCaller* managers = nullptr;    // The fallback source of maps. Its owner passes them to update_map().
+  /// Servers count as shared while their threads report this many clients. Only then does the router trade latency
+  /// for CPU time, with range groups and by letting the transport poll for replies.
+  uint64_t shared_client_count = 0;
+  ManagerCaller* managers = nullptr;  // The fallback source of maps. Its owner passes them to update_map().
   /// Called when the servers turn out to belong to another cluster. It must not destroy the router.
   std::function<void(const Status&)> handle_failure = [](const Status&) {};
 };
@@ -33,7 +35,9 @@ class Router final : private ConnectionHandler {
   /// While it exists, new requests wait. They are then sent together, as range groups where that saves work.
   class Batch {
    public:
-    explicit Batch(Router& router) : router_(router) { router.is_batching_ = router.should_group_ranges(); }
+    explicit Batch(Router& router) : router_(router) {
+      router.is_batching_ = router.groups_ranges_ && router.are_servers_shared();
+    }
     ~Batch() { router_.transmit_batch(); }
     Batch(const Batch&) = delete;
     Batch& operator=(const Batch&) = delete;
@@ -78,9 +82,7 @@ class Router final : private ConnectionHandler {
   void reroute_request(PendingRequest& request);
   void cancel_requests(const RequestGroup& group);
   void abandon_request(PendingRequest& request);
-  [[nodiscard]] bool should_group_ranges() const {
-    return groups_ranges_ && reported_client_count_ >= min_group_client_count_;
-  }
+  [[nodiscard]] bool are_servers_shared() const { return reported_client_count_ >= shared_client_count_; }
   void transmit_batch();
   /// `requests` are of one range group. Returns false if they should be sent singly.
   bool try_transmit_group(std::span<PendingRequest* const> requests);
@@ -111,7 +113,7 @@ class Router final : private ConnectionHandler {
   bool uses_bfloat16_;
   bool permits_merging_;
   bool groups_ranges_;
-  uint64_t min_group_client_count_;
+  uint64_t shared_client_count_;
   uint64_t reported_client_count_ = 0;  // In the last reply.
   bool is_batching_ = false;
   bool is_stopped_ = false;

@@ -136,7 +136,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                                    .bfloat16 = options_.bfloat16,
                                                    .merge_pushes = options_.merge_pushes,
                                                    .group_ranges = options_.group_ranges,
-                                                   .min_group_client_count = options_.min_group_client_count,
+                                                   .shared_client_count = options_.shared_client_count,
                                                    .managers = &managers_,
                                                    .handle_failure = [this](const Status& status) { stop(status); }});
   pipeline_ =

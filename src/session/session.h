@@ -21,7 +21,7 @@ struct SessionOptions {
   bool bfloat16 = false;
   bool merge_pushes = false;
   bool group_ranges = true;
-  uint64_t min_group_client_count = 0;  // See RouterOptions.
+  uint64_t shared_client_count = 0;  // See RouterOptions.
 };
 
 enum class CallId : uint64_t {};

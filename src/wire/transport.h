@@ -85,7 +85,7 @@ class Transport {
   /// connection may close with kBroken: a proxy acknowledges bytes even while it forwards none.
   virtual void expect_input(ConnectionId /*connection*/) {}
   /// Bracket the time for which a request is unanswered, so that the transport can save wake-ups of its thread.
-  /// `row_bytes` is the size of the rows in the request and its reply.
+  /// `row_bytes` is the size of the rows in the request and its reply, or 0 if the reply must not wait for a poll.
   virtual void add_pending_request(size_t /*row_bytes*/) {}
   virtual void remove_pending_request() {}
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;

@@ -55,6 +55,10 @@ TEST_F(ReplyPollScheduleTest, DoesNotPollForAConstantLatency) {
   for (int index = 0; index < 10; ++index) EXPECT_EQ(run_round(30ms).poll_count, 0);
 }
 
+TEST_F(ReplyPollScheduleTest, DoesNotTakeLargerCallsForQueueing) {
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(run_round(kLoadedLatency, 256 * kKiB).poll_count, 0);
+}
+
 TEST_F(ReplyPollScheduleTest, DoesNotPollAfterOneSlowRound) {
   run_round(1s);
   EXPECT_EQ(run_round(kIdleLatency).poll_count, 0);

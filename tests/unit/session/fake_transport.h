@@ -29,6 +29,7 @@ class FakeTransport final : public Transport {
   std::map<ConnectionId, Connection> connections;
   size_t fired_timer_count = 0;
   size_t pending_request_count = 0;
+  size_t last_row_bytes = 0;
 
   /// Removes and returns the sent frames of one type.
   std::vector<SentFrame> take_frames(FrameType type) {
@@ -77,7 +78,10 @@ class FakeTransport final : public Transport {
   void send_frame(ConnectionId id, Buffer frame) override {
     frames_.push_back({id, connections.at(id).endpoint.address, std::move(frame)});
   }
-  void add_pending_request(size_t /*row_bytes*/) override { ++pending_request_count; }
+  void add_pending_request(size_t row_bytes) override {
+    ++pending_request_count;
+    last_row_bytes = row_bytes;
+  }
   void remove_pending_request() override { --pending_request_count; }
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override { return connections.at(id).queued_bytes; }
   [[nodiscard]] TimePoint get_time() const override { return time_; }

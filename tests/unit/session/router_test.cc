@@ -216,8 +216,8 @@ TEST_F(RouterTest, SharesAConnectionAfterAFailoverAndLaterOpensOnePerRange) {
   }
 }
 
-TEST_F(RouterTest, GroupsRangesOnlyWhileServersReportEnoughClients) {
-  open_session({.worker_name = "worker", .min_group_client_count = 8});
+TEST_F(RouterTest, GroupsRangesAndPermitsPollingOnlyWhileServersReportEnoughClients) {
+  open_session({.worker_name = "worker", .shared_client_count = 8});
   for (const uint64_t client_count : {7, 8, 7}) {
     client_count_ = client_count;
     for (const char* server : {"s0", "s1", "s2"}) send_message(server, MapNotice{});
@@ -227,6 +227,7 @@ TEST_F(RouterTest, GroupsRangesOnlyWhileServersReportEnoughClients) {
     pull_rows({lower_id_, upper_id_});
     const auto requests = answer_requests(kPull, 2, 0.0F);
     EXPECT_EQ(requests[0].connection == requests[1].connection, client_count == 8);
+    EXPECT_EQ(transport_.last_row_bytes > 0, client_count == 8);
   }
 }
 
