@@ -8,6 +8,7 @@ import importlib
 import json
 import math
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -138,7 +139,10 @@ def main() -> None:
     parser.add_argument("--timeline", action="store_true", help="print the push p99 of each period")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        run_scenario(Path(directory), arguments)
+        try:
+            run_scenario(Path(directory), arguments)
+        except subprocess.CalledProcessError as error:
+            raise SystemExit(error.stdout + error.stderr) from None
 
 
 if __name__ == "__main__":

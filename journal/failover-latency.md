@@ -35,6 +35,25 @@ series, which matters near saturation, so each comparison is within one series u
 
 Calls of 1.0 and 1.4 s also stopped appearing once a `kWrongRoute` on any connection to the head caused a retry.
 
+## Range groups during a repair
+
+With range groups, pushes were slow for the whole repair. The suspects were the copy and the joiner, but the threads' CPU time showed
+three servers at 63 to 73% and four at 30 to 46%, from 48% each. A client begins each group where the previous one ends. The failed
+server cut a group short at the same range for everyone, so all clients continued with the same gateways, and opened connections to them.
+
+Groups are now planned as if the joiners were members, and only those of the joiner are divided among its neighbours. The threads
+then took 30 to 40% each, on a machine too loaded to compare latencies. The costs of `order_degraded_chains` predate range groups
+and were not measured again. The copy window has [its own entry](copy-rate.md).
+
+Three alternating runs of `standard` for 10 s, with TLS and a crash, on a quiet Zen 3 machine. They include every other change between the commits:
+
+| Commit | Push p99 of the run, ms | Longest call, ms | Repair, s |
+|---|---|---|---|
+| 43b1c96 | 66, 94, 135 | 150 to 224 | 3.8 to 4.1 |
+| ef68514 | 9.7, 14.2, 9.3 | 44 to 60 | 1.9 to 2.3 |
+
+On ef68514, the p99 of each 200 ms is 8 to 16 ms during the copy, and 5 ms otherwise.
+
 ## What did not help
 
 | Attempt | Result |

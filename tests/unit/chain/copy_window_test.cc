@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
 #include <deque>
+#include <vector>
 
 #include "base/hash.h"
 #include "base/units.h"
@@ -52,6 +55,61 @@ TEST(CopyWindow, GrowsToItsMaximumOnALongRoundTrip) {
   const CopyOutcome outcome = simulate_copy(1250, 100ms);
   EXPECT_GT(outcome.duration, 2100ms);
   EXPECT_LT(outcome.duration, 2700ms);
+}
+
+struct SharedLinkOutcome {
+  double bandwidth_share = 0;  // Of what the log entries leave.
+  Duration entry_delay_p99{};
+};
+
+/// Eight copies share a joiner's link for 2 s. Log entries arrive at random, and take half of its `bytes_per_us`.
+SharedLinkOutcome simulate_shared_link(int64_t bytes_per_us) {
+  struct Copy {
+    CopyQueue queue;
+    CopyWindow window{queue, {2, RangeId{0}}, 3 * kMiB / 8};
+    std::deque<std::pair<TimePoint, uint64_t>> echoes;
+  };
+  constexpr size_t kEntryBytes = 32 * kKiB;
+  constexpr int64_t kStepUs = 20;
+  constexpr int64_t kDurationUs = 2'000'000;
+  std::array<Copy, 8> copies;
+  std::vector<Duration> entry_delays;
+  size_t copied_bytes = 0;
+  TimePoint link_idle_time;
+  for (int64_t time_us = 0; time_us < kDurationUs; time_us += kStepUs) {
+    const TimePoint now(time_us * 1us);
+    const auto send_bytes = [&](Copy& copy, size_t byte_count) {
+      copy.queue.link_sent_bytes += byte_count;
+      link_idle_time = std::max(link_idle_time, now) + static_cast<int64_t>(byte_count) * Duration(1us) / bytes_per_us;
+      return link_idle_time;
+    };
+    if (const uint64_t draw = mix_bits(time_us); std::cmp_less(draw % kEntryBytes, bytes_per_us * kStepUs / 2)) {
+      entry_delays.push_back(send_bytes(copies[draw / kEntryBytes % copies.size()], kEntryBytes) - now);
+    }
+    for (Copy& copy : copies) {
+      for (; !copy.echoes.empty() && copy.echoes.front().first <= now; copy.echoes.pop_front()) {
+        copy.window.record_echo(copy.echoes.front().second, now);
+      }
+      for (; !copy.window.is_full(); copy.window.record_chunk(now)) {
+        copied_bytes += copy.window.get_chunk_bytes();
+        copy.echoes.emplace_back(send_bytes(copy, copy.window.get_chunk_bytes()) + 500us,
+                                 copy.window.get_sent_chunk_number() + 1);
+      }
+    }
+  }
+  std::ranges::sort(entry_delays);
+  const size_t remaining_bytes = bytes_per_us * kDurationUs - entry_delays.size() * kEntryBytes;
+  return {static_cast<double>(copied_bytes) / static_cast<double>(remaining_bytes),
+          entry_delays[entry_delays.size() * 99 / 100]};
+}
+
+TEST(CopyWindow, SeveralCopiesFillWhatLogEntriesLeaveOfALink) {
+  for (const int64_t bytes_per_us : {85, 170, 680}) {
+    SCOPED_TRACE(bytes_per_us);
+    const SharedLinkOutcome outcome = simulate_shared_link(bytes_per_us);
+    EXPECT_GT(outcome.bandwidth_share, 0.85);
+    EXPECT_LT(outcome.entry_delay_p99, 10ms);
+  }
 }
 
 /// Fills `window` and echoes it after `round_trip`, `round_count` times. Returns the bytes of the last round.
