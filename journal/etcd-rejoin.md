@@ -54,7 +54,8 @@ The price: with one machine gone for good, a restart of another ends the quorum 
 That case cannot be told from the fork above. The command copies the keys into a new etcd cluster, whose new id makes the
 managers confirm the map with the servers (configuration-store.md). If all members answer but most directories are empty
 or copies, waiting can find nothing more, and the most advanced member does the same by itself. A copy is recognized by the
-inode number and creation time of its log directory.
+inode number and creation time of its log directory. That alone missed a backup copied over the existing directories, after which
+two stale servers served step 10 of 20, so the files' times are compared too. A block-level image preserves all of these.
 
 ## With a quorum, but not every link
 
@@ -62,3 +63,12 @@ A member that restarted while it reached only one peer removed itself, deleted i
 peer forever. When that peer failed, no quorum was left. A write that the others commit without the member covers all that
 it may have forgotten, so it now keeps its data and id after such a write. If the data is old after all, etcd exits on the
 leader's first heartbeat, and the next start replaces the member.
+
+## Two empty or restored directories
+
+Random faults on real processes found two ways in which these left etcd down until an operator acted.
+
+- The third member had kept running, so its position was unknown and the others waited for its restart. Resuming the two beside it
+  would keep the cluster id, and so hide a lost write from the managers. Its manager now restarts it.
+- The only directory with data was the copy of a member that had just joined, on which `--force-new-cluster` panics ("removed all
+  voters"). After three failures the data is set aside, and the managers refill a new etcd from the servers.

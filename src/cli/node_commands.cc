@@ -106,7 +106,8 @@ void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, 
         get_etcd_member_name(options.manager_index),
         {.arguments = {"/proc/self/exe", "etcd", "--cluster", std::filesystem::absolute(arguments.cluster_file),
                        fmt::format("--index={}", options.manager_index), "--data-dir",
-                       choose_etcd_directory(arguments, options.manager_index)}});
+                       choose_etcd_directory(arguments, options.manager_index)}},
+        [&] { return must_restart_etcd_member(options.cluster, options.manager_index); });
   }
   signals.wait_for_signal();
 }

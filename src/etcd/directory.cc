@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <utime.h>
 
 #include <fstream>
 
@@ -15,13 +16,29 @@ constexpr const char* kInodeFileName = "chainps-inode";
 constexpr const char* kFailedStartsFileName = "chainps-failed-starts";
 constexpr const char* kNewClusterFileName = "chainps-new-cluster";
 
-/// No tool that copies files can preserve both the inode's number and its creation time.
-std::string describe_inode(const std::filesystem::path& path) {
+/// The inode file gets this arbitrary modification time, which every file system can store.
+constexpr time_t kInodeFileTime = 1'000'000'000;
+
+struct statx read_inode(const std::filesystem::path& path) {
   struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) {
     throw_errno("cannot read the inode of '{}'", path.string());
   }
+  return status;
+}
+
+/// No tool that copies files can preserve both the inode's number and its creation time.
+std::string describe_inode(const std::filesystem::path& path) {
+  const struct statx status = read_inode(path);
   return fmt::format("{} {}.{:09}\n", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+/// Detects a restore into the existing directories. One that does not preserve modification times changes that of
+/// `inode_file`. One that does leaves the last log file with a later change time, whereas a write sets both alike.
+bool was_overwritten(const std::filesystem::path& inode_file, const std::filesystem::path& wal_directory) {
+  const struct statx log = read_inode(*list_etcd_log_files(wal_directory).rbegin());
+  return read_inode(inode_file).stx_mtime.tv_sec != kInodeFileTime || log.stx_ctime.tv_sec != log.stx_mtime.tv_sec ||
+         log.stx_ctime.tv_nsec != log.stx_mtime.tv_nsec;
 }
 
 }  // namespace
@@ -31,7 +48,8 @@ EtcdDirectoryState EtcdDirectory::read_state() const {
   EtcdDirectoryState state{read_etcd_log(wal_directory)};
   if (!state.has_data()) return state;
   const std::filesystem::path inode_file = member_path_ / kInodeFileName;
-  state.is_copy = exists(inode_file) && read_file(inode_file) != describe_inode(wal_directory);
+  state.is_copy = exists(inode_file) && (read_file(inode_file) != describe_inode(wal_directory) ||
+                                         was_overwritten(inode_file, wal_directory));
   std::ifstream(member_path_ / kFailedStartsFileName) >> state.failed_start_count;
   return state;
 }
@@ -45,7 +63,10 @@ void EtcdDirectory::set_failed_start_count(uint32_t count) const {
 }
 
 void EtcdDirectory::mark_as_original() const {
-  write_file_atomically(member_path_ / kInodeFileName, describe_inode(member_path_ / kWalDirectoryName));
+  const std::filesystem::path inode_file = member_path_ / kInodeFileName;
+  write_file_atomically(inode_file, describe_inode(member_path_ / kWalDirectoryName));
+  const utimbuf times{kInodeFileTime, kInodeFileTime};
+  if (utime(inode_file.c_str(), &times) != 0) throw_errno("cannot set the times of '{}'", inode_file.string());
 }
 
 void EtcdDirectory::mark_as_new_cluster() const { write_file_atomically(member_path_ / kNewClusterFileName, ""); }
@@ -62,10 +83,15 @@ void EtcdDirectory::copy_data_from(const EtcdDirectory& source) const {
   copy(source.member_path_, member_path_, std::filesystem::copy_options::recursive);
 }
 
-void EtcdDirectory::replace_data(const EtcdDirectory& source, const EtcdDirectory& backup) const {
+void EtcdDirectory::set_data_aside() const {
+  const EtcdDirectory backup(path_ / "replaced");
   backup.remove_data();
   create_directories(backup.path_);
   rename(member_path_, backup.member_path_);
+}
+
+void EtcdDirectory::replace_data(const EtcdDirectory& source) const {
+  set_data_aside();
   rename(source.member_path_, member_path_);
 }
 

@@ -33,8 +33,10 @@ class EtcdDirectory {
 
   void remove_data() const;
   void copy_data_from(const EtcdDirectory& source) const;
-  /// Moves the data of `source` here, and the previous data to `backup`. All must be on one file system.
-  void replace_data(const EtcdDirectory& source, const EtcdDirectory& backup) const;
+  /// Moves the data to the subdirectory "replaced", whose earlier data is deleted.
+  void set_data_aside() const;
+  /// Sets the data aside, and moves that of `source` here. Both must be on one file system.
+  void replace_data(const EtcdDirectory& source) const;
 
  private:
   std::filesystem::path path_;

@@ -50,7 +50,12 @@ class MemberStarter {
         case EtcdStartAction::kWait:
           break;
         case EtcdStartAction::kRecreate:
+          directory_.set_failed_start_count(state.failed_start_count + 1);
           recreate_etcd_cluster(cluster_, member_index_, directory_);
+          break;
+        case EtcdStartAction::kSetDataAside:
+          state_server_.reset();
+          directory_.set_data_aside();
           break;
         case EtcdStartAction::kResume:
           directory_.set_failed_start_count(state.failed_start_count + 1);
@@ -189,6 +194,14 @@ void run_etcd_member(const ClusterFile& cluster, size_t member_index, const std:
     complete_start(cluster, member_index, EtcdDirectory(data_directory), process);
   });
   replace_current_process(make_etcd_command(cluster, {member_index, data_directory, other_indexes}));
+}
+
+bool must_restart_etcd_member(const ClusterFile& cluster, size_t member_index) {
+  if (has_caught_up(cluster, member_index)) return false;
+  const EtcdMemberReports reports = survey_etcd_members(cluster, member_index, std::nullopt);
+  if (!reports[member_index].is_running() || !must_restart_running_members(reports)) return false;
+  write_warning("etcd member {} restarts, because the other members' directories are empty or restored", member_index);
+  return true;
 }
 
 void recover_etcd_member(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory) {

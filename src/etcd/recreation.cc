@@ -76,7 +76,7 @@ void recreate_etcd_cluster(const ClusterFile& cluster, size_t member_index, cons
   run_private_etcd(cluster, {.member_index = member_index, .data_directory = new_data.get_path()}, write_values);
 
   new_data.mark_as_new_cluster();
-  directory.replace_data(new_data, EtcdDirectory(directory.get_path() / "replaced"));
+  directory.replace_data(new_data);
   remove_all(work_directory);
 }
 

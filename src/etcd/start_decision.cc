@@ -44,7 +44,20 @@ bool may_have_lost_writes(const EtcdMemberReports& reports) {
           std::ranges::any_of(reports, has_other_cluster, &EtcdMemberReport::directory));
 }
 
+bool have_enough_running_voters(const EtcdMemberReports& reports) {
+  const size_t running_voter_count = list_members_in_phase(reports, EtcdMemberPhase::kVoter).size();
+  return std::ranges::any_of(reports, [&](const EtcdMemberReport& report) {
+    return report.is_running() && 2 * running_voter_count > report.voter_count;
+  });
+}
+
 }  // namespace
+
+bool must_restart_running_members(const EtcdMemberReports& reports) {
+  return list_members_in_phase(reports, EtcdMemberPhase::kUnreachable).empty() &&
+         std::ranges::any_of(reports, &EtcdMemberReport::is_running) && !have_enough_running_voters(reports) &&
+         may_have_lost_writes(reports);
+}
 
 std::vector<size_t> rank_waiting_members(const EtcdMemberReports& reports) {
   const uint64_t cluster_id = select_cluster_id(reports);
@@ -74,14 +87,14 @@ EtcdStartDecision decide_etcd_start(const EtcdMemberReports& reports, size_t mem
     return {kCreate, "creates a new etcd cluster, because no member has data"};
   }
 
+  if (must_restart_running_members(reports)) {
+    return wait_for("a restart of the members that still run, because most directories are empty or restored");
+  }
   const size_t running_voter_count = list_members_in_phase(reports, EtcdMemberPhase::kVoter).size();
-  const auto has_enough_voters = [&](const EtcdMemberReport& report) {
-    return report.is_running() && 2 * running_voter_count > report.voter_count;
-  };
   const std::vector<size_t> ranking = rank_waiting_members(reports);
   const size_t rank = std::ranges::find(ranking, member_index) - ranking.begin();
   if (rank == ranking.size() || 2 * (running_voter_count + rank) > reports.size() ||
-      std::ranges::any_of(reports, has_enough_voters)) {
+      have_enough_running_voters(reports)) {
     return wait_for("the other members to form a quorum");
   }
   if (!may_have_lost_writes(reports)) {
@@ -89,8 +102,8 @@ EtcdStartDecision decide_etcd_start(const EtcdMemberReports& reports, size_t mem
     return {kResume, fmt::format("resumes from its data at term {} and index {}, after comparing it with all members",
                                  position.term, position.index)};
   }
-  if (std::ranges::any_of(reports, &EtcdMemberReport::is_running)) {
-    return wait_for("a restart of the members that still run, because most directories are empty or restored");
+  if (!is_usable(reports[ranking.front()].directory)) {
+    return {kSetDataAside, "moves its data to the subdirectory 'replaced', because etcd can open no member's data"};
   }
   if (rank > 0) return wait_for(fmt::format("member {} to create a new etcd cluster", ranking.front()));
   return {kRecreate, "creates a new etcd cluster from its data, because most directories are empty or restored"};

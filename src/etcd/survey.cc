@@ -77,9 +77,9 @@ void EtcdStateServer::handle_open(ConnectionId connection) {
 }
 
 EtcdMemberReports survey_etcd_members(const ClusterFile& cluster, size_t member_index,
-                                      const EtcdDirectoryState& own_state) {
+                                      const std::optional<EtcdDirectoryState>& own_state) {
   EtcdMemberReports reports(cluster.etcd_peers.size());
-  reports[member_index] = {EtcdMemberPhase::kWaiting, own_state};
+  if (own_state) reports[member_index] = {EtcdMemberPhase::kWaiting, *own_state};
   survey_waiting_members(cluster, reports);
   survey_running_members(cluster, reports);
   return reports;

@@ -26,8 +26,8 @@ class EtcdStateServer final : private ConnectionHandler {
   LoopThread thread_{loop_};
 };
 
-/// Asks every other member for its state. The waiting member `member_index` has `own_state`.
+/// Asks the members for their states. With `own_state`, the member `member_index` is waiting and is not asked.
 EtcdMemberReports survey_etcd_members(const ClusterFile& cluster, size_t member_index,
-                                      const EtcdDirectoryState& own_state);
+                                      const std::optional<EtcdDirectoryState>& own_state);
 
 }  // namespace chainps

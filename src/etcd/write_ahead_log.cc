@@ -87,15 +87,19 @@ void apply_wal_record(WalRecordType type, std::string_view payload, EtcdLogSumma
 
 }  // namespace
 
-EtcdLogSummary read_etcd_log(const std::filesystem::path& wal_directory) {
+std::set<std::filesystem::path> list_etcd_log_files(const std::filesystem::path& wal_directory) {
   if (!exists(wal_directory)) return {};
   std::set<std::filesystem::path> paths;  // A name starts with the file's sequence number.
   for (const auto& entry : std::filesystem::directory_iterator(wal_directory)) {
     if (entry.path().extension() == ".wal") paths.insert(entry.path());
   }
+  return paths;
+}
+
+EtcdLogSummary read_etcd_log(const std::filesystem::path& wal_directory) {
   EtcdLogSummary summary;
   uint32_t checksum = 0;
-  for (const std::filesystem::path& path : paths) {
+  for (const std::filesystem::path& path : list_etcd_log_files(wal_directory)) {
     const std::string content = read_file(path);
     std::string_view remainder = content;
     for (std::string_view bytes; !(bytes = consume_wal_record(remainder)).empty();) {

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <set>
 
 namespace chainps {
 
@@ -19,6 +20,9 @@ struct EtcdLogSummary {
   uint64_t member_id = 0;
   EtcdLogPosition last_position;
 };
+
+/// Returns the files of a write-ahead log, the oldest first.
+[[nodiscard]] std::set<std::filesystem::path> list_etcd_log_files(const std::filesystem::path& wal_directory);
 
 /// Reads the write-ahead log of a stopped etcd member, up to its first torn or corrupt record. etcd itself answers no
 /// query before it has a quorum, and by then it has voted.

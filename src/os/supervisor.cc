@@ -8,12 +8,17 @@
 
 namespace chainps {
 
-std::jthread supervise_process(std::string name, ProcessSpec spec) {
-  return std::jthread([name = std::move(name), spec = std::move(spec)](const std::stop_token& stop_token) {
+std::jthread supervise_process(std::string name, ProcessSpec spec, std::function<bool()> needs_restart) {
+  return std::jthread([name = std::move(name), spec = std::move(spec),
+                       needs_restart = std::move(needs_restart)](const std::stop_token& stop_token) {
     constexpr Duration kCheckInterval = 1s;
     ProcessId process;
     while (!stop_token.stop_requested()) {
       try {
+        if (is_running(process) && needs_restart()) {
+          send_signal(process, SIGKILL);
+          wait_for_exit(process);
+        }
         if (!is_running(process)) {
           process = spawn_process(spec, ProcessLifetime::kEndsWithCaller);
           write_log("started {} with pid {}", name, process.pid);

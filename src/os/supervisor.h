@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <thread>
 
 #include "os/process.h"
@@ -7,6 +8,7 @@
 namespace chainps {
 
 /// Keeps a child process running, starting it again whenever it exits, until the returned thread is destroyed.
-[[nodiscard]] std::jthread supervise_process(std::string name, ProcessSpec spec);
+/// That thread also polls `needs_restart`, and replaces the running process if it returns true.
+[[nodiscard]] std::jthread supervise_process(std::string name, ProcessSpec spec, std::function<bool()> needs_restart);
 
 }  // namespace chainps

@@ -46,6 +46,21 @@ def restore_directories(cluster, *names):
         (cluster.directory / f"{name}.backup").rename(cluster.get_data_directory(name))
 
 
+def overwrite_directories(cluster, *names, options=("--recursive",)):
+    for name in names:
+        paths = [cluster.directory / f"{name}.backup", cluster.get_data_directory(name)]
+        subprocess.run(["cp", "--no-target-directory", "--sparse=always", *options, *paths], check=True)
+
+
+def overwrite_directories_with_times(cluster, *names):
+    overwrite_directories(cluster, *names, options=["--archive"])
+
+
+def wipe_directories(cluster, *names):
+    for name in names:
+        shutil.rmtree(cluster.get_data_directory(name))
+
+
 @pytest.mark.parametrize("is_lagging_member_restarted", [False, True])
 def test_old_directory_and_lagging_member_do_not_form_a_quorum(namespace_cluster, is_lagging_member_restarted):
     cluster = namespace_cluster
@@ -62,6 +77,16 @@ def test_old_directory_and_lagging_member_do_not_form_a_quorum(namespace_cluster
     cluster.start_nodes(current)
     for index in range(3):
         assert "kvs" in wait_for_etcd(cluster, index)
+
+
+def test_directories_of_killed_members_are_not_taken_for_restored_ones(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start()
+    run_trainer(cluster, 5)
+    back_up_directories(cluster, *cluster.managers)
+    cluster.restart_nodes(*cluster.managers)
+    assert run_trainer(cluster, 5) == 10
+    assert not any("empty or restored" in cluster.read_log(name) for name in cluster.managers)
 
 
 def test_member_that_reaches_only_one_peer_keeps_its_vote(namespace_cluster):
@@ -82,6 +107,20 @@ def test_directory_that_etcd_cannot_open_does_not_block_the_others(namespace_clu
     (cluster.get_data_directory("manager-0") / "member/snap/db").write_bytes(b"corrupt" * 4096)
     cluster.start_nodes(*cluster.managers)
     assert "kvs" in wait_for_etcd(cluster, 0)
+
+
+@pytest.mark.parametrize("is_third_corrupt", [False, True])
+def test_etcd_recovers_by_itself_after_two_members_return_empty(namespace_cluster, is_third_corrupt):
+    cluster = namespace_cluster
+    cluster.start()
+    run_trainer(cluster, 5)
+    restarted_managers = cluster.managers if is_third_corrupt else cluster.managers[:2]
+    cluster.kill_nodes(*restarted_managers)
+    wipe_directories(cluster, *cluster.managers[:2])
+    if is_third_corrupt:
+        (cluster.get_data_directory("manager-2") / "member/snap/db").write_bytes(b"corrupt" * 4096)
+    cluster.start_nodes(*restarted_managers)
+    assert run_trainer(cluster, 5) == 10
 
 
 def test_operator_recovers_etcd_from_the_most_advanced_remaining_member(namespace_cluster):
@@ -111,8 +150,10 @@ def test_operator_recovers_etcd_from_the_most_advanced_remaining_member(namespac
     assert run_trainer(cluster, 5) == 10
 
 
-@pytest.mark.parametrize("is_wiped", [False, True])
-def test_stale_servers_that_return_first_serve_nothing_after_etcd_lost_records(namespace_cluster, is_wiped):
+@pytest.mark.parametrize(
+    "lose_records", [restore_directories, overwrite_directories, overwrite_directories_with_times, wipe_directories]
+)
+def test_stale_servers_that_return_first_serve_nothing_after_etcd_lost_records(namespace_cluster, lose_records):
     cluster = namespace_cluster
     cluster.start("--durability", "disk", servers=5, ranges=5)
     run_trainer(cluster, 5)
@@ -126,9 +167,7 @@ def test_stale_servers_that_return_first_serve_nothing_after_etcd_lost_records(n
     assert run_trainer(cluster, 5) == 10
 
     cluster.kill_nodes(*cluster.managers, *current_servers)
-    restore_directories(cluster, *cluster.managers)
-    for name in cluster.managers if is_wiped else []:
-        shutil.rmtree(cluster.get_data_directory(name))
+    lose_records(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers, *stale_servers)
     cluster.wait_for_status(lambda status: all(name in (status["etcd_error"] or "") for name in current_servers))
     with pytest.raises(chainps.TimeoutError):
@@ -142,8 +181,7 @@ def test_operator_removes_a_server_that_crashed_while_etcd_was_wiped(namespace_c
     cluster.start(servers=4)
     run_trainer(cluster, 5)
     cluster.kill_nodes(*cluster.managers, "server-0")
-    for name in cluster.managers:
-        shutil.rmtree(cluster.get_data_directory(name))
+    wipe_directories(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers)
     cluster.wait_for_status(lambda status: "servers [server-0]" in (status["etcd_error"] or ""))
     cluster.run_command("remove", "server-0", "--accept-data-loss")

@@ -72,5 +72,21 @@ TEST(EtcdStartDecision, AClusterThatMayHaveLostWritesIsRecreated) {
   EXPECT_EQ(decide_actions({copy, make_running_member(), copy}), (Actions{kWait, kWait}));
 }
 
+TEST(EtcdStartDecision, ARunningMemberRestartsOnlyIfNoOtherCanGiveItAQuorum) {
+  const EtcdMemberReport copy = make_waiting_member({2, 9}, /*is_copy=*/true);
+  EXPECT_TRUE(must_restart_running_members({copy, kEmptyMember, make_running_member()}));
+  EXPECT_TRUE(must_restart_running_members({kEmptyMember, kEmptyMember, make_running_member()}));
+  EXPECT_FALSE(must_restart_running_members({kEmptyMember, kEmptyMember, make_running_member(1)}));
+  EXPECT_FALSE(must_restart_running_members({copy, kUnreachableMember, make_running_member()}));
+  EXPECT_FALSE(must_restart_running_members({copy, make_waiting_member({2, 9}), make_running_member()}));
+}
+
+TEST(EtcdStartDecision, DataIsSetAsideOnlyIfNoDirectoryIsUsable) {
+  EtcdMemberReport unusable = make_waiting_member({2, 9});
+  unusable.directory.failed_start_count = 3;
+  EXPECT_EQ(decide_actions({kEmptyMember, kEmptyMember, unusable}), (Actions{kWait, kWait, kSetDataAside}));
+  EXPECT_EQ(decide_actions({kEmptyMember, make_waiting_member({1, 1}), unusable}), (Actions{kWait, kRecreate, kWait}));
+}
+
 }  // namespace
 }  // namespace chainps
