@@ -53,6 +53,13 @@ std::string describe_rebuild(const RangeConfig& range, const ServerView& target)
   return fmt::format("rebuilding on the standby {}", target.info.name);
 }
 
+std::string describe_missing_servers(const ClusterMap& map, const std::vector<ServerId>& servers) {
+  // A name would mean the process that has replaced the missing one.
+  std::string ids;
+  for (const ServerId server : servers) ids += fmt::format(" {:016x}", to_underlying(server));
+  return fmt::format("{}. If they are gone: chainps remove --accept-data-loss{}", map.format_names(servers), ids);
+}
+
 /// `range` is kept on disks, and has neither an available member nor a running rebuild.
 std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, const StoredReplicas& stored_replicas) {
   for (const ServerId member : range.members) range.standbys.push_back({member, range.epoch + 1});
@@ -62,13 +69,10 @@ std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, co
   if (plan.missing_servers.empty()) {
     return "waiting for a server with readable files of it; see the servers' logs, or restore a checkpoint";
   }
-  // A name would mean the process that has replaced the missing one.
-  std::string ids;
-  for (const ServerId server : plan.missing_servers) ids += fmt::format(" {:016x}", to_underlying(server));
-  return fmt::format("{} {}. If they are gone: chainps remove --accept-data-loss{}",
+  return fmt::format("{} {}",
                      map.durability == Durability::kDisk ? "the files that returned may be old; waiting for those of"
                                                          : "stopped; start servers on the data directories of",
-                     map.format_names(plan.missing_servers), ids);
+                     describe_missing_servers(map, plan.missing_servers));
 }
 
 /// Returns why `range` cannot serve, or an empty string.
@@ -102,6 +106,19 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
 }
 
 }  // namespace
+
+std::string describe_wait_for_disks(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
+                                    TimePoint now) {
+  bool hears_server = false;
+  std::vector<ServerId> missing_servers;
+  for (const auto& [id, server] : servers) {
+    hears_server = hears_server || server.is_heard_within(failure_timeout, now);
+    if (server.is_available() && !server.is_presumed_dead()) missing_servers.push_back(id);
+  }
+  if (!hears_server || missing_servers.empty()) return {};
+  return "too few servers have returned to confirm the map; waiting for " +
+         describe_missing_servers(map, missing_servers);
+}
 
 StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ProgressMonitor& progress,
                                 const ManagerSettings& settings, TimePoint now) {

@@ -157,6 +157,13 @@ StatusResponse ManagerNode::get_status() const {
   StatusResponse response =
       describe_cluster(get_map(), detector_.get_servers(), progress_, settings_, transport_.get_time());
   response.store_status = get_store_status();
+  if (may_waive_missing_disks() && !can_reconfigure()) {
+    const std::string reason =
+        describe_wait_for_disks(get_map(), detector_.get_servers(), settings_.failure_timeout, transport_.get_time());
+    for (auto& stall : response.stalled_ranges) {
+      if (!reason.empty()) stall.reason = reason;
+    }
+  }
   if (!checkpoint_directory_.empty())
     response.checkpoint = {checkpoint_directory_, transport_.get_time() - checkpoint_time_};
   return response;
@@ -183,10 +190,8 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
     publisher_.advance_recovery(detector_.get_servers(), request.servers);
   }
   if (const Status status = get_store_status(); !status.is_ok()) return {StatusCode::kUnavailable, status.message};
-  // After a restart in which too few disks return to prove the map current, only an operator can accept it.
-  const bool waives_missing_disks = request.action == ServerAction::kRemove && request.accepts_data_loss &&
-                                    publisher_.can_propose() && !hears_listed_server() &&
-                                    transport_.get_time() - start_time_ >= kStartupPeriod;
+  const bool waives_missing_disks =
+      request.action == ServerAction::kRemove && request.accepts_data_loss && may_waive_missing_disks();
   if (!can_reconfigure() && !waives_missing_disks)
     return {StatusCode::kUnavailable, "the manager is loading the latest map"};
   std::vector<ServerId> heard_servers;
@@ -323,6 +328,11 @@ bool ManagerNode::hears_listed_server() const {
     return (server.state || get_map().version == 0) &&
            server.is_heard_within(settings_.failure_timeout, transport_.get_time());
   });
+}
+
+// After a restart in which too few disks return to prove the map current, only an operator can accept it.
+bool ManagerNode::may_waive_missing_disks() const {
+  return publisher_.can_propose() && !hears_listed_server() && transport_.get_time() - start_time_ >= kStartupPeriod;
 }
 
 bool ManagerNode::have_most_disks_returned() const {

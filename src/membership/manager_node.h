@@ -74,6 +74,7 @@ class ManagerNode : public ConnectionHandler {
   [[nodiscard]] bool hears_listed_server() const;
   /// After a power loss, new processes know what the listed ones stored. A minority may all have missed the latest map.
   [[nodiscard]] bool have_most_disks_returned() const;
+  [[nodiscard]] bool may_waive_missing_disks() const;
   /// Returns kUnavailable unless this manager may issue owner numbers and table ids.
   [[nodiscard]] Status check_readiness() const;
 

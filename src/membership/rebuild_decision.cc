@@ -23,6 +23,7 @@ enum class CopyState : uint8_t {
   kInFiles,  // Another process has its data directory, which may be an old one.
   kUnread,   // That process has not reported the position of the files yet.
   kAbsent,   // It may return.
+  kErased,   // Its server has returned with a new data directory.
   kGone,     // It is missing or unreadable, or its server was removed.
 };
 
@@ -31,6 +32,7 @@ struct Copy {
   CopyState state{};
   ServerId holder{};
   LogPosition position;  // Only of a replica.
+  DiskId erased_disk{};  // Only with kErased.
 
   [[nodiscard]] bool is_readable() const { return state == CopyState::kCurrent || state == CopyState::kInFiles; }
 };
@@ -41,14 +43,16 @@ bool has_state(const std::vector<Copy>& copies, CopyState state) {
 
 /// Each of `copies` received every entry that was acknowledged in some epoch. Returns whether the readable ones have
 /// them all even if one data directory is old or empty. A single disk suffices only if no other can ever be read: then
-/// one of those was the faulty one.
+/// one of those was the faulty one. Several empty directories disprove that, so an operator must then decide.
 bool has_quorum(const std::vector<Copy>& copies) {
   std::set<ServerId> holders;
+  std::set<DiskId> erased_disks;
   for (const Copy& copy : copies) {
+    if (copy.state == CopyState::kErased) erased_disks.insert(copy.erased_disk);
     if (copy.is_readable()) holders.insert(copy.holder);
   }
   if (holders.size() != 1 || is_bug_seeded("one_disk_decides")) return !holders.empty();
-  return has_state(copies, CopyState::kCurrent) || !has_state(copies, CopyState::kAbsent);
+  return has_state(copies, CopyState::kCurrent) || (!has_state(copies, CopyState::kAbsent) && erased_disks.size() <= 1);
 }
 
 /// Whether a process with a new data directory has taken the name or the address of the crashed server `server`.
@@ -174,8 +178,9 @@ class RebuildPlanner {
     if (unusable_state) return {writer, *unusable_state};
     if (!had_disk && map_.is_stopped(writer))
       return {writer, stored_replicas_ == nullptr ? CopyState::kCurrent : CopyState::kAbsent, writer};
-    const bool is_gone = map_.is_removed(writer) || !had_disk || has_returned_empty(map_, info);
-    return {writer, is_gone ? CopyState::kGone : CopyState::kAbsent};
+    if (map_.is_removed(writer) || !had_disk) return {writer, CopyState::kGone};
+    if (!has_returned_empty(map_, info)) return {writer, CopyState::kAbsent};
+    return {.writer = writer, .state = CopyState::kErased, .erased_disk = info.disk_id};
   }
 
   const ClusterMap& map_;

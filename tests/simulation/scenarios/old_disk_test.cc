@@ -39,6 +39,22 @@ std::string wait_for_stall_reason(Scenario& scenario) {
   return scenario.cluster.get_manager(0).node.get_status().stalled_ranges.at(0).reason;
 }
 
+void request_removal(Scenario& scenario, const std::vector<ServerId>& servers, bool accepts_data_loss) {
+  const ServerActionRequest request{0, ServerAction::kRemove, servers, accepts_data_loss};
+  for (const std::string& address : scenario.cluster.get_manager_addresses()) {
+    scenario.raw_client.send_to_manager(address, encode_message(request));
+  }
+}
+
+/// Expects that range 0 stays out of service and that status suggests the removal of `servers`, and requests that.
+void run_suggested_removal(Scenario& scenario, const std::vector<ServerId>& servers) {
+  const std::string reason = wait_for_stall_reason(scenario);
+  for (const ServerId server : servers) {
+    EXPECT_NE(reason.find(fmt::format("{:016x}", to_underlying(server))), std::string::npos) << reason;
+  }
+  request_removal(scenario, servers, /*accepts_data_loss=*/true);
+}
+
 TEST(OldDisk, LosesNothingAtAnyChainPosition) {
   for (const ChainPosition position : {kHead, kMiddle, kTail}) {
     run_scenario(make_old_disk_options(3),
@@ -126,6 +142,32 @@ TEST(EmptyDisk, OfTheLastServerToStopBlocksNothing) {
   });
 }
 
+TEST(EmptyDisk, TwoOfThemDoNotProveThatTheThirdIsCurrent) {
+  for (const uint32_t server_count : {3, 6}) {
+    run_scenario(make_old_disk_options(server_count), [](Scenario& scenario) {
+      const std::vector erased_servers = {scenario.get_member(kHead).info.id, scenario.get_member(kTail).info.id};
+      cut_power(scenario.cluster, scenario.scheduler.get_random());
+      for (const ServerId server : erased_servers) scenario.cluster.get_server(server).data_disk.restore_image({});
+      restore_power(scenario.cluster);
+      run_suggested_removal(scenario, erased_servers);
+    });
+  }
+}
+
+TEST(MissingDisk, StatusSuggestsTheRemovalOfHalfOfTheServers) {
+  run_scenario(make_old_disk_options(4), [](Scenario& scenario) {
+    std::vector<const SimulatedServer*> absent_servers;
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      if (server != &scenario.get_member(kHead) && server != &scenario.get_member(kTail))
+        absent_servers.push_back(server);
+    }
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    restore_power_except(scenario, absent_servers);
+    run_suggested_removal(scenario, {absent_servers[0]->info.id, absent_servers[1]->info.id});
+    scenario.expect_progress();
+  });
+}
+
 TEST(EmptyDisk, OneDiskSufficesOnceAnOperatorHasRemovedTheOthers) {
   run_scenario(make_old_disk_options(6), [](Scenario& scenario) {
     const std::vector<const SimulatedServer*> absent_servers = {&scenario.get_member(kHead),
@@ -135,10 +177,7 @@ TEST(EmptyDisk, OneDiskSufficesOnceAnOperatorHasRemovedTheOthers) {
     for (const bool accepts_data_loss : {false, true}) {
       for (const SimulatedServer* server : absent_servers) {
         EXPECT_NE(wait_for_stall_reason(scenario).find("--accept-data-loss"), std::string::npos);
-        const ServerActionRequest request{0, ServerAction::kRemove, {server->info.id}, accepts_data_loss};
-        for (const std::string& address : scenario.cluster.get_manager_addresses()) {
-          scenario.raw_client.send_to_manager(address, encode_message(request));
-        }
+        request_removal(scenario, {server->info.id}, accepts_data_loss);
       }
     }
     scenario.wait_for_repair();
