@@ -52,7 +52,7 @@ Cluster::Cluster(VirtualNetwork& network, const ClusterOptions& options)
       options_(options),
       store_{network.get_host("etcd")},
       maps_([this](ServerId server) { return !get_server(server).is_alive(); },
-            options.limits.joiner_log_bytes < ServerLimits{}.joiner_log_bytes),
+            [this](ServerId server) { return get_server(server).data_disk.has_refused_write; }),
       current_managers_(kManagerCount) {
   options_.limits.initial_index = options.counter_origin;
   for (uint32_t index = 0; index < kManagerCount; ++index) manager_addresses_.push_back(fmt::format("m{}", index));

@@ -53,10 +53,11 @@ void MapHistory::check_verdicts(const ClusterMap& map) const {
 
 void MapHistory::record_repair(const ClusterMap& map, const RangeConfig* previous_range, const RangeConfig& range) {
   Repair& repair = repairs_[range.id];
-  if (previous_range != nullptr &&
-      (may_fill_joiner_logs_ || previous_range->joiner_history.size() >= kMaxHistoryForCrashedStandby)) {
+  if (previous_range != nullptr && (std::ranges::any_of(range.joiners, had_full_disk_) ||
+                                    previous_range->joiner_history.size() >= kMaxHistoryForCrashedStandby)) {
     for (const ServerId server : previous_range->list_referenced_servers()) {
-      const bool has_verdict = map.find_server(server) == nullptr || map.has_crashed(server);
+      const bool has_verdict =
+          map.find_server(server) == nullptr || (map.has_crashed(server) && !map.is_stopped(server));
       if (has_verdict && holds_replica(*previous_range, server) && !holds_replica(range, server))
         repair.forgotten_standbys.insert(server);
     }

@@ -13,8 +13,8 @@ class MapHistory {
  public:
   using ServerPredicate = std::function<bool(ServerId)>;
 
-  MapHistory(ServerPredicate is_dead, bool may_fill_joiner_logs)
-      : is_dead_(std::move(is_dead)), may_fill_joiner_logs_(may_fill_joiner_logs) {}
+  MapHistory(ServerPredicate is_dead, ServerPredicate had_full_disk)
+      : is_dead_(std::move(is_dead)), had_full_disk_(std::move(had_full_disk)) {}
 
   void record_map(const ClusterMap& map);
   void permit_false_verdicts() { permits_false_verdicts_ = true; }
@@ -41,7 +41,7 @@ class MapHistory {
   void record_repair(const ClusterMap& map, const RangeConfig* previous_range, const RangeConfig& range);
 
   ServerPredicate is_dead_;
-  bool may_fill_joiner_logs_;
+  ServerPredicate had_full_disk_;
   bool permits_false_verdicts_ = false;
   bool has_reported_loss_ = false;
   std::map<MapVersion, ClusterMap> maps_{{0, {}}};

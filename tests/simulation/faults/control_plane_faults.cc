@@ -54,7 +54,13 @@ void roll_back_store(FaultContext& context) {
   simulation.end_faults();
   simulation.scheduler.run_for(2 * kHeartbeatInterval);
   if (!context.cluster.is_map_distributed()) return;
-  restore_store(simulation, context.random.draw_element(context.store_snapshots));
+  const VirtualStore::Records& snapshot = context.random.draw_element(context.store_snapshots);
+  if (store.records[kMapKey] == encode_record(context.cluster.get_map()) && context.random.draw_boolean()) {
+    write_trace("roll back the store without a mark, so that only the servers reveal it");
+    store.restore_snapshot(snapshot);
+  } else {
+    restore_store(simulation, snapshot);
+  }
   start_removing_dead_witnesses(simulation);
   store.is_available = false;
   simulation.scheduler.run_for(4 * kHeartbeatInterval);

@@ -132,6 +132,7 @@ void VirtualFileSystem::schedule_operation(const std::string& path, Task operati
 
 Status VirtualFileSystem::check_capacity(const std::string& path, size_t byte_count) const {
   if (disk_.capacity_bytes == SIZE_MAX || disk_.count_used_bytes() + byte_count <= disk_.capacity_bytes) return {};
+  disk_.has_refused_write = true;
   return make_status(StatusCode::kIoError, "cannot write {}: No space left on device", path);
 }
 

@@ -39,6 +39,7 @@ struct VirtualDisk {
   DiskId id{};                                         // 0 until a server starts on it.
   std::vector<ServerId> users;                         // Every server process that has started on it.
   size_t capacity_bytes = SIZE_MAX;
+  bool has_refused_write = false;
   Duration min_latency = 50us;
   Duration max_latency = 2ms;
   Duration added_latency{};

@@ -121,13 +121,15 @@ TEST(Crash, AStandbyIsRebuiltAfterBothOtherMembersDieDuringTheCopy) {
                });
 }
 
-TEST(Crash, ARangeIsLostWithTheOnlySourceOfItsRebuild) {
+/// `rule` applies to the log entries that the source has sent before its crash.
+void crash_source_of_rebuild(NetworkRule rule, const std::function<void(Scenario&)>& check_outcome) {
   const SimulationOptions options{.cluster = {.range_count = 1, .limits = {.copy_window_bytes = 1}},
                                   .workload = {.initial_row_count = 1000}};
-  run_scenario(options, [](Scenario& scenario) {
+  rule.frame_filter = match_frames(FrameType::kJoinerLogBatch);
+  run_scenario(options, [&](Scenario& scenario) {
     SimulatedServer& standby = make_paused_standby(scenario);
     SimulatedServer& source = scenario.get_joiner();
-    scenario.hold_frames(match_frames(FrameType::kJoinerLogBatch));
+    scenario.network.add_rule(rule);
     scenario.crash_members();
     standby.resume();
     scenario.wait_for_delivery(match_frames(FrameType::kJoinerLogRequest));
@@ -135,8 +137,17 @@ TEST(Crash, ARangeIsLostWithTheOnlySourceOfItsRebuild) {
     source.crash(CrashKind::kPowerLoss);
     scenario.cluster.restart_server(source);
     scenario.train_for(2s);
-    EXPECT_TRUE(scenario.get_range().is_lost);
+    check_outcome(scenario);
   });
+}
+
+TEST(Crash, ARangeIsLostWithTheOnlySourceOfItsRebuild) {
+  crash_source_of_rebuild({}, [](Scenario& scenario) { EXPECT_TRUE(scenario.get_range().is_lost); });
+}
+
+TEST(Crash, ARebuildFinishesWithEntriesThatArriveAfterTheCrashOfItsSource) {
+  crash_source_of_rebuild({.effect = RuleEffect::kDelay, .delay = 200ms},
+                          [](Scenario& scenario) { scenario.expect_progress(); });
 }
 
 TEST(Crash, AFinishedRebuildKeepsItsLinksWhileItWaitsForItsPromotion) {

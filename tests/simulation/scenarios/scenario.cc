@@ -51,14 +51,17 @@ size_t Scenario::count_applied_pushes(Worker& worker, TrackedRow* row) {
 void run_scenario(const SimulationOptions& options, const std::function<void(Scenario&)>& script, uint64_t seed_count) {
   const char* traced_seed = std::getenv("CHAINPS_SEED");
   const uint64_t first_seed = traced_seed != nullptr ? std::stoull(traced_seed) : 1;
-  if (traced_seed != nullptr) seed_count = 1;
+  const uint64_t grouped_seed_count = options.checks_latency && !options.workload.group_ranges ? seed_count / 3 : 0;
+  const uint64_t last_seed = traced_seed != nullptr ? first_seed : seed_count + grouped_seed_count;
   const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed <= last_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("replay: CHAINPS_SEED={} simulation_test --gtest_filter={}.{}", seed,
                              test.test_suite_name(), test.name()));
     take_probe_counts();
+    SimulationOptions seed_options = options;
+    seed_options.workload.group_ranges |= seed > seed_count && seed <= seed_count + grouped_seed_count;
     EXPECT_NO_THROW({
-      Scenario scenario(options, seed, traced_seed != nullptr);
+      Scenario scenario(seed_options, seed, traced_seed != nullptr);
       scenario.start();
       scenario.train_for(100ms);
       script(scenario);
