@@ -21,6 +21,9 @@ void MapHistory::record_map(const ClusterMap& map) {
   if (map.version <= previous_map.version) return;
   maps_[map.version] = map;
   if (!permits_false_verdicts_) check_verdicts(map);
+  for (const ServerRecord& server : map.servers) {
+    if (server.state == ServerState::kRemoved) removed_servers_.insert(server.info.id);
+  }
   for (const RangeConfig& range : map.ranges) {
     const RangeConfig* previous_range = previous_map.find_range(range.id);
     if (previous_range != nullptr && *previous_range == range) continue;
@@ -72,7 +75,7 @@ void MapHistory::record_repair(const ClusterMap& map, const RangeConfig* previou
 bool MapHistory::must_survive(RangeId range, const ServerPredicate& is_dead) const {
   const Repair& repair = repairs_.at(range);
   const auto has_failed = [&](ServerId server) {
-    return is_dead(server) || repair.forgotten_standbys.contains(server);
+    return is_dead(server) || removed_servers_.contains(server) || repair.forgotten_standbys.contains(server);
   };
   return std::ranges::all_of(repair.participants, [&](const auto& entry) {
     return entry.first + std::ranges::count_if(entry.second, has_failed) < get_latest_map().replica_count;

@@ -43,6 +43,7 @@ class MapHistory {
   ServerPredicate is_dead_;
   ServerPredicate had_full_disk_;
   bool permits_false_verdicts_ = false;
+  std::set<ServerId> removed_servers_;  // An operator has given up their data, so even stopped ones count as dead.
   bool has_reported_loss_ = false;
   std::map<MapVersion, ClusterMap> maps_{{0, {}}};
   std::map<RangeId, Repair> repairs_;
