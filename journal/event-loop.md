@@ -57,8 +57,9 @@ messages, not a faster loop. io_uring was not tried.
   failed send a reset reads like FIN; the socket remembers the error. FIN during a handshake is not an orderly close.
 - **Authentication.** An HMAC challenge-response, followed by TLS 1.3 with a key derived from it where encryption is
   required. Accepting a connection costs 55-85 µs of CPU time, or 260-370 µs with TLS; 2,000 connections open in
-  0.2-0.3 s, or 0.7-0.9 s. A TLS connection holds about 23 KB. Handshakes run on the listener's own thread, so they
-  never lengthen an iteration of a server's loop.
+  0.2-0.3 s, or 0.7-0.9 s. Handshakes run on the listener's own threads, so they never lengthen an iteration of a
+  server's loop. There is one per loop, up to eight. On an overloaded machine, 2,000 TLS connections opened in 1.9-2.2 s
+  with one thread and in 1.1-1.3 s with four.
 - **What counts as local.** A tunnel or a container's port proxy looks like loopback at both ends. Both ends therefore
   authenticate the socket addresses that they see, and use TLS if these differ.
 

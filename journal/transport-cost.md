@@ -60,6 +60,41 @@ cache. They are cold at any load: 128 workers instead of 2,000 save only a fifth
 
 Huge pages and no trimming for `malloc` saved 12% on 8-core machines whose memory was untouched, and nothing on a warm one.
 
+## Tuning with range groups and TLS
+
+Variants again alternated within a run of capacity.toml, every 110 to 260 ms, with a fixed number of steps in flight. Other
+work kept the load average between 28 and 180, so a difference of a few percent in one run is noise.
+
+The first runs resolved little, because the bottleneck moved between servers every few hundred milliseconds, and the other
+servers spent their spare time on smaller batches. In the runs below, one server spins for a third of its time, which makes
+it the bottleneck. The figure is its remaining CPU time per pair, relative to the same build without the change.
+
+| Change, alone | CPU time, by run | Kept |
+|---|---|---|
+| The client times its ACKs (2.9 to 2.5 packets per pair) | 0.93, 0.91 | Yes |
+| Buffer blocks on huge pages | 0.96, 0.93 | Yes |
+| A chain link writes every 48 KiB, instead of once per iteration | 0.97, 0.96 | Yes |
+| Read 256 KiB from clients per iteration, instead of 1 MiB | 0.94, 0.99 | No |
+| The same with 128 KiB | 0.93 | No |
+| 128 KiB from clients, and from each link | 0.91, 1.00 | No |
+| Start timed polling after one event instead of four | 0.92, 0.92 | No |
+
+Without the handicap, the three kept changes together gave 1.14 times the throughput for 0.92 times the CPU time, the
+medians of 52 alternations. Two identical variants in that run differed by 7% in throughput and 2% in CPU time.
+
+- **ACKs.** After an idle period Linux acknowledged the push's reply at once, although the pull follows, and the pull's reply
+  from a timer. Reversing both leaves one pure ACK per connection and step; either half alone gained under 4%. A client that
+  never idles would pay a packet for it, so the client follows what happened in its last step. Over loopback the gain is
+  larger than between machines, because the client's core processes the ACK: a prototype gained 1% with an emulated NIC.
+- **Huge pages.** A prototype prefaulted them, for 35 MB in each worker process. The arena is now created when a process has
+  4 MiB in flight, and grows with its demand up to 32 MiB.
+- **Smaller budgets** did not raise the throughput of a ring without a handicapped server (0.96 to 0.98).
+- **Earlier polling** spares the bottleneck from waking its peers, but adds up to 250 us to each hop of a lone worker.
+- **Socket buffers** were left to autotuning: `ss` showed a saturated link limited by its receive window for 0.6% of the time.
+
+Before these changes a saturated server spent 39% of its time in system calls (28% in sends, of which 4% woke the receiver),
+17% in AES-GCM and 22% on rows. The cipher reached only a third of the speed that it has on cached data.
+
 ## What the time depends on
 
 Saturated server CPU per pair on 8-core machines, the median of six:

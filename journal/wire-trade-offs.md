@@ -44,4 +44,5 @@ sent theirs again, so only the benchmark noticed: throughput fell to an eighth.
 
 A profile of servers and workers, on a CPU without AVX-512, has 10% of all time in AES-GCM and 5% in copies; OpenSSL's
 record handling is spread over many functions of under 0.5% each. Keeping OpenSSL's buffers instead of releasing them
-after each record gained nothing (113 against 106 us, single runs), so nothing was changed.
+after each record gained nothing (113 against 106 us, single runs). Those small functions did add up: see
+[tls-record-layer.md](tls-record-layer.md).
