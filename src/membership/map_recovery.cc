@@ -22,6 +22,22 @@ std::set<ServerId> list_witnesses(const ClusterMap& map) {
   return witnesses;
 }
 
+/// A participant that has restarted may confirm the map from an old disk. A lost epoch of a degraded range probably had
+/// one of its returned standbys as the second participant, so their disks must confirm the map as well.
+void add_witnesses_for_old_disks(const ClusterMap& map, const ServerViews& servers, std::set<ServerId>& witnesses) {
+  const auto has_restarted = [&](ServerId participant) {
+    return std::ranges::any_of(servers, [&](const auto& entry) {
+      return !entry.second.state && entry.second.info.has_data_of(map.find_server(participant)->info);
+    });
+  };
+  for (const RangeConfig& range : map.ranges) {
+    if (range.standbys.empty() || std::ranges::none_of(range.list_participants(), has_restarted)) continue;
+    for (const Standby& standby : range.standbys) {
+      if (!map.is_removed(standby.server)) witnesses.insert(standby.server);
+    }
+  }
+}
+
 bool has_confirmed_map(const ServerView& server, const ClusterMap& map, const MapFence& fence) {
   return std::ranges::all_of(server.threads, [&](const ThreadView& thread) {
     const ServerHeartbeat& heartbeat = thread.heartbeat;
@@ -61,7 +77,11 @@ void advance_epoch(RangeConfig& range, Epoch epoch) {
 
 std::vector<ServerId> list_missing_witnesses(const ClusterMap& map, const MapFence& fence, const ServerViews& servers) {
   std::set<ServerId> witnesses = list_witnesses(map);
-  if (map.version >= fence.min_version) std::erase_if(witnesses, std::bind_front(&ClusterMap::is_removed, &map));
+  if (map.version >= fence.min_version) {
+    std::erase_if(witnesses, std::bind_front(&ClusterMap::is_removed, &map));
+  } else if (map.durability == Durability::kDisk) {
+    add_witnesses_for_old_disks(map, servers, witnesses);
+  }
   for (const auto& entry : servers) {
     const ServerView& server = entry.second;
     if (!has_confirmed_map(server, map, fence)) continue;

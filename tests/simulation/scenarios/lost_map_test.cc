@@ -161,5 +161,28 @@ TEST(LostMap, CallsSurviveASplitThatIsUndone) {
   });
 }
 
+TEST(LostMap, AnOldDiskAndAStaleMemberDoNotConfirmTheMapOfADegradedRange) {
+  run_scenario(make_lost_map_options(3, Durability::kDisk), [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    SimulatedServer& head = scenario.get_member(kHead);
+    SimulatedServer& stale_member = scenario.get_member(kMiddle);
+    SimulatedServer& standby = scenario.get_member(kTail);
+    standby.crash();
+    scenario.train_for(1s);
+    const VirtualStore::Records backup = cluster.get_store().records;
+    const VirtualDisk::Image image = head.data_disk.take_image();
+    stale_member.crash();
+    cluster.restart_server(standby);
+    scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+
+    cut_power(cluster, scenario.scheduler.get_random());
+    head.data_disk.restore_image(image);
+    restore_store_and_managers(scenario, backup);
+    for (SimulatedServer* server : {&head, &stale_member}) cluster.restart_server(*server);
+    scenario.scheduler.run_for(5s);
+    EXPECT_LT(cluster.get_map().version, kRecoveryVersionGap);
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
