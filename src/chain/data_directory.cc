@@ -95,6 +95,12 @@ bool DataDirectory::has_stop_marker(ClusterId cluster) const {
   return find_element(stop_markers_, cluster, &DataFileName::cluster) != nullptr;
 }
 
+bool DataDirectory::has_stopped_without_map(ServerId server) const {
+  const DataFileName* marker = find_element(stop_markers_, server, &DataFileName::server);
+  return marker != nullptr && marker->cluster == ClusterId{} &&
+         std::ranges::count(inherited_files_, server, &DataFileName::server) == 1;
+}
+
 void DataDirectory::remove_released_files() {
   std::erase_if(own_files_, [this](const DataFile& file) {
     const bool is_released = file.use_count() == 1;

@@ -66,6 +66,8 @@ class DataDirectory {
   /// Whether an inherited stop marker remains, so that the next process would start from the stored map.
   [[nodiscard]] bool has_stop_marker() const { return !stop_markers_.empty(); }
   [[nodiscard]] bool has_stop_marker(ClusterId cluster) const;
+  /// Whether the earlier process `server` stopped before its first map, and left nothing but its marker.
+  [[nodiscard]] bool has_stopped_without_map(ServerId server) const;
 
   void remove_released_files();
   /// Removes the inherited files of the servers that their ranges no longer name. Another cluster's files stay.

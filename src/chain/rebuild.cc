@@ -53,6 +53,10 @@ RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& con
       standby_(config.rebuild->standby == server.id ? own_standby : loaded_standby_) {
   plan_steps();
   if (phase_ != ReplicaPhase::kCopying) return;
+  if (server.directory.has_stopped_without_map(config.rebuild->standby)) {
+    // It was a member since the cluster started, and the range acknowledged nothing while it was.
+    standby_ = std::make_unique<RangeLog>(server.memory, server.limits.initial_index);
+  }
   if (!standby_) {
     loader_.emplace(server, config, config.rebuild->standby, ReplicaLoader::Mode::kLoad,
                     std::bind_front(&RebuildTarget::handle_loaded_standby, this));

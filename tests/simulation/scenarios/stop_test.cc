@@ -244,5 +244,25 @@ TEST(OrderlyStop, WorkersLeaveARebuildEpochAlthoughTheirLastReplyWasFromADeadSer
   });
 }
 
+TEST(OrderlyStop, AMemberThatStopsBeforeItsFirstMapIsAnEmptyStandby) {
+  Scenario scenario({.cluster = {.server_count = 4, .range_count = 1}}, 1, false);
+  Cluster& cluster = scenario.cluster;
+  scenario.wait_until("the first map", [&] { return cluster.get_map().version > 0; });
+  SimulatedServer& standby = scenario.get_member(kHead);
+  const RuleId map_rule = scenario.network.add_rule(
+      {.destinations = {&standby.get_host()}, .frame_filter = match_frames(FrameType::kMapUpdate)});
+  const RuleId copy_rule = scenario.hold_frames(match_frames(FrameType::kStreamBegin));
+  stop_servers(scenario, {&standby});
+  scenario.wait_for_eviction(standby);
+  scenario.crash_members();
+  scenario.network.remove_rule(map_rule);
+  cluster.restart_server(standby);
+  scenario.wait_until("the rebuild", [&] { return scenario.get_range().rebuild.has_value(); });
+  scenario.network.remove_rule(copy_rule);
+  scenario.start();
+  scenario.finish();
+  EXPECT_TRUE(cluster.is_repaired());
+}
+
 }  // namespace
 }  // namespace chainps::simulation
