@@ -46,6 +46,16 @@ bool may_replace_disk(FaultContext& context) {
     return std::ranges::any_of(range.list_referenced_servers(),
                                [&](ServerId server) { return contains_value(context.replaced_disk_users, server); });
   };
+  // With two replicas, a member that was evicted before its first map leaves a single disk with a snapshot.
+  const auto has_standby_without_map = [&](const RangeConfig& range) {
+    return std::ranges::any_of(range.standbys, [&](const Standby& standby) {
+      const SimulatedServer& server = cluster.get_server(standby.server);
+      return server.nodes[range.get_thread_index(server.info)].get_map().version == 0;
+    });
+  };
+  if (cluster.get_options().replica_count == 2 &&
+      std::ranges::any_of(cluster.get_map().ranges, has_standby_without_map))
+    return false;
   return cluster.get_options().replica_count > 1 && !context.has_abandoned_disk &&
          std::ranges::none_of(cluster.get_map().ranges, needs_replaced_disk);
 }
