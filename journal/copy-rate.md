@@ -31,3 +31,7 @@ use all of the remaining bandwidth.
 push p99 during the copy fell from 1,335 to 279 ms, and the copy's share of the remaining bandwidth was 82% and 85%. The machine had a
 load average of 90 to 230 on 32 cores, so that proves little: two more runs of the new window gave 1,257 ms at 68% and 691 ms at 76%, with
 hundreds of milliseconds before the crash too.
+
+**Two failures miss the bound of 50 ms.** The copy used 61% of what training left on a sole member's output, but push p99 rose
+steadily from 30 ms to 2.1 s. That member sends each entry to two joiners and answers all pulls of its range, so the minimum share may
+saturate its link. Not tried: a lower minimum, and planning range groups around a sole member.
