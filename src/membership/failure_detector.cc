@@ -182,7 +182,10 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
     if (server.state == ServerState::kRemoved) server.is_removed = true;
     if (server.state == ServerState::kStopped) server.stop = {id, StopPhase::kStopped};
-    if (was_available && !server.is_available()) start_quarantine(server, now);
+    if (was_available && !server.is_available()) {
+      suspicion_.record_eviction(server, now);
+      start_quarantine(server, now);
+    }
     if (!was_available && server.is_available()) server.admission_time = now;
   }
   quarantine_limit_ = compute_quarantine_limit(map, servers_);

@@ -48,7 +48,8 @@ struct ServerView {
   // The state of Suspicion. Both durations decay exponentially.
   Duration peak_jitter{};
   Duration backoff_timeout{};
-  std::optional<TimePoint> long_gap_time;  // When a silence of at least the minimum timeout last ended.
+  std::optional<TimePoint> long_gap_time;         // When a silence of at least the minimum timeout last ended.
+  std::optional<TimePoint> silent_eviction_time;  // Earlier heartbeats no longer show that it is alive.
   std::map<ServerId, LinkHealth> links;
   std::map<ServerId, TimePoint> link_fault_times;  // By peer, for recent faults that either end reported.
   // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
@@ -77,6 +78,7 @@ struct ServerView {
     return std::min(get_silence(now), now - admission_time);
   }
   [[nodiscard]] bool is_heard_within(Duration timeout, TimePoint now) const {
+    if (now - get_silence(now) < silent_eviction_time) return false;
     return stop.phase == StopPhase::kRunning && !is_presumed_dead() && has_reported() && get_silence(now) < timeout;
   }
   [[nodiscard]] Duration get_disk_delay() const {

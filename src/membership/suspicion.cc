@@ -21,6 +21,10 @@ void Suspicion::record_heartbeat_gap(ServerView& server, Duration gap, TimePoint
   server.peak_jitter = std::max(server.peak_jitter, std::min(gap - kHeartbeatInterval, max_timeout_ / 2));
 }
 
+void Suspicion::record_eviction(ServerView& server, TimePoint now) const {
+  if (server.get_silence(now) >= min_timeout_) server.silent_eviction_time = now;
+}
+
 void Suspicion::record_readmission(ServerView& server) const { server.backoff_timeout = 2 * get_timeout(server); }
 
 void Suspicion::handle_tick(ServerViews& servers) {

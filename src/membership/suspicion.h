@@ -16,6 +16,7 @@ class Suspicion {
 
   /// `gap` is the time between two heartbeats of one thread.
   void record_heartbeat_gap(ServerView& server, Duration gap, TimePoint now) const;
+  void record_eviction(ServerView& server, TimePoint now) const;
   void record_readmission(ServerView& server) const;
   /// Call it every kHeartbeatInterval.
   void handle_tick(ServerViews& servers);

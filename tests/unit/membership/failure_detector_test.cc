@@ -121,6 +121,16 @@ TEST_F(AdaptiveTimeoutTest, FollowsTheJitterOfTheServerAndOfTheCluster) {
   EXPECT_EQ(measure_timeout(3), 100ms);
 }
 
+TEST_F(AdaptiveTimeoutTest, AnEvictedServerIsUnheardUntilItsNextHeartbeat) {
+  const ServerView& server = detector.get_servers().at(ServerId{2});
+  isolate_server(2);
+  EXPECT_THAT(run_for(100ms), ElementsAre(2));
+  set_state(2, ServerState::kEvicted);
+  EXPECT_FALSE(server.is_heard_within(500ms, now));
+  end_isolation();
+  EXPECT_TRUE(server.is_heard_within(500ms, now));
+}
+
 TEST_F(AdaptiveTimeoutTest, ASoleMemberGetsTheWholeFailureTimeout) {
   map.ranges[0].members = make_ids({2});
   EXPECT_EQ(measure_timeout(2), 500ms);
