@@ -88,7 +88,9 @@ medians of 52 alternations. Two identical variants in that run differed by 7% in
   larger than between machines, because the client's core processes the ACK: a prototype gained 1% with an emulated NIC.
 - **Huge pages.** A prototype prefaulted them, for 35 MB in each worker process. The arena is now created when a process has
   4 MiB in flight, and grows with its demand up to 32 MiB.
-- **Smaller budgets** did not raise the throughput of a ring without a handicapped server (0.96 to 0.98).
+- **Smaller budgets** did not raise the throughput of a ring without a handicapped server (0.96 to 0.98). Nor did
+  they help aligned steps by keeping pulls behind pushes. In three alternating runs on a quiet Zen 3 machine, push p99 was 95-246 ms
+  with 1 MiB and 100-108 ms with 128 KiB for capacity.toml, and 105-151 ms against 112-119 ms for standard.toml.
 - **Earlier polling** spares the bottleneck from waking its peers, but adds up to 250 us to each hop of a lone worker.
 - **Socket buffers** were left to autotuning: `ss` showed a saturated link limited by its receive window for 0.6% of the time.
 
