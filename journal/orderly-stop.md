@@ -46,3 +46,10 @@ and unrelated builds kept the 32 cores busy. Each server was restarted 0.2 s aft
 | SIGTERM to three | 3.1 s | 2.1 s, because one serves alone only once the others have stopped |
 | SIGTERM to all | 2.8 s | 4.8 s |
 | SIGTERM to all, and to the managers | 5.6 s | 5.1 s |
+
+## The last server to stop
+
+At first a stop counted as a confirmed crash, so the last member of a range served alone. When five servers were signalled together
+and one directory did not return, 12 of 16 ranges were stuck: that server had been alone in the map for 115 ms, which outdated
+all other files. A delay before serving alone would only move the problem to slower stops. The last server now waits for a second, as with
+disk durability. The price is that stopping two of three servers pauses training.

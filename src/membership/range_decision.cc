@@ -47,8 +47,10 @@ class RangePlanner {
     return observations_.reports.contains({current_.id, current_.epoch, server, phase});
   }
 
+  /// Stopped servers do not count. If the last of a cluster to stop served alone, only its directory would be current.
   [[nodiscard]] uint32_t count_crashed_servers(const RangeConfig& range) const {
-    return std::ranges::count_if(range.list_referenced_servers(), [&](ServerId id) { return map_.has_crashed(id); });
+    return std::ranges::count_if(range.list_referenced_servers(),
+                                 [&](ServerId id) { return map_.has_crashed(id) && !map_.is_stopped(id); });
   }
 
   /// Returns the available participants, with every complete replica as a member.

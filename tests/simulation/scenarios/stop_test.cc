@@ -204,6 +204,21 @@ TEST(OrderlyStop, AServerThatInheritsTheLatestMapIsAdmittedAfterADelay) {
   });
 }
 
+TEST(OrderlyStop, LosesNothingIfTheLastServerToStopReturnsEmpty) {
+  for (const uint32_t server_count : {3, 5}) {
+    run_scenario({.cluster = {.server_count = server_count}}, [](Scenario& scenario) {
+      const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+      for (SimulatedServer* server : servers) {
+        stop_servers(scenario, {server});
+        scenario.train_for(scenario.scheduler.get_random().draw_duration(1ms, 500ms));
+      }
+      servers.back()->data_disk.restore_image({});
+      for (SimulatedServer* server : servers) scenario.cluster.restart_server(*server);
+      scenario.wait_until("the repair", [&] { return scenario.cluster.is_repaired(); });
+    });
+  }
+}
+
 TEST(OrderlyStop, AJoinerThatStopsBeforeItsFirstMapStillPermitsTheRebuild) {
   run_scenario({.cluster = {.server_count = 3, .range_count = 1}}, [](Scenario& scenario) {
     SimulatedServer& spare = scenario.cluster.add_server(/*is_spare=*/true);
