@@ -40,6 +40,14 @@ std::vector<ServerId> list_new_servers(const ClusterMap& map) {
   return servers;
 }
 
+/// A restarted server can register before the verdict on its earlier process, whose tokens it then takes over.
+bool has_address_of_ring_server(const ClusterMap& map, ServerId server) {
+  const std::string& address = map.find_server(server)->info.address;
+  return std::ranges::any_of(map.servers, [&](const ServerRecord& record) {
+    return record.state == ServerState::kServing && record.info.address == address;
+  });
+}
+
 }  // namespace
 
 void assign_spares(MapDecision& decision, const ShareLimits& limits) {
@@ -67,6 +75,7 @@ void assign_spares(MapDecision& decision, const ShareLimits& limits) {
 void grow_ring(MapDecision& decision, const Observations& observations) {
   ClusterMap& map = decision.map;
   std::vector<ServerId> servers = list_new_servers(map);
+  std::erase_if(servers, [&](ServerId server) { return has_address_of_ring_server(map, server); });
   if ((servers.empty() && !map.is_balance_pending) || observations.has_recent_registration) return;
   if (!std::ranges::all_of(map.ranges, std::bind_front(&ClusterMap::is_stable, &map))) return;
 

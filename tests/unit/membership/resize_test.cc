@@ -111,6 +111,17 @@ TEST_F(ResizeTest, GrowingByHalfAndBackCopiesOnlyTheShares) {
   }
 }
 
+TEST_F(ResizeTest, AServerThatRestartsBeforeItsCrashVerdictDoesNotGrowTheRing) {
+  start_cluster(3, 12);
+  ServerInfo restarted = make_server(1);
+  restarted.id = ServerId{4};
+  apply_observations({.candidates = {restarted}});
+  EXPECT_THAT(map.ring, testing::UnorderedElementsAreArray(make_ids({1, 2, 3})));
+  apply_observations({.failures = {{ServerId{1}, ServerState::kCrashed}}});
+  EXPECT_THAT(map.ring, testing::UnorderedElementsAreArray(make_ids({2, 3, 4})));
+  EXPECT_EQ(map.ranges.size(), 12);
+}
+
 TEST_F(ResizeTest, SharesAreEvenAfterAnyChange) {
   for (const uint32_t server_count : {3, 4, 5, 8, 16, 64}) {
     for (const uint32_t range_count : {server_count, 64U, 256U}) {
