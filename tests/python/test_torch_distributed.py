@@ -164,6 +164,25 @@ def test_wrapper_options_match_torch(run_ranks, name, options, is_compiled):
     run_ranks(compare_wrapper_options, name, options, is_compiled)
 
 
+def compare_running_means(client, rank, name):
+    model = Dense(nn.BatchNorm1d(DIM), client=client, name=name, optimizer=chainps.SGD(0.1))
+    wrapper, optimizer = DistributedDataParallel(nn.Sequential(model, nn.Linear(DIM, 1))), Optimizer(model)
+    # After the wrapper's broadcast of the buffers, rank 1 waits until rank 0 has finished its forward pass.
+    register_hook = model.register_forward_hook if rank == 0 else model.register_forward_pre_hook
+    register_hook(lambda *_: distributed.barrier())
+    local = nn.BatchNorm1d(DIM)
+    for inputs in torch.randn(3, RANK_COUNT, 8, DIM):
+        local(inputs[0])
+        wrapper(inputs[rank]).sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    assert_close(model.state_dict()["module.running_mean"], local.running_mean)
+
+
+def test_slower_rank_does_not_overwrite_the_buffers_with_their_broadcast(run_ranks, name):
+    run_ranks(compare_running_means, name)
+
+
 def train_uneven_inputs(client, rank, name):
     embedding = Embedding(None, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
     tower, optimizer = DistributedDataParallel(nn.Linear(1, 1)), Optimizer(embedding)

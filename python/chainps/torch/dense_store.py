@@ -256,8 +256,9 @@ class DenseStore:
         overwrite_rows(table, ids, rows)
 
     def _is_written_by_other_rank(self, key: str) -> bool:
-        parameter = self.parameters.get(key)
-        return self._phase == Phase.TRAINING and parameter is not None and parameter.is_written_by_other_rank()
+        """Includes buffers: the wrapper's broadcast modifies them, with values that rank 0 may have replaced since."""
+        parameters = [self.parameters[key]] if key in self.parameters else self.parameters.values()
+        return self._phase == Phase.TRAINING and any(parameter.is_written_by_other_rank() for parameter in parameters)
 
     def _is_modified(self, key: str) -> bool:
         if type(self.parameters.get(key)) is _StaleParameter:
