@@ -27,6 +27,14 @@ struct ForbiddenFileSystem final : FileSystem {
   void list_directory(const std::string& /*path*/, ListCallback /*callback*/) override { std::abort(); }
 };
 
+/// Ignores closed connections, as the event loop does. A gateway's group can outlive its connection.
+struct ServerTransport final : FakeTransport {
+  void send_frame(ConnectionId id, Buffer frame) override {
+    if (connections.contains(id)) FakeTransport::send_frame(id, std::move(frame));
+  }
+  [[nodiscard]] size_t get_queued_bytes(ConnectionId /*id*/) const override { return 0; }
+};
+
 const ClusterMap& get_map() {
   static const ClusterMap map = [] {
     ClusterMap initial_map = create_initial_map(make_servers(1), 1, 1);
@@ -68,7 +76,7 @@ class Server {
   }
 
  private:
-  FakeTransport transport_;
+  ServerTransport transport_;
   HeapMemory memory_{16 * kMiB};
   ForbiddenFileSystem file_system_;
   ServerNode node_{transport_, memory_, file_system_, {.info = make_server(1), .manager_addresses = {"manager"}}};

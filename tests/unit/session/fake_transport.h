@@ -10,7 +10,7 @@
 namespace chainps {
 
 /// Records what is sent. The test plays every peer and moves the clock.
-class FakeTransport final : public Transport {
+class FakeTransport : public Transport {
  public:
   struct Connection {
     Endpoint endpoint;
