@@ -16,17 +16,17 @@ with_and_without_spares = pytest.mark.parametrize("has_spares", [True, False], i
 
 
 @contextlib.contextmanager
-def run_load(cluster):
+def run_load(cluster, **overrides):
     """Runs the body while workers train. Yields the servers of one chain by role."""
-    with cluster.run_training() as status:
+    with cluster.run_training(**overrides) as status:
         servers = {server["id"]: server for server in status["servers"]}
         yield {role: servers[member] for role, member in zip(ROLES, status["ranges"][0]["members"], strict=True)}
 
 
-def check_crashes(cluster, roles, has_spares, interval_s=0.0, thread_count=1):
+def check_crashes(cluster, roles, has_spares, interval_s=0.0, thread_count=1, **overrides):
     spare_count = len(roles) if has_spares else 0
     cluster.start("--threads", thread_count, servers=5, spares=spare_count, ranges=15)
-    with run_load(cluster) as chain:
+    with run_load(cluster, **overrides) as chain:
         for role in roles:
             os.kill(chain[role]["pid"], signal.SIGKILL)
             time.sleep(interval_s)
@@ -62,8 +62,9 @@ def test_second_crash_during_failover(cluster, roles, has_spares):
 
 
 @pytest.mark.sanitized
-def test_crashes_of_multithreaded_servers(cluster):
-    check_crashes(cluster, ["head", "tail"], has_spares=True, thread_count=2)
+@pytest.mark.parametrize("worker_count", [4, 12])  # From 8 clients on, range groups pass frames between threads.
+def test_crashes_of_multithreaded_servers(cluster, worker_count):
+    check_crashes(cluster, ["head", "tail"], has_spares=True, thread_count=2, workers=worker_count)
 
 
 @pytest.mark.parametrize("role", ROLES)

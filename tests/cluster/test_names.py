@@ -43,6 +43,7 @@ def test_connections_skip_the_addresses_of_a_name_that_drop_packets(namespace_cl
     check_failover(cluster)
 
 
+@pytest.mark.sanitized
 def test_replacement_server_takes_over_a_name_with_another_address(namespace_cluster):
     cluster = namespace_cluster
     cluster.start()
