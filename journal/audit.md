@@ -84,3 +84,16 @@ restored cluster starts again at 1. `MapRequest` now carries the cluster id.
 On `bb8fa41`, all 24 scenarios passed in 78 s on 12 cores: 59,522 calls and 119 checkpoints checked. The longest calls after
 six silent failures were 473 to 566 ms, and no push or pull outside a deliberate outage took over 0.58 s. Two runs on slightly
 earlier commits, on a busy machine, also passed, with up to 681 ms after a silent failure.
+
+## With a network namespace per node
+
+A second audit ran five recording workers and ten readers, enough for range groups, against 3 to 7 servers with two or three
+threads. Random schedules drew kills, power losses, pauses, partitions, proxy restarts, orderly stops, and old or empty server and
+etcd directories. No recorded answer was wrong, but the schedules and a few directed cases found these faults:
+
+| Fault | Entry |
+|---|---|
+| **Data loss.** All servers were stopped together, and one directory did not return. | orderly-stop.md |
+| **Old rows.** Backups were copied over all etcd directories, and stale servers started first. | etcd-rejoin.md |
+| Two empty data directories let the third decide, although it may be old. | old-disks.md |
+| etcd stayed down after two members returned empty or restored. | etcd-rejoin.md |
