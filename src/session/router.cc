@@ -38,9 +38,11 @@ bool carries_commit(Operation operation) { return has_sections(operation) || ope
 
 /// Whether a range may answer the requests for each of its parts, after a rollback of etcd has undone its split.
 /// It would take a second fragment for a duplicate, report its content twice, or delete a worker's home record.
-bool may_repeat_on_range(Operation operation) {
-  return operation != Operation::kStage && operation != Operation::kFence && operation != Operation::kCloseSession &&
-         operation != Operation::kListRows && operation != Operation::kListSessions;
+bool may_repeat_on_range(const PendingRequest& request) {
+  const Operation operation = request.operation;
+  if (operation == Operation::kCloseSession) return is_anonymous(get_header<RequestHeader>(request.frame).worker);
+  return operation != Operation::kStage && operation != Operation::kFence && operation != Operation::kListRows &&
+         operation != Operation::kListSessions;
 }
 
 bool is_serving(const RangeConfig& range) { return !range.is_lost && !range.members.empty(); }
@@ -134,7 +136,7 @@ void Router::erase_request(PendingRequest& request) {
 void Router::reroute_request(PendingRequest& request) {
   request.range_index = routes_.get_range_index()->find_range_index(request.arc.first);
   const RangeConfig& range = routes_.get_map().ranges[request.range_index];
-  if (!routes_.is_aligned(request.arc) && !may_repeat_on_range(request.operation)) {
+  if (!routes_.is_aligned(request.arc) && !may_repeat_on_range(request)) {
     delay_request(request, {});  // handle_deadline() fails it.
   } else if (range.arc != request.arc) {
     record_probe("request_divided_after_split");

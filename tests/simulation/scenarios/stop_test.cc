@@ -243,12 +243,18 @@ TEST(OrderlyStop, AJoinerThatStopsBeforeItsFirstMapStillPermitsTheRebuild) {
   });
 }
 
-TEST(OrderlyStop, WorkersLeaveARebuildEpochAlthoughTheirLastReplyWasFromADeadServer) {
-  run_scenario({.cluster = {.server_count = 3, .range_count = 1}}, [](Scenario& scenario) {
+TEST(OrderlyStop, WorkersLeaveARebuildEpochAlthoughTheirLastReplyWasFromASilentServer) {
+  run_scenario({.cluster = {.server_count = 6, .range_count = 2}}, [](Scenario& scenario) {
     Worker& worker = scenario.open_worker("writer");
-    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) scenario.hold_frames(*server, worker);
-    stop_every_server(scenario);
-    for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) scenario.cluster.move_disk(*server);
+    scenario.wait_for_success(worker.pull({scenario.create_row(1)}));
+    for (const ServerId member : scenario.get_range(1).members)
+      scenario.hold_frames(scenario.cluster.get_server(member), worker, match_frames(FrameType::kMapUpdate));
+    std::vector<SimulatedServer*> members;
+    for (const ChainPosition position : {kHead, kMiddle, kTail}) members.push_back(&scenario.get_member(position));
+    scenario.cluster.get_store().is_available = false;
+    stop_servers(scenario, members);
+    scenario.cluster.get_store().is_available = true;
+    for (SimulatedServer* server : members) scenario.cluster.restart_server(*server);
     scenario.wait_until("the rebuild", [&] { return scenario.get_range().rebuild.has_value(); });
     scenario.cluster.get_store().is_available = false;
     const Call& push = worker.push({scenario.create_row()});
