@@ -55,12 +55,17 @@ void roll_back_store(FaultContext& context) {
   simulation.scheduler.run_for(2 * kHeartbeatInterval);
   if (!context.cluster.is_map_distributed()) return;
   const VirtualStore::Records& snapshot = context.random.draw_element(context.store_snapshots);
-  if (store.records[kMapKey] == encode_record(context.cluster.get_map()) && context.random.draw_boolean()) {
+  const std::string latest_record = encode_record(context.cluster.get_map());
+  const bool is_unmarked = store.records[kMapKey] == latest_record &&
+                           std::ranges::none_of(context.cluster.list_live_servers(), &SimulatedServer::is_stopping) &&
+                           context.random.draw_boolean();
+  if (is_unmarked) {
     write_trace("roll back the store without a mark, so that only the servers reveal it");
     store.restore_snapshot(snapshot);
   } else {
     restore_store(simulation, snapshot);
   }
+  const std::string old_record = store.records[kMapKey];
   start_removing_dead_witnesses(simulation);
   store.is_available = false;
   simulation.scheduler.run_for(4 * kHeartbeatInterval);
@@ -71,6 +76,8 @@ void roll_back_store(FaultContext& context) {
     restart_all_managers(context.cluster);
   }
   store.is_available = true;
+  // The next fault may silence every server, so it waits until one has revealed the rollback.
+  if (is_unmarked && old_record != latest_record) wait_for_new_map_record(context, old_record);
 }
 
 /// Strikes whatever else has failed, and whoever has missed the latest map.

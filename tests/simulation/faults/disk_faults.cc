@@ -56,6 +56,9 @@ bool may_replace_disk(FaultContext& context) {
   if (cluster.get_options().replica_count == 2 &&
       std::ranges::any_of(cluster.get_map().ranges, has_standby_without_map))
     return false;
+  // Until its eviction, the dead process of the replaced disk may still be made a joiner.
+  if (std::ranges::any_of(context.replaced_disk_users, std::bind_front(&ClusterMap::is_available, &cluster.get_map())))
+    return false;
   return cluster.get_options().replica_count > 1 && !context.has_abandoned_disk &&
          std::ranges::none_of(cluster.get_map().ranges, needs_replaced_disk);
 }
