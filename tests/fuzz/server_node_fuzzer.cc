@@ -75,6 +75,12 @@ class Server {
     return transport_.take_frames(FrameType::kReply);
   }
 
+  /// Discards the replies that the gateway holds for up to 150 ms while their range groups are incomplete.
+  void expire_groups() {
+    transport_.advance_time(150ms);
+    transport_.take_frames(FrameType::kReply);
+  }
+
  private:
   ServerTransport transport_;
   HeapMemory memory_{16 * kMiB};
@@ -114,6 +120,7 @@ std::vector<FuzzInput> generate_seeds() {
 void run_input(std::span<const std::byte> input) {
   Server server;
   for (const Buffer& frame : split_frames(input)) server.deliver_frame(frame);
+  server.expire_groups();
   CHAINPS_CHECK(server.deliver_frame(build_row_request(make_header(Operation::kPull), {1, 2}, kDim)).size() == 1);
 }
 
