@@ -9,4 +9,4 @@ target_link_libraries(simulator PRIVATE chainps_simulation chainps_cli11)
 chainps_link_portably(simulator)
 
 file(GLOB test_sources CONFIGURE_DEPENDS scenarios/*.cc *_test.cc)
-chainps_add_test(simulation_test chainps_simulation ${test_sources} SHARDS 12)
+chainps_add_test(simulation_test chainps_simulation ${test_sources} SHARDS 32)

@@ -2,9 +2,10 @@
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.cc)
 list(TRANSFORM modules REPLACE "/.*" "")
 list(REMOVE_DUPLICATES modules)
+set(bench_test_options SHARDS 3) # Each of its three HotRow tests takes about a minute under a sanitizer.
 foreach(module ${modules})
   file(GLOB sources ${module}/*.cc)
-  chainps_add_test(${module}_test chainps_${module} ${sources})
+  chainps_add_test(${module}_test chainps_${module} ${sources} ${${module}_test_options})
 endforeach()
 
 # It starts a real etcd.
