@@ -55,7 +55,7 @@ JoinerLogReader::JoinerLogReader(const JoinerLog& log, const Arc& arc)
   }
   for (const auto& segment : log.segments_) parts_.push_back({.segment = segment});
   for (const auto& [file, epoch, is_synced] : log.files_) {
-    if (is_synced) parts_.push_back({*file});
+    if (is_synced) parts_.push_back({*held_files_.emplace_back(file)});
   }
 }
 

@@ -81,6 +81,7 @@ class JoinerLogReader {
   FileSystem& file_system_;
   bool is_incomplete_;
   std::deque<Part> parts_;
+  std::vector<DataFile> held_files_;  // The log may discard them during the read.
   std::optional<LogReader> file_;
   LogReader::Callback callback_;
   Timer timer_;
