@@ -79,6 +79,8 @@ unreached lines handle invalid input.
 | A rebuild was planned from a standby that the same map dropped as removed. | 3 in 1,800,000 | Drop it before planning. |
 | After a pause, a manager took a dead process's queued heartbeats as proof that it had replaced its successor. | 1 in 1,800,000 | That verdict needs a current view. |
 | After a rollback, one old disk and a stale member confirmed the map of a degraded range, and a push was lost. | 1 in 3,000,000 | The standbys' disks confirm it too. A joiner that the old map does not list remains undetected. |
+| After an unmarked rollback, a new manager whose listed servers had all stopped forked the map before the others had connected. | 3 in 2,900,000 | It waits for one failure timeout. |
+| The removal of a standby deleted a joiner log file that a rebuild was about to read. | 1 in 2,900,000 | The reader holds its files. |
 
 ## Speed
 
@@ -113,6 +115,7 @@ With false crash verdicts, reused addresses, old and empty disks, orderly stops 
 | Shortly before ef68514 | 4,104,000,000 | 1,800,000 | 79 |
 | 17089b5 | 4,106,000,000 | 2,973,000 | 4 |
 | 5755b69 | 4,110,000,000 | 2,904,500 | 17 |
+| 0aef667 | 4,114,000,000 | 2,889,500 | 4 |
 
-Fifteen of the last 17 followed a rollback without a mark, after which the managers restarted and the next fault struck before
+Fifteen of the 17 followed a rollback without a mark, after which the managers restarted and the next fault struck before
 they had heard a server. That is not fixed: the fault now waits until the rollback is detected.

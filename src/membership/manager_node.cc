@@ -318,7 +318,9 @@ bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)
     have_all_reported = have_all_reported && (server.has_reported() || !server.is_available());
     have_all_failed = have_all_failed && !server.is_available();
   }
-  if (!hears_listed_server()) return have_all_failed || have_most_disks_returned();
+  // Servers that the map does not list may have a newer one, so a new manager first lets them connect.
+  const bool has_waited = now - start_time_ >= settings_.failure_timeout;
+  if (!hears_listed_server()) return (have_all_failed && has_waited) || have_most_disks_returned();
   return have_all_reported || now - start_time_ >= kStartupPeriod;
 }
 

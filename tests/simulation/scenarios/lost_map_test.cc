@@ -184,5 +184,26 @@ TEST(LostMap, AnOldDiskAndAStaleMemberDoNotConfirmTheMapOfADegradedRange) {
   });
 }
 
+TEST(LostMap, ANewManagerHearsUnlistedServersBeforeItRecordsTheLastStop) {
+  SimulationOptions options = make_lost_map_options(1);
+  options.cluster.replica_count = 1;
+  run_scenario(options, [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    const VirtualStore::Records snapshot = cluster.get_store().records;
+    SimulatedServer& server = scenario.get_member(kHead);
+    begin_server_stop(scenario, server);
+    const SimulatedServer& unlisted_server = cluster.add_server();
+    scenario.scheduler.run_for(1s);
+
+    const RuleId rule = scenario.isolate_process(unlisted_server);
+    cluster.get_store().restore_snapshot(snapshot);
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
+    cluster.restart_server(server);
+    scenario.scheduler.run_for(200ms);
+    scenario.network.remove_rule(rule);
+    wait_for_recovered_map(scenario);
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
