@@ -33,13 +33,16 @@ std::vector<size_t> list_members_in_phase(const EtcdMemberReports& reports, Etcd
 /// another etcd cluster may have succeeded this one.
 bool may_have_lost_writes(const EtcdMemberReports& reports) {
   const uint64_t cluster_id = select_cluster_id(reports);
-  const auto is_intact = [&](const EtcdDirectoryState& directory) {
+  const auto is_intact = [&](const EtcdMemberReport& report) {
+    const EtcdDirectoryState& directory = report.directory;
+    // The empty log of a member that had just joined holds no write, and names no peer.
+    if (!report.is_running() && directory.log.last_position.index == 0) return false;
     return directory.log.cluster_id == cluster_id && !directory.is_copy && is_usable(directory);
   };
   const auto has_other_cluster = [&](const EtcdDirectoryState& directory) {
     return directory.has_data() && directory.log.cluster_id != cluster_id;
   };
-  return 2 * std::ranges::count_if(reports, is_intact, &EtcdMemberReport::directory) <= std::ssize(reports) ||
+  return 2 * std::ranges::count_if(reports, is_intact) <= std::ssize(reports) ||
          (std::ranges::none_of(reports, &EtcdMemberReport::is_running) &&
           std::ranges::any_of(reports, has_other_cluster, &EtcdMemberReport::directory));
 }

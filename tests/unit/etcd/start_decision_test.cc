@@ -76,6 +76,7 @@ TEST(EtcdStartDecision, ARunningMemberRestartsOnlyIfNoOtherCanGiveItAQuorum) {
   const EtcdMemberReport copy = make_waiting_member({2, 9}, /*is_copy=*/true);
   EXPECT_TRUE(must_restart_running_members({copy, kEmptyMember, make_running_member()}));
   EXPECT_TRUE(must_restart_running_members({kEmptyMember, kEmptyMember, make_running_member()}));
+  EXPECT_TRUE(must_restart_running_members({kEmptyMember, make_waiting_member({0, 0}), make_running_member()}));
   EXPECT_FALSE(must_restart_running_members({kEmptyMember, kEmptyMember, make_running_member(1)}));
   EXPECT_FALSE(must_restart_running_members({copy, kUnreachableMember, make_running_member()}));
   EXPECT_FALSE(must_restart_running_members({copy, make_waiting_member({2, 9}), make_running_member()}));
