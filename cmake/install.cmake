@@ -11,7 +11,7 @@ target_compile_features(chainps_library INTERFACE cxx_std_20)
 target_link_libraries(chainps_library PRIVATE OpenSSL::SSL Threads::Threads)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/chainps)
-write_basic_package_version_file(chainps-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(chainps-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS chainps)
 install(TARGETS chainps_library EXPORT chainps-targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/chainps TYPE INCLUDE)
