@@ -59,11 +59,11 @@ std::vector<size_t> list_clockwise_indexes(const ClusterMap& map, const RangeCon
 
 void assign_thread_keys(ClusterMap& map, uint32_t thread_count) {
   // If whole rounds of tokens fill the threads evenly, each round has one key. A range group then stays on one thread,
-  // and a thread has few links.
+  // and a thread has few links. If every server holds every range, one group spans all threads in any case.
   const size_t round_count = map.ranges.size() / map.ring.size();
   const bool are_rounds_even =
       map.ranges.size() % (map.ring.size() * thread_count) == 0 || round_count >= size_t{4} * thread_count;
-  if (round_count > 1 && are_rounds_even && !map.shuffles_tokens) {
+  if (round_count > 1 && are_rounds_even && map.ring.size() > map.replica_count && !map.shuffles_tokens) {
     for (RangeConfig& range : map.ranges) range.thread_key = to_underlying(range.id) / map.ring.size();
     return;
   }
