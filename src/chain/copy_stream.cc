@@ -35,6 +35,10 @@ CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, c
       rank_(config.members.size(), config.id),
       max_window_bytes_(server.limits.copy_window_bytes / count_copy_links(server.map, joiner)),
       copy_delay_(server.limits.copy_delay / (config.members.size() > 1 ? 1 : 4)) {
+  // Invariant: two disks have a snapshot before an entry is acknowledged, because a rebuild needs one as its base.
+  // Until the range has applied an entry, its standbys may have none, so a sole member awaits the joiner's promotion.
+  awaits_promotion_ =
+      server.is_durable() && config.members.size() == 1 && log.get_applied_index() == server.limits.initial_index;
   if (const Standby* standby = config.find_standby(joiner)) eviction_epoch_ = standby->eviction_epoch;
 }
 
@@ -90,7 +94,8 @@ void CopyStream::send_replay_log() {
 
 bool CopyStream::is_copy_delayed() const {
   const ReplayLog* replay_log = log_.get_replay_log();
-  return replay_log != nullptr && transport_.get_time() < replay_log->get_start_time() + copy_delay_;
+  return !awaits_promotion_ && replay_log != nullptr &&
+         transport_.get_time() < replay_log->get_start_time() + copy_delay_;
 }
 
 void CopyStream::end_stream() {
@@ -125,7 +130,7 @@ size_t CopyStream::send_chunk(size_t byte_limit, uint64_t chunk_number) {
 
 void CopyStream::handle_echo(const Buffer& echo) {
   const auto& header = get_header<ChainHeader>(echo);
-  echoed_index_ = std::clamp(header.index, echoed_index_, sent_index_);
+  if (!awaits_promotion_) echoed_index_ = std::clamp(header.index, echoed_index_, sent_index_);
   if (const auto chunk_number = decode_value<uint64_t>(get_chain_body(echo).get_bytes()); chunk_number && window_) {
     window_->record_echo(*chunk_number, transport_.get_time());
   }

@@ -46,6 +46,7 @@ class CopyStream {
   Duration copy_delay_;
   std::unique_ptr<CopyWindow> window_;  // While rows remain to be sent.
 
+  bool awaits_promotion_ = false;  // The joiner's echoes do not count in this epoch.
   bool is_started_ = false;
   bool is_broken_ = false;
 

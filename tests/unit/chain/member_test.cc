@@ -36,5 +36,29 @@ TEST_F(MemberTest, AReconnectedLinkRepeatsTheDurableIndex) {
   EXPECT_THAT(take_indexes(FrameType::kDurable), ElementsAre(1));
 }
 
+TEST_F(MemberTest, TheSoleMemberOfANewDurableRangeAnswersOnlyAfterAPromotion) {
+  map_.durability = Durability::kDisk;
+  for (ServerRecord& server : map_.servers) server.info.disk_id = DiskId{to_underlying(server.info.id)};
+  start_server(1);
+  get_range().epoch = 2;
+  get_range().members = make_ids({1});
+  get_range().joiners = make_ids({4});
+  get_range().standbys = {{ServerId{2}, 2}, {ServerId{3}, 2}};
+  publish_map();
+  const ConnectionId link = transport_.find_connection("s4:1");
+  deliver_frame(link, encode_message(LinkPing{}));
+  EXPECT_EQ(take_indexes(FrameType::kStreamEnd).size(), 1);
+  deliver_frame(client_, allocate_frame(make_header(Operation::kCommit), 0));
+  deliver_frame(link, build_message(FrameType::kStreamEcho, 1));
+  EXPECT_THAT(take_reply_codes(), IsEmpty());
+
+  get_range().epoch = 3;
+  get_range().members = make_ids({1, 4});
+  get_range().joiners.clear();
+  publish_map();
+  accept_link_at(4, 1);
+  EXPECT_THAT(take_indexes(FrameType::kDurable), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace chainps
