@@ -83,7 +83,7 @@ until their repair ends. A local cluster of 8 servers on 32 cores gives each two
 
 A local cluster keeps its default, because trainers on the same machine need the other half of the cores.
 
-Two results of the [final measurement](../docs/performance.md#other-faults-and-sizes) were not investigated: one of three
+Two results of the final measurement of bb8fa41 were not investigated: one of three
 resizes had a call of 318 ms, and a crash during a checkpoint had one of 821 ms.
 
 `16_servers` at half the rate once had a quiet push p99 of 7 ms. Alternating runs gave 15, 44 and 1,228 ms before these

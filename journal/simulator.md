@@ -116,6 +116,15 @@ With false crash verdicts, reused addresses, old and empty disks, orderly stops 
 | 17089b5 | 4,106,000,000 | 2,973,000 | 4 |
 | 5755b69 | 4,110,000,000 | 2,904,500 | 17 |
 | 0aef667 | 4,114,000,000 | 2,889,500 | 4 |
+| 43bb916 | 4,200,000,000 | 3,000,000 | 1 |
+| 1d4b4fb | 4,210,000,000 | 3,000,000 | 1 |
 
 Fifteen of the 17 followed a rollback without a mark, after which the managers restarted and the next fault struck before
 they had heard a server. That is not fixed: the fault now waits until the rollback is detected.
+
+Seed 4200725454 on 43bb916 evicted two members of a new durable range before their first map, then emptied the disk of the
+third. The joiners' logs had no snapshot to start from. A sole member of such a range now waits for a joiner's promotion.
+
+Seed 4211798314 on 1d4b4fb is not fixed. A restarted server is evicted for silence, and then gets the verdict "a new process has
+its data directory", although it is the newest process on that directory. One manager's packets are delayed by 759 ms, so the
+guess is that late heartbeats of its predecessor register as a new process.
