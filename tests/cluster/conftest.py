@@ -1,4 +1,5 @@
 import contextlib
+import signal
 import socket
 import subprocess
 
@@ -6,6 +7,13 @@ import pytest
 from harness import Cluster
 from namespace_cluster import NamespaceCluster
 from namespace_network import find_missing_requirement
+
+
+@pytest.fixture(autouse=True, scope="session")
+def restore_sighup_in_children():
+    """Under nohup, children would inherit that SIGHUP is ignored. They do not inherit a handler."""
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, lambda *_: None)
 
 
 @pytest.fixture
