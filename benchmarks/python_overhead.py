@@ -1,5 +1,6 @@
 """Times one worker's step through C++ and the Python client. See docs/python.md."""
 
+import functools
 import statistics
 import subprocess
 import time
@@ -29,6 +30,14 @@ def print_comparison(title: str, measurements: dict[str, Callable[[], float]]) -
     print(title)
     for name, times in zip(measurements, zip(*repeats, strict=True), strict=True):
         print(f"  {name:16}{statistics.median(times):7.0f} us ({min(times):.0f} to {max(times):.0f})")
+
+
+def compare_steps(title: str, steps: dict[str, Step], step_count: int) -> None:
+    for run_step in steps.values():
+        measure_step_us(run_step, BATCH_COUNT)  # Creates the rows.
+    print_comparison(
+        title, {name: functools.partial(measure_step_us, step, step_count) for name, step in steps.items()}
+    )
 
 
 def make_client_step(client: chainps.Client, row_counts: dict[chainps.Table, int]) -> Step:

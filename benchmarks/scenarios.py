@@ -8,7 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -38,6 +38,7 @@ SCENARIOS = {
     "short_pause": ["standard", "duration_s=15", 'faults=[{at_s=5,action="pause",target="head",duration_s=1}]'],
     "busy_cores": ["standard", "duration_s=600", "faults=[]"],
     "busy_cores_fixed_timeout": ["standard", "duration_s=600", "faults=[]", "min_failure_timeout_ms=500"],
+    "soak": ["standard", "duration_s=1800", "faults=[]", "random_fault_interval_s=10"],
     "with_etcd_leader": ["standard", *build_fault_settings("kill", "etcd_leader", "head")],
     "with_manager": ["standard", *build_fault_settings("kill", "manager", "head")],
     "range_copy_isolated": ["range_copy", *build_fault_settings("isolate", "head", duration_s=30)],
@@ -77,6 +78,7 @@ def run_bench(directory: Path, workload: str, settings: list[str], *options: obj
 
 
 def print_summary(report: Report) -> None:
+    violations = {kind: count for kind, count in report["violations"].items() if count}
     calls = ["quiet_push", "quiet_pull", "push", "pull", "copy_push"]
     print("p99 ms:", *(f"{call} {report[f'{call}_ms']['p99']}" for call in calls))
     print(
@@ -88,9 +90,11 @@ def print_summary(report: Report) -> None:
     print(
         f"us/pair: server {report['server_cpu_us_per_pair']} worker {report['worker_cpu_us_per_pair']},",
         f"memory {(report['server_rss_bytes'] or 0) / report['state_bytes']:.3f}x,",
-        f"violations {sum(report['violations'].values())}, false evictions {report['unexplained_evictions']},",
+        f"violations {violations or 0}, false evictions {report['unexplained_evictions']},",
         f"healthy {report['healthy']}",
     )
+    if "copied_row_bytes" not in report:  # Version 0.1.0, as the baseline of a comparison.
+        return
     print(
         f"repair traffic MB {[round(fault['copied_bytes'] / 1e6) for fault in report['faults']]},",
         f"copied rows MB {report['copied_row_bytes'] / 1e6:.1f},",
@@ -115,7 +119,7 @@ def start_cluster(directory: Path, *options: object) -> Iterator[str]:
 
 
 @contextmanager
-def run_busy_loops(cpus: set[int]) -> Iterator[None]:
+def run_busy_loops(cpus: Iterable[int]) -> Iterator[None]:
     program = f"import os\nwhile os.getppid() == {os.getpid()}: pass"
     with ExitStack() as stack:
         for cpu in cpus:

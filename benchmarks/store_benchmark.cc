@@ -15,8 +15,8 @@
 #include "base/time.h"
 #include "base/value_check.h"
 #include "range/table_set.h"
+#include "rows/row_table.h"
 #include "server/page_pool.h"
-#include "store/row_table.h"
 #include "wire/sections.h"
 
 namespace chainps {

@@ -1,12 +1,11 @@
 """Times one worker's step with 26 categorical features, for each way to write the model. See docs/pytorch.md."""
 
 import argparse
-import functools
 from collections.abc import Callable, Iterable
 
 import numpy as np
 import torch
-from python_overhead import BATCH_COUNT, Step, measure_step_us, print_comparison
+from python_overhead import BATCH_COUNT, Step, compare_steps
 
 import chainps
 from chainps.torch import Embedding, EmbeddingCollection, Optimizer
@@ -15,6 +14,19 @@ from chainps.torch import Embedding, EmbeddingCollection, Optimizer
 ID_COUNTS = {f"feature_{index}": int(count) for index, count in enumerate(np.geomspace(10, 1_000_000, 26))}
 
 Batch = dict[str, torch.Tensor]
+
+
+class SeparateLookups(torch.nn.Module):
+    """A model that calls each embedding by itself, as one written for torch.nn does."""
+
+    def __init__(self, embeddings: torch.nn.ModuleDict, computes_ids: bool) -> None:
+        super().__init__()
+        self.embeddings, self.computes_ids = embeddings, computes_ids
+
+    def forward(self, batch: Batch) -> list[torch.Tensor]:
+        return [
+            self.embeddings[name](ids % ID_COUNTS[name] if self.computes_ids else ids) for name, ids in batch.items()
+        ]
 
 
 def generate_batch(batch_size: int) -> Batch:
@@ -51,9 +63,6 @@ def make_steps(client: chainps.Client, batch_size: int, dim: int) -> dict[str, S
         client.pull(ids)
         client.push({table: (ids[table], gradients) for table in tables})
 
-    def call_separately(modules: torch.nn.ModuleDict, batch_index: int) -> Iterable[torch.Tensor]:
-        return [modules[name](ids) for name, ids in batches[batch_index].items()]
-
     def call_with_columns(batch_index: int) -> Iterable[torch.Tensor]:
         return [module(matrices[batch_index][:, index]) for index, module in enumerate(remote.values())]
 
@@ -62,14 +71,17 @@ def make_steps(client: chainps.Client, batch_size: int, dim: int) -> dict[str, S
         return list(remote(batches[batch_index]).values())
 
     optimizer, local_optimizer = Optimizer(remote), torch.optim.SGD(local.parameters(), 0.01)
+    separate, computing = SeparateLookups(remote, computes_ids=False), SeparateLookups(remote, computes_ids=True)
+    local_model = SeparateLookups(local, computes_ids=False)
     return {
-        "Separate tensors": make_torch_step(functools.partial(call_separately, remote), optimizer),
+        "Computed ids": make_torch_step(lambda index: computing(batches[index]), optimizer),
+        "Separate tensors": make_torch_step(lambda index: separate(batches[index]), optimizer),
         "Columns": make_torch_step(call_with_columns, optimizer),
         "Collection": make_torch_step(lambda index: remote(batches[index]).values(), optimizer),
         "With prefetch": make_torch_step(call_with_prefetch, optimizer),
         "One table": make_torch_step(lambda index: [merged(merged_batches[index])], Optimizer(merged)),
         "Client": run_client_step,
-        "torch.nn, local": make_torch_step(functools.partial(call_separately, local), local_optimizer),
+        "torch.nn, local": make_torch_step(lambda index: local_model(batches[index]), local_optimizer),
     }
 
 
@@ -77,19 +89,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--batch-sizes", type=int, nargs="+", default=[512, 4096])
     parser.add_argument("--dim", type=int, default=32)
-    parser.add_argument("--step-count", type=int, default=30)
+    parser.add_argument("--step-count", type=int, default=20)
     arguments = parser.parse_args()
     torch.set_num_threads(1)
     torch.manual_seed(0)
     with chainps.LocalCluster(servers=4, threads=1, encryption="always") as cluster, cluster.connect() as client:
         for batch_size in arguments.batch_sizes:
-            steps = make_steps(client, batch_size, arguments.dim)
-            for run_step in steps.values():
-                measure_step_us(run_step, BATCH_COUNT)  # Creates the rows.
-            print_comparison(
-                f"Batch of {batch_size}",
-                {name: functools.partial(measure_step_us, step, arguments.step_count) for name, step in steps.items()},
-            )
+            compare_steps(f"Batch of {batch_size}", make_steps(client, batch_size, arguments.dim), arguments.step_count)
 
 
 if __name__ == "__main__":

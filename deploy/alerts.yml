@@ -1,4 +1,4 @@
-# docs/operations.md says what to do for each alert.
+# docs/monitoring.md says what to do for each alert.
 groups:
   - name: chainps
     rules:
@@ -41,6 +41,19 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} servers have crashed or are out of service."}
+
+      - alert: ChainpsFrequentEvictions
+        expr: max by (job) (increase(chainps_server_failures_total{state="evicted"}[15m])) > 5
+        labels: {severity: warning}
+        annotations: {summary: "Servers were evicted {{ $value | humanize }} times in 15 minutes."}
+
+      - alert: ChainpsPushLatencyHigh
+        expr: >
+          sum by (job) (rate(chainps_worker_push_seconds_bucket{le="0.05"}[5m]))
+          < 0.99 * sum by (job) (rate(chainps_worker_push_seconds_count[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 latency of pushes is over 50 ms."}
 
       - alert: ChainpsSpareUsed
         expr: >

@@ -97,3 +97,54 @@ etcd directories. No recorded answer was wrong, but the schedules and a few dire
 | **Old rows.** Backups were copied over all etcd directories, and stale servers started first. | etcd-rejoin.md |
 | Two empty data directories let the third decide, although it may be old. | old-disks.md |
 | etcd stayed down after two members returned empty or restored. | etcd-rejoin.md |
+
+## Under random faults, with the relay cache and map confirmation
+
+This audit is in the repository: `tests/history/random_faults.py`. Sixteen workers push rows of 1 KiB at the same instants, to four
+servers and two spares with two threads each, a namespace per node and TLS. Coverage probes showed that a run reaches grouped
+replies, cached and skipped relays, rebuilds, the eviction of a slow server, and a map recovery without one server.
+
+| Promise | Check |
+|---|---|
+| An acknowledged push is applied once, and survives two crashes, an orderly stop and, on disks, the loss of all nodes | `exactly_once` |
+| An unacknowledged push is applied wholly or not at all | `atomicity` |
+| A restarted worker learns its last applied step | `last_step` (new) |
+| A pull or `push_pull` reflects the worker's pushes and never goes backward; no range serves old rows | `read_your_writes`, `monotonic_reads` |
+| A row is read whole, and never shows a push that is dropped later | `pulled_values` (torn rows are new) |
+| `flush` and `sync` make pushes visible to other workers | `barriers` (new) |
+| A checkpoint holds a prefix of each worker's pushes with all acknowledged ones, and starts again when a server fails | `checkpoints` (new) |
+| No call fails, or takes over 2 s outside a deliberate outage | `bounded_delay` |
+| Every range regains three identical members without an operator | `status` after each fault, and `verify` at the end |
+
+Not covered here: the latency at full load and the overload limits, which the bench and the API tests check; old disks and
+rollbacks, which the simulator does; dropped unsynced writes; `atomicity = "range"`.
+
+### Results
+
+Half of the runs used disk durability. Two or three ran at once on 8 cores of a 32-core machine whose load average was 33 to 140.
+
+| Code | Runs | Faults | Calls | Checkpoints | Wrong answers | Calls over 2 s | Longest call |
+|---|---|---:|---:|---:|---:|---:|---|
+| 795d619 | 6 of 100 s; one ended early, unchecked | 138 | 337,524 | 10 | 0 | 148 | 4.3 s |
+| With the first fix below, same seeds | 6 of 100 s | 149 | 223,337 | 12 | 0 | 9 | 2.7 s |
+| 18f82de, with both fixes | 2 of 90 s | 47 | 114,830 | 3 | 0 | 0 | 1.2 s |
+
+- **A crash directly after all managers had restarted** began each stall of over 2 s on 795d619. The new managers waited 1 s for a
+  peer's proof that etcd had kept running, and only then started the recovery, which waits another 1 s if a server is missing.
+  A manager that found most members down at its start now skips the first wait. Two servers that crash before the confirmation still
+  block every repair until both return or an operator removes them, as configuration-store.md explains.
+- **A checkpoint failed instead of starting again** when servers crashed while its manifest was written, which ended one run. The
+  clean-up asked a dead server that the managers still listed as reachable. It now waits two failure timeouts first. Repeating the clean-up
+  was rejected: a removal that a paused server reads late would delete the next attempt's files. A further failure at the end of that wait still ends the save with an error.
+- **Nine calls of 2.0 to 2.7 s remain unexplained.** They began in three clusters within the same 14 s, at a load average of about 115,
+  and each delayed a few workers during a fault. The guess, not tested: a request's timeout is 500 ms plus twice the smoothed latency,
+  which saturation or an earlier outage raises. The guarantee excludes saturated CPUs.
+
+With both fixes or the first, the crash of etcd's leader together with one or two members stalled three sampled workers for 0.4 to 0.9 s in 14 of 15
+cases. The other one is among those nine.
+
+### The tests' exclusions
+
+Random seeds replace a rollback by the latest map whenever too few *required* servers hold a newer one. That also hid the cases in which a
+reachable server or worker could reveal it. Two mutations passed all the other rollback scenarios: no collection period after a restart, and a
+reported version that does not prove a rollback. `StoreRestart.AnyReachableHolderRevealsAnEpochOfOneListedServer` catches both.

@@ -93,5 +93,64 @@ With disk durability the servers' memory can be lost too, and managers then reco
 The restore of a checkpoint must not revive the stored cluster. It leaves a map record of version 0, whereas a wiped etcd has
 none, and only then do managers accept a stored map of an unknown cluster.
 
-A new scenario showed that, after a power loss, managers waited forever for one machine that did not return. They now proceed
-once more than half of the ring's disks have been back for a second, unless etcd has lost records.
+## Disk images
+
+Block-level images of etcd's disks keep the cluster id and the files' identities, so nothing in the table above reveals them. The
+managers then trusted the map as soon as they heard one listed process, or more than half of the ring's disks. Three stale
+disks of five served old rows.
+
+Every image needs a restart of a majority of etcd, so such a restart now starts the same recovery. That replaced the rule on
+half of the disks, with its own status text and its own form of `remove`.
+
+| How to notice the restart | Verdict |
+|---|---|
+| No manager has kept running | Misses two reverted managers beside a third that a partition left behind, and an etcd of the user's own |
+| The member that resumes without a quorum marks the map | It cannot write before there is a quorum, and a running manager may be faster |
+| Any new Raft term | A rack that holds etcd's leader and two servers would need an operator |
+| A gap in a manager's reads | Safety would depend on a clock |
+| A new term, unless some manager's connections to a majority have stayed open (chosen) | A false alarm costs one recovery. A manager without such connections waits 1 s for one that has them. |
+
+The fence is stored even if every server confirms, because a paused manager may still hold a lost map. It is stored at once, and not
+before the next decision, because that is usually a failover, in which servers are missing.
+
+**Why one server may be missing, and no more.** An epoch has two participants wherever a second server is available, and a
+participant adopts the map, on disk if it has one, before it replies. If two servers of the old map took part in a lost epoch, any
+set of all but one includes one of them. Once it shows its map, the rollback is proven and all must confirm. With two missing, they
+may have evicted all others and continued, in a cluster of any size. The price: a power loss after which two machines stay down now
+needs an operator.
+
+Several may be missing if all have returned under their names without data, because waiting would reveal nothing. The first version
+also took a server's *earlier* process for its return, and forked the map in one of about a million seeds.
+
+The missing server gives no promise, and may have followed a lost map that served nothing, such as a split. It therefore
+refuses a map that makes it a member without the rows, and is evicted and filled again.
+
+**An old data directory** lets a witness confirm although it took part in a lost epoch. Its partner in that epoch then decides. After
+a proven rollback, evicted, crashed and stopped servers therefore become witnesses whenever a directory confirms. A partner that
+the old map does not list cannot be waited for, so such a recovery first lets servers connect for 1 s. A rebuild from two disks
+gives the third the same time.
+
+## What no algorithm can detect
+
+Take a run R in which newer state exists, and every process or disk that holds it is then either rolled back or unreachable. Let
+R' be the run in which the power failed at the time of the images, and the unreachable machines never return. Every reachable
+process has the same state and receives the same messages in both. So a cluster that recovers by itself in R' serves old rows in R,
+and the only choice is for which sets of missing machines R' is automatic:
+
+- One machine of the map, which is the commonest outcome of a power loss. R then needs that this machine continued alone, or only
+  with servers that were not available in the old map, and that all of those are unreachable too.
+- Machines that return empty. R then needs that every listed server that adopted a later map is among them.
+- None of the map, after a proven rollback. R then needs old directories on every listed server that adopted a later map.
+
+Workers that survive narrow both further, because they report their map's version.
+
+### A pending swap
+
+Let manager M be cut off with server C, and propose a successor of map v that evicts A and B. The other two managers evict C instead,
+and A and B continue. Those managers then return to images from the time of v. If M's swap is still pending, it succeeds, and the
+recovery that follows waits only for the servers of M's map. If A, B and every worker with a newer map are unreachable, C serves old rows.
+
+No check in the manager closes this. Reading etcd's term before each swap would add a round trip to every failover, and the swap can
+also wait in the Raft log of M's member, which then has the longest log and commits it. The reachable processes see the same as if the two
+managers had lost power at the time of their images, and A and B had died. Waiting for the servers of the previous map too would
+close it, but every power loss directly after an eviction of two servers would then need an operator. This is by argument; no run has shown it.

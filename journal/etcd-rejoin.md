@@ -64,6 +64,17 @@ peer forever. When that peer failed, no quorum was left. A write that the others
 it may have forgotten, so it now keeps its data and id after such a write. If the data is old after all, etcd exits on the
 leader's first heartbeat, and the next start replaces the member.
 
+## A first address that drops packets
+
+Go tries a name's addresses of one family in turn, with at least 2 s for each, and etcd's dial timeout is 1 s plus the election
+timeout. It therefore never reached a second address: the learners never voted, and etcd ran on one member.
+
+A longer election timeout would slow every failover. Numeric peer URLs fail the certificate's name check, and are stored in the
+membership. etcd honours `HTTPS_PROXY`, so each member gets a CONNECT proxy on loopback that dials as chainps does.
+
+With the proxy, the leader panicked ("failed to update; member unknown") when all names had the same first address. A joining etcd
+finds its member id by comparing URLs after resolving them, and took another member's. Each peer URL now has a distinct user name.
+
 ## Two empty or restored directories
 
 Random faults on real processes found two ways in which these left etcd down until an operator acted.

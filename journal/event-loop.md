@@ -77,7 +77,7 @@ receiver of each message. Single 4 s runs of the standard shape with a tenth of 
 | Both | 100% | 71 / 58 us |
 | Both, with 500 us | 100% | 71 / 58 us |
 
-The loop sleeps only after a poll with several events, so a lone client waits for no timer.
+The loop sleeps [only while it is busy](#when-to-poll), so a lone client waits for no timer.
 
 ## Priority for chain links made the ring unstable
 
@@ -93,3 +93,22 @@ workers at 10,000 pairs/s per server, on a quiet machine:
 |---|---|
 | 2 MiB, 32 | 36 / 49 ms |
 | 256 KiB, 128 (kept) | 2.8 / 7.0 ms |
+
+## When to poll
+
+The loop polled after any wait that returned four events, if it had 40 sockets. Both numbers turned out wrong.
+
+**A busy loop on every core** let only 54 to 76% of standard.toml's steps complete. Each server thread ran for 28% of the time and was
+runnable for 55%, as if three shared a core. Fewer links per thread had made four events rare, so threads blocked in epoll, and without
+an idle core Linux places a woken thread near its waker. A timer wakes a thread where it slept.
+
+| Rule, in single runs of 2 s | Steps | Push p99 |
+|---|---|---|
+| Also poll after an iteration of 125 us | 79% | 613 ms |
+| Poll after any event | 100% | 60 ms |
+
+**32 workers in a closed loop** reached the 40 sockets, and left the servers a third idle. Alternating within one run, sleeping
+20 us instead of 250 gave 1.53 times the throughput, and never sleeping 1.75 times.
+
+So a loop now polls if it has 160 sockets and two events within 2 ms. At the standard load, a sleep of 20 us lowered push p50 from 3.5 to
+2.2 ms, left p99 at 5 ms, and cost 29% more CPU time (two runs each), so the interval stays.

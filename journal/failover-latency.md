@@ -30,7 +30,7 @@ series, which matters near saturation, so each comparison is within one series u
 | Page faults of the joiner log took 40% of a joiner's CPU time. | The log uses the page pool, which faults and frees in the background. | `two_silent`, quiet p99: 602 to 463; repair 4.4 to 3.9 s. None for `range_copy_isolated` |
 | Workers resent after 300 ms, shortly before the eviction made them resend again. | A timeout of 500 ms. Measured with 600 and 700. | A fifth to a quarter fewer retries; `range_copy_isolated`: 217 to 172 |
 | A drained head dropped its unfinished entries. Their workers polled for a map after 150 ms. | It answers RETRY. | Resizing: 217 to 128 (next series) |
-| After two adjacent failures, a sole member is head, tail and source of two copies, besides its healthy chains. | It becomes the middle of those. | `two_silent`: 1,029 and 704 to 683 and 662 |
+| After two adjacent failures, a sole member is head, tail and source of two copies, besides its healthy chains. | It becomes the middle of those; with range groups, [the tail](copy-rate.md#limited-links). | `two_silent`: 1,029 and 704 to 683 and 662 |
 | An etcd election that outlasted two requests doubled their timeout. | It doubles only from the third round. | Not isolated: stalls are 0.33 s or 0.69 s, and were 0.34 s or 1.29 s, in two runs each |
 
 Calls of 1.0 and 1.4 s also stopped appearing once a `kWrongRoute` on any connection to the head caused a retry.
@@ -54,6 +54,14 @@ Three alternating runs of `standard` for 10 s, with TLS and a crash, on a quiet 
 
 On ef68514, the p99 of each 200 ms is 8 to 16 ms during the copy, and 5 ms otherwise.
 
+## Connections to spares
+
+With 2,000 workers, the handshakes with the spare doubled the workers' CPU time for 1.5 s after an eviction, while they had a backlog. Clients now
+connect to spares in advance. In `range_copy_isolated` with a quarter of the rows, that alone took push p99 during the copy from 38 and 43 ms to 23.
+[More gateway work for threads without replicas](patches/gateways-on-idle-threads.patch) gained nothing beyond it (26 ms).
+
+Three alternating runs of 10 s with all rows gave 20, 21 and 10 ms, against 359, 442 and 430 ms on 43b1c96. They include the shorter failure timeout.
+
 ## What did not help
 
 | Attempt | Result |
@@ -69,9 +77,9 @@ On ef68514, the p99 of each 200 ms is 8 to 16 ms during the copy, and 5 ms other
 ## What remains
 
 If the busiest thread can serve c times the offered load, a stall of S leaves a latency of S/c² at the moment when the last
-stalled push ends. That is where "during the copy" begins. In `range_copy_isolated`, S is the failure timeout of 500 ms, and a
+stalled push ends. That is where "during the copy" begins. In `range_copy_isolated`, S was the failure timeout of 500 ms, and a
 tail is one thread with c = 1.8, which predicts 154 ms. The bound of 50 needs c = 3.2 or a timeout of 160 ms. That is less
-than busy machines pause, so the timeout stays.
+than busy machines pause, so the timeout [now adapts](short-absences.md).
 
 The same ratio decides the random faults. One silent failure drains within 1.6 s. Two leave the sole members at c of about 1
 until their repair ends. A local cluster of 8 servers on 32 cores gives each two threads; on its own machine it has four.

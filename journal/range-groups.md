@@ -42,11 +42,11 @@ One profile of a server at 81 us per pair, on a processor without AVX-512: the c
 copies 9%. Relaying raises the bytes that a pair encrypts or decrypts from 48 to 64 KiB, so the cost is now mostly per byte. The next
 steps are an AES-GCM with 256-bit VAES, and sending pushes straight to their heads while grouping only their replies.
 
-## Wrong guesses and open problems
+## Wrong guesses
 
 - The first planner put every client on the same three gateways after a crash. Groups are now planned as if joiners were members.
-- `--find-capacity` returned 9,806 pairs/s in five searches on two machines. Its first probe, at 200 ms, meets a cold cluster and fails,
-  which bounds the search. The search needs a warm-up, and the cold start (p99 of 108 to 364 ms) its own profile.
-- Aligned steps miss 50 ms. A burst is about 80 ms of work for two threads, and four threads still gave 88 ms in one run.
-- With a busy loop on every core, 54% of the steps complete, against 96% on 43b1c96. `group_ranges = false` has not been tried
-  there. Suspects: more hops that each wait for a time slice, fewer and busier links per thread, and reply polling.
+- `--find-capacity` returned 9,806 pairs/s in five searches on two machines. Its first probe met a cold cluster and failed,
+  which bounded the search. It now starts with an overload.
+- Aligned steps and the cost of relaying are the subject of [relay-cache.md](relay-cache.md).
+- With a busy loop on every core, 54% of the steps completed, against 96% on 43b1c96. The additional hops were suspected, but
+  `group_ranges = false` was as slow. The cause was [the polling rule](event-loop.md#when-to-poll).

@@ -6,10 +6,136 @@ The machines are virtual, on shared hosts, and each lost a varying share of its 
 network is a user-space tunnel with a round trip of 2 to 3 ms, which costs more CPU than the servers and saturates first.
 So the yardstick is a **probe** that only moves a step's messages through chains of three: no rows, TLS or failure handling.
 chainps ran with its defaults, TLS included, and `coalesce = false`. Latencies are p50 / p99 in ms. *Quiet* excludes the
-2 s after a fault and the copies. The *longest call* counts from submission; all other push latencies from the due time.
+2 s after a fault and the copies. *Calls* count from submission; all other push latencies from the due time.
 Each row is one run.
 
-## What the runs found
+## Three overloads that sustained themselves
+
+Range groups, member probes and the short failure timeout were developed on one machine. Their first runs with 64 servers
+and 2,000 workers failed three times, each time because some work grows with workers times servers. A worker has 128
+connections, one per server thread, while a call uses only 22.
+
+| Symptom | Cause | Change | Afterwards |
+|---|---|---|---|
+| On 4d97cfa the workers never started, in both of two attempts. Each gave up after 60 s. | 256,000 handshakes at once raised the round trip to 1 s. Repeated SYNs, handshake timeouts and the replacement of stalled connections then kept it there. | A worker runs eight handshakes at a time, in random order (`HandshakeWindow`). | Training began 15 s after the cluster had formed, a fill of 0.8 GB included. |
+| After a failover, 132 calls took over 2 s, and one 14 s. Worker machines retransmitted 20,000 packets a second. | All workers resume at once, so every request is overdue. Each worker probed all 128 peers, and left its groups when the answers were late. | About ten probes may be pending, and their timeout grows with the latency. | No lasting overload. With the next change too, a worker machine retransmitted at most 530 packets a second. |
+| 160 ms after one real eviction, eight healthy servers were evicted for 96 to 134 ms of silence. 1,298 calls took over 2 s. | Each slow call subscribed to the next map at another thread, and subscriptions never expired. By its packet counts, each server then sent about 50 MB at once. | A subscription yields the map for 100 ms, then a notice until 500 ms, then nothing (`MapSubscriptions`). | No such eviction, and no call over 2 s, under the same overload. |
+
+The first two were reproduced with one worker machine. 180 workers on 3 cores, which need 23,000 connections:
+
+| | Time to the first steps | Sockets opened |
+|---|---|---|
+| Unlimited handshakes | Not within 30 s | 247,000 |
+| Eight at a time, two runs | 27 s, 24 s | 31,000, 30,000 |
+
+90 workers on 2 cores, with 56 servers of which one is paused for good:
+
+| | Push p50 is normal again after | Peak retransmissions a second |
+|---|---|---|
+| Unlimited probes, three runs | 9 s; twice not before the run ended, 13 and 17 s later | 15,000 to 24,500 |
+| Only exponential backoff of TCP's retransmissions on workers' connections | Not within the remaining 15 s | 10,400 |
+| Only the limit on probes (kept) | 3 s | 5,000 |
+| Both | 4 s | 4,500 |
+| Both, and a minimum retransmission timeout of 200 ms instead of 40 | 3 s | 2,700 |
+
+The retransmissions were the first suspect, and a wrong guess: they follow the overload, and do not cause it.
+
+**Open.** Three of the eight wrongly evicted servers did not get their tokens back, because spares that the first returns had
+freed were given them. Their ranges were copied whole.
+
+## 64 servers, 2,000 worker processes, 80 GB
+
+full_size.toml with 256 rows per step (1 KiB messages), on servers with 4 cores. The workers had 32 machines with 3 cores,
+or 48 to 64 with 2. *Selected* machines are the 80% that lost the least CPU time in a test just before. A repair copies
+3.8 GB per server at full size. The faults are one destroyed machine, and later two neighbours at once.
+
+| Code | Values | Pairs/s per server due | Faults | Steps | Push call | Longest call (ms) | Repair (s) | Evictions of live servers |
+|---|---|---|---|---|---|---|---|---|
+| 79c9624 with the handshake limit | 0.8 GB | 6,540 | None, 12 s | 89% | 156 / 390 | 493 | | 0 |
+| The same | 80 GB | 4,360 | Both, and a checkpoint | 98.7% | 118 / 484 | **14,100** | 35; 83 | 0 |
+| ba91448, with the probe limit | 20 GB | 6,540 | Both | 59% | 222 / 632 | **2,324** | Overlapping | **8** for silence |
+| 2f66dbe, with expiring subscriptions; selected | 20 GB | 6,540 | Both | 65% at one machine | Not merged | Below 2,000 | 10; 14 | 2 as slow |
+| 18f82de; selected | 0.08 GB | 3,270 | None, 20 s | 100% | 25 / 80 | 106 | | 0 |
+| The same | 0.08 GB | 6,540 | None, 25 s | **75%** | 180 / 527 | 652 | | 0 |
+| The same | 80 GB | 4,360 | See below | 100% | 192 / 544 | 855 | 57; 108 | **1** as slow |
+
+No check found a wrong row. The last run checked all 312.5 million rows and compared the replicas. The second checked 30 of 32
+shares and compared no replicas, and the fourth checked only its reads. Every run ended with three members everywhere.
+
+**The aim of 6,540 pairs/s is missed.** The slowest machine or tunnel sets the rate, at about 4,900 on 18f82de, while a server uses
+0.4 core and the rest of its machine, mostly the tunnel, over 1. At 3,270 the push p99 of 80 ms was below the probe's 132 ms on the same machines (p50: 27). At
+4,360, steps fell up to 21 s behind, and caught up in the last minute. Both slow servers of 2f66dbe
+had round trips of 16 to 50 ms, and each eviction doubled the cluster's throughput.
+
+In the last run a checkpoint wrote three copies of 86 GB in 12 s under load.
+
+- **Open:** 5 s into it, one server was evicted because it waited for a CPU 51% of the time, and its ranges were copied. The
+  checkpoint's own threads are the likely cause, so that copy was probably needless.
+- That server was one of the two neighbours, so their destruction hit only one member. Two members of a chain were last lost at this
+  size on 2f66dbe.
+
+**Projected, not measured:** the full rate with 8 KiB messages on 64 machines. At 4,360 pairs/s a server used 0.43 core, or 100 us
+per pair. At that cost the full rate would take 0.9 core before the larger messages are counted.
+
+## 4 servers, 125 workers, the full message rate
+
+small_messages.toml on servers with 6 cores, with a power loss of one server. The machines were not selected, and in the last
+three runs the servers lost 0.2 to 0.5 core each. The probe ran just before. No run had a violation.
+
+| Code | Steps | Push | During the copy | Probe | Longest call (ms) | Repair (s) |
+|---|---|---|---|---|---|---|
+| 4d97cfa | **94.6%** | 137 / 2,487 | 329 / 2,261 | 7 / 21 | 396 | 24 |
+| 885b1fd | 96.8% | 926 / 2,605 | 938 / 2,608 | 16 / 243 | 512 | 53 |
+| 885b1fd | 98.4% | 151 / 1,336 | 367 / 1,485 | 136 / 298 | 314 | 48 |
+| 885b1fd | 100% | 39 / 225 | 42 / 217 | 18 / 387 | 329 | 45 |
+
+The network has little spare capacity at this rate, so steps still fall behind during a copy. **While the first run of 885b1fd filled
+its tables, a server was replaced for 0.9% packet loss that nobody had injected.** That copy overlapped the whole run.
+
+On 4d97cfa, groups cut a server's packets to and from workers from 60,000 to 20,000 a second. Their relays raised its
+output to other servers from 33 to 50 MB/s, which led to [relaying each body only once](relay-cache.md).
+
+## Power losses, a pause and slow servers
+
+small_messages.toml with 62 workers, which is half the message rate, on 4 servers and 2 spares with 4 cores. The versions
+alternated on the same machines, three times each. No run had a violation, and all steps completed, except 96% in one run of 43b1c96.
+
+| Fault | Measure | 43b1c96 | 972100d |
+|---|---|---|---|
+| Two neighbours lose power | Steps fall behind by up to (s) | 2.2, 3.4, 2.2 | 0.5, 0.3, 0.3 |
+| | Push during the copy | 986 / 1,987; 1,935 / 3,301; 378 / 1,947 | 51 / 292; 40 / 90; 24 / 50 |
+| | Repair (s) | 34, 32, 47 | 53, 39, 63 |
+| A server pauses for 1 s | Rows copied | All | None |
+| | Until three members (s) | 19, 18, 6 | 1.9, 1.4, 1.9 |
+| | Longest push (ms) | 871, 714, 616 | 452, 642, 233 |
+| A server gets 60 ms of delay | Evicted after (s) | Never | 2.1, 2.2, 2.1 |
+| | Push p50 from 4 s later | 69 to 74 | 14 to 34 |
+| | Steps fall behind by up to (s) | 0.1 to 0.2 | 1.2 to 1.3 |
+| A server loses 1% of its packets | Evicted after (s) | Never | 3.4, **32**, 3.6 |
+| | Median over 100 ms periods of the push p99, after any eviction | 102 to 119 | 19 to 47 |
+
+- A gentler copy is a longer one. All repairs of 972100d and the last of 43b1c96 outlasted the load, by 6 to 29 s.
+- A group crosses the delayed server more often than a direct request, so until its eviction a call takes 250 to 350 ms instead of 73.
+- The 32 s waited for a repair: another server had just been replaced because its machine lost half its CPU time.
+- The fills saturate the network, and evicted a live server for 100 to 152 ms of silence five times in twelve runs. All caught up.
+  One of these evictions had doubled the timeout for the pause that took 642 ms.
+
+## History check
+
+16 recording workers and 40 of the bench ran for 120 s against 5 servers and a spare. The 13 faults were pauses of one and two
+servers, power losses of one, two and a manager, partitions of one and two servers, of a server with a manager, of one direction and
+of one link, 3% packet loss, and killed workers.
+
+| Code | Durability | History check | bench-check and verify | Steps | Longest call (s) | False evictions |
+|---|---|---|---|---|---|---|
+| 1471e87 | disk | Passed, 21,544 pushes | Passed | 100% | 1.22 | 0 |
+| 18f82de | memory | Passed, 35,061 pushes | Passed | 100% | 1.16 | 0 |
+
+## Before range groups
+
+These runs led to release 43b1c96, which had a fixed failure timeout of 500 ms.
+
+### What the runs found
 
 | Finding | Change |
 |---|---|
@@ -26,7 +152,7 @@ Not changed:
 - **Heartbeats.** With 70 servers of two threads, a manager uses 0.1 core.
 - **Checkpoints.** An idle cluster wrote three copies of 83.5 GB in 5.5 s. None fell under load at that size.
 
-## What limits the network
+### What limits the network
 
 UDP echoes between otherwise idle machines show two limits:
 
@@ -64,7 +190,7 @@ Not kept, by the saturated throughput as a share of the full rate, in three alte
 | Both | 117%, 121%, 150% |
 | Polling every 1 ms | 121%, 131%, 168% |
 
-## 64 servers, 2,000 worker processes, 80 GB
+### 64 servers, 2,000 worker processes, 80 GB
 
 full_size.toml with 256 rows per step (1 KiB messages). Servers and 39 or 40 worker machines had 4 cores each. They were
 those of up to 122 machines that lost the least CPU time in a test just before. Every run completed all its steps and ended
@@ -100,7 +226,7 @@ the first three carried 55 to 70% by one series of the probe and about 100% by t
 **Projected, not measured:** the full rate with 8 KiB messages on 64 machines. A server used 0.38 core here, or 115 us per
 pair. At that cost the full rate would take 1.1 cores before the larger messages are counted.
 
-## 4 servers, 125 workers, the full message rate
+### 4 servers, 125 workers, the full message rate
 
 small_messages.toml: 10,000 pairs/s per server, on servers with 8 cores. For bb8fa41 the workers had 8 to 10 machines, most
 with 4 cores, and the servers were chosen from 12 machines by their speed and lost CPU time. **The goal of a quiet p99
@@ -132,7 +258,7 @@ with 1% loss. On bb8fa41 the delay and loss applied to every machine for 116 s, 
 | 96b46a5, 90 s | **Failed** `bounded_delay` in 2 of 8,168 calls; the other checks passed | Passed | 67% | 2,034, 3,445 | 1 |
 | bb8fa41, 120 s | Passed, 11,533 pushes | Passed | 58% | 1,336, 1,326 | 0 |
 
-## Power loss of all machines
+### Power loss of all machines
 
 Both ran on bb8fa41, at the full message rate of small_messages.toml with a tenth of its rows. Both had also lost nothing
 on earlier code.

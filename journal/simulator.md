@@ -84,8 +84,17 @@ unreached lines handle invalid input.
 
 ## Speed
 
-A seed takes 8 to 10 ms of one core. Most seeds use a failure timeout of 200 or 300 ms and a sparse workload, with a burst
-of calls directly before each fault.
+A seed took 8 to 10 ms of one core with the first fault mix, and takes about 29 ms with 51 kinds of fault. Most seeds use a failure
+timeout of 200 or 300 ms and a sparse workload, with a burst of calls directly before each fault.
+
+The profile is flat: the allocator has 16%, the event queue 10%, and no other function over 2.1%. Neither cheap option was kept.
+The table has the CPU seconds of 800 seeds on 24 threads, in alternating runs on 3d0b708.
+
+| Build | CPU seconds |
+|---|---|
+| `hooks` | 23.1, 23.9, 23.9 |
+| Profile-guided, which needs two builds | 21.7, 22.8, 22.0 |
+| The same, with `glibc.malloc.tcache_count=4000` and no trimming | 28.7, 28.8, 28.6 |
 
 ## Large sweeps
 
@@ -125,6 +134,58 @@ they had heard a server. That is not fixed: the fault now waits until the rollba
 Seed 4200725454 on 43bb916 evicted two members of a new durable range before their first map, then emptied the disk of the
 third. The joiners' logs had no snapshot to start from. A sole member of such a range now waits for a joiner's promotion.
 
-Seed 4211798314 on 1d4b4fb is not fixed. A restarted server is evicted for silence, and then gets the verdict "a new process has
-its data directory", although it is the newest process on that directory. One manager's packets are delayed by 759 ms, so the
-guess is that late heartbeats of its predecessor register as a new process.
+Seed 4211798314 on 1d4b4fb gave a restarted server the verdict "a new process has its data directory". The evidence was
+symmetric: any other process on that disk counted, and the predecessor's heartbeats arrived 759 ms late. An earlier fix had covered
+only a paused manager. The other process must now have adopted a map that lists the server, which a predecessor cannot have.
+A start counter on the disk was rejected, because an old disk repeats its values.
+
+A sweep of 94da610, which replaces several disks at once, found two cases that were fixed in the simulator, not in the product:
+
+- **Eight ranges waited forever.** The dead process of a second empty disk had become a joiner, so one epoch had two empty disks.
+  The third cannot prove that this epoch acknowledged nothing. The simulated operator now removes both, and no push may be lost.
+- **Two ranges of two replicas lost pushes.** One member's disk was old, and another machine ran under the name of the other,
+  crashed member. That looks like one old and one empty disk, so the faults no longer combine the two. Waiting in this case would
+  also make every such range wait after a single empty disk.
+
+Seed 4222964076 on 972100d, the only failure in 1,000,000, issued one map version twice. After a restart of etcd, the managers
+continued without the map's only witness, because a new server had confirmed it. After a rollback they continued from the same map
+with that witness alone. One witness must now confirm. A random version was rejected: lineages that do not overlap hide a fork.
+If there are two witnesses, each recovery may still hear a different one, which is an undetectable rollback.
+
+Two of 3,000,000 seeds failed on 885b1fd. In both the product did what the docs say, so the simulator changed:
+
+- **4226469224.** Both participants of an epoch were dead processes, with one old and one empty disk. Nothing proves that the epoch
+  acknowledged nothing, so the range waits. The simulated operator now removes them.
+- **4226935806.** etcd was wiped, the managers restarted, and every server of a cluster without disks died before it handed over its
+  map. The new servers formed a new cluster with a new id. That now counts as an undetectable rollback.
+
+Two of 3,000,000 seeds failed on 18f82de:
+
+- **4228265169 lost a range.** etcd lost the map that made a rebuild target a member. The recovered map listed it as a former member
+  again, and it dropped the only replica. It now keeps that replica, unless a lost split has divided it.
+- **4230531261** gave a second disk of a range an old image, which only a lost map had made tolerable. The range waits for an
+  operator, although a joiner's disk has a complete copy: rebuilds read only joiners' logs. That remains, and the fault now
+  also respects the restored map.
+
+Four of 3,000,000 seeds failed on 03eaec3. **They are not fixed.**
+
+- **4234221219: replicas diverge.** After etcd is reverted to disk images, the recovery continues without one live witness. As the head of
+  a lost epoch, it had given two indexes to other entries than the recovered head has, and both stay members.
+- **4233237344 and 4233432953: two maps have one version.** Two such reversions recover from the same map, apparently with different witnesses.
+- **4234404638: a range is reported lost** after a rollback and an orderly stop, because its former member has no snapshot. The cause is unknown.
+
+An untested fix for the first three: `may_continue_without` excuses a witness only if the others confirmed from files. A restart of etcd
+while one server is dead would then need an operator.
+
+## Removing rules
+
+Six rules of 43b1c96 could be removed without failing a test. Each was removed again, alone, after it got one:
+
+| Rule | Test that fails |
+|---|---|
+| A closed link forgets the successor's index | `MemberTest.AReconnectedLinkCarriesNoEntryBeforeTheSuccessorOffersItsLog` |
+| A reconnected link repeats the durable index | `MemberTest.AReconnectedLinkRepeatsTheDurableIndex` |
+| Acknowledgements report the successors' memory | `MemoryLimit.ConcurrentPushesStayWithinTheLimitOfAnyMember` |
+| A fused reply with an old index is ignored | `SessionTest.PullsAgainUnlessAFusedReplyHasCurrentRows` |
+| Only the record's ballot closes a session | `RangeStateTest.APreemptedRecovererDoesNotDeleteTheSession`, which at first missed named workers |
+| A copy does not end after its source's crash verdict | None: the rule was deleted when verdicts became revocable |

@@ -25,3 +25,9 @@ suggests other tenants of the host. A slow degradation of the cluster has not be
 
 An attempt before the first run confined the cluster and its workers to 16 cores. It fell 6 s behind within 100 s and was
 stopped.
+
+## With TLS, range groups and default threads
+
+One run of 18f82de with the same 242 faults had no violation and no eviction without a fault, and completed all but 9 steps. Push p99
+outside the 2 s after each fault was 41 ms (p50 4.1, p99.9 710), and the longest call 1.18 s. Builds and simulations shared the machine
+during parts of it. The tail is probably the backlog after double faults, when sole members saturate their two threads.

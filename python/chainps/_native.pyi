@@ -12,6 +12,9 @@ Push: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32], float | 
 
 def find_distinct_ids(ids: NDArray[np.int64], /) -> tuple[NDArray[np.int64], NDArray[np.int64]]: ...
 def get_default_memory_limit() -> int: ...
+def sum_rows_by_index(
+    terms: NDArray[np.float32], indices: NDArray[np.int64], row_count: int, /
+) -> NDArray[np.float32]: ...
 
 class StatusCode:
     name: str

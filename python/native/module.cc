@@ -12,7 +12,7 @@
 #include "logging.h"
 #include "net/openssl_setup.h"
 #include "os/resources.h"
-#include "store/row_initializer.h"
+#include "rows/row_initializer.h"
 
 namespace chainps {
 namespace {
@@ -122,6 +122,24 @@ std::pair<Array<int64_t>, Array<int64_t>> find_distinct_ids(const Array<int64_t>
     return entry->second;
   });
   return {Array<int64_t>(std::ssize(distinct_ids), distinct_ids.data()), indices};
+}
+
+/// Returns `row_count` rows, each the sum of the rows of `terms` that have its index, added in order.
+/// Tensor.index_add_ computes the same, but dispatches an operator for each row.
+Array<float> sum_rows_by_index(const py::array_t<float, 0>& terms, const Array<int64_t>& indices,
+                               py::ssize_t row_count) {
+  const auto input = terms.unchecked<2>();  // The gradient of a concatenated tensor is a strided view.
+  const py::ssize_t dim = input.shape(1);
+  if (indices.size() != input.shape(0)) throw py::value_error("indices must have one element per row of terms");
+  Array<float> sums({row_count, dim});
+  float* const output = sums.mutable_data();
+  std::fill_n(output, sums.size(), 0.0F);
+  for (py::ssize_t term_index = 0; term_index < input.shape(0); ++term_index) {
+    const int64_t row_index = indices.data()[term_index];
+    if (row_index < 0 || row_index >= row_count) throw py::index_error("each of indices must be below row_count");
+    for (py::ssize_t column = 0; column < dim; ++column) output[row_index * dim + column] += input(term_index, column);
+  }
+  return sums;
 }
 
 Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
@@ -234,6 +252,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("MAX_DIM") = chainps::kMaxDim;
   module.def("get_default_memory_limit", &chainps::get_default_memory_limit);
   module.def("find_distinct_ids", &chainps::find_distinct_ids);
+  module.def("sum_rows_by_index", &chainps::sum_rows_by_index);
   chainps::bind_errors(module);
   chainps::bind_tables(module);
   chainps::bind_client(module);

@@ -5,6 +5,7 @@
 #include <bit>
 #include <mutex>
 #include <new>
+#include <thread>
 
 #include "base/huge_page_arena.h"
 #include "base/thread_instance.h"
@@ -16,6 +17,7 @@ constexpr size_t kMaxPoolBytes = 64 * kMiB;
 constexpr size_t kMaxPooledBlockBytes = 32 * kMiB;
 /// A process with less in flight, such as a worker with small calls, would use only a fraction of a huge page.
 constexpr size_t kMinArenaDemandBytes = 2 * kHugePageBytes;
+constexpr size_t kDefaultArenaBytes = 32 * kMiB;
 
 std::atomic<size_t> referenced_bytes = 0;
 
@@ -36,8 +38,17 @@ bool is_pooled_capacity(size_t capacity) {
 /// It never waits for its mutex, which makes it safe in a child forked while another thread held it.
 class Buffer::BlockPool {
  public:
+  /// The arena is never destroyed.
+  static void request_arena(size_t byte_count) {
+    if (is_arena_requested_.test_and_set()) return;
+    std::thread([byte_count] {
+      arena_ = new HugePageArena(sizeof(Block) + kBlockBytes, byte_count / (sizeof(Block) + kBlockBytes));
+    }).detach();
+  }
+
   static Block* acquire_block(size_t capacity) {
-    if (HugePageArena* arena = capacity == kBlockBytes ? find_or_create_arena() : nullptr) {
+    if (arena_ == nullptr && referenced_bytes >= kMinArenaDemandBytes) request_arena(kDefaultArenaBytes);
+    if (HugePageArena* arena = arena_; arena != nullptr && capacity == kBlockBytes) {
       if (std::byte* slot = arena->try_acquire_slot()) return new (slot) Block{.capacity = capacity};
     }
     if (Block* block = is_pooled_capacity(capacity) ? try_pop(capacity) : nullptr) return block;
@@ -51,14 +62,6 @@ class Buffer::BlockPool {
 
  private:
   static constexpr std::align_val_t kAlignment{alignof(Block)};
-
-  /// Returns null until the process has had kMinArenaDemandBytes in flight. The arena is never destroyed.
-  static HugePageArena* find_or_create_arena() {
-    if (arena_ == nullptr && referenced_bytes >= kMinArenaDemandBytes && !is_arena_requested_.test_and_set()) {
-      arena_ = new HugePageArena(sizeof(Block) + kBlockBytes);
-    }
-    return arena_;
-  }
 
   static Block* try_pop(size_t capacity) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
@@ -127,6 +130,8 @@ Buffer Buffer::compact() const {
   std::ranges::copy(bytes_, copy.data());
   return copy;
 }
+
+void Buffer::reserve_blocks(size_t byte_count) { BlockPool::request_arena(byte_count); }
 
 size_t Buffer::get_referenced_bytes() { return referenced_bytes.load(std::memory_order_relaxed); }
 

@@ -24,6 +24,9 @@ class Buffer {
   /// Returns `size` uninitialized bytes, aligned to 8. Consecutive small allocations of a thread are adjacent.
   static Buffer allocate(size_t size);
   static Buffer copy_from(std::span<const std::byte> bytes);
+  /// Faults in blocks of at most 128 MiB on a background thread, so that a burst of frames takes no page fault. Only a
+  /// process's first reservation counts, and one of 32 MiB is made once its buffers reference a few MiB.
+  static void reserve_blocks(size_t byte_count);
   /// The capacity of all blocks that the buffers of this process reference.
   static size_t get_referenced_bytes();
 

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <type_traits>
 
+#include "base/counters.h"
+
 namespace chainps {
 
 /// Random. A restored cluster has a new one.
@@ -20,11 +22,11 @@ enum class WorkerId : uint64_t {};
 /// The destination of replies. A worker uses its owner number; other requesters a random id with kToolClientBit.
 enum class ClientId : uint64_t {};
 
-using Epoch = uint64_t;
-using LogIndex = uint64_t;
-using MapVersion = uint64_t;
-/// Orders the processes that opened a worker id. Unique in the cluster and at least 1.
+/// Orders the processes that opened a worker id. The one with the highest number is the session's owner. Unique in the
+/// cluster and at least 1.
 using OwnerNumber = uint64_t;
+/// Of a recovery on behalf of a worker, as by a manager. It leaves the owner unchanged.
+inline constexpr OwnerNumber kNoOwner = 0;
 
 inline constexpr uint64_t kAnonymousWorkerBit = uint64_t{1} << 63;
 inline constexpr uint64_t kToolClientBit = uint64_t{1} << 63;
@@ -34,6 +36,7 @@ constexpr std::underlying_type_t<Enum> to_underlying(Enum value) {
   return static_cast<std::underlying_type_t<Enum>>(value);
 }
 
+constexpr bool is_worker_client(ClientId client) { return (to_underlying(client) & kToolClientBit) == 0; }
 constexpr bool is_anonymous(WorkerId worker) { return (to_underlying(worker) & kAnonymousWorkerBit) != 0; }
 constexpr OwnerNumber get_anonymous_owner(WorkerId worker) { return to_underlying(worker) & ~kAnonymousWorkerBit; }
 

@@ -14,6 +14,7 @@ constexpr double kMaxLatencyMs = 50;
 constexpr double kMinCompletedFraction = 0.99;
 constexpr double kProbeSeconds = 2;
 constexpr double kPrecision = 1.02;
+constexpr double kOverloadFactor = 8;
 constexpr int kMaxProbeCount = 20;
 constexpr int kMaxFullRunCount = 8;
 constexpr double kMinIntervalMs = 0.01;
@@ -60,7 +61,7 @@ double search_step_interval_ms(double initial_interval_ms, const std::function<P
     // away from there by growing margins, until bisection is closer.
     const double middle_ms = std::sqrt(overloaded_ms * sustained_ms);
     if (overloaded_ms == 0) {
-      interval_ms = std::max(interval_ms / 8, kMinIntervalMs);
+      interval_ms = std::max(interval_ms / kOverloadFactor, kMinIntervalMs);
       continue;
     }
     const double saturated_ms = interval_ms / std::max(result.completed_fraction, 0.01);
@@ -82,7 +83,8 @@ uint64_t bound_capacity_step_count(const Workload& workload) {
 }
 
 History run_at_capacity(WorkloadRun& run, const Workload& workload) try {
-  double interval_ms = search_step_interval_ms(workload.step_interval_ms, [&](double probed_ms) {
+  // A cold cluster misses the latency bound at any load, and a miss bounds the search. So it starts with an overload.
+  double interval_ms = search_step_interval_ms(workload.step_interval_ms / kOverloadFactor, [&](double probed_ms) {
     return evaluate_load(
         run.run_probe(change_timing(workload, probed_ms, std::min(kProbeSeconds, workload.duration_s))));
   });

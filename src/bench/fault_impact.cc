@@ -24,6 +24,13 @@ void visit_overlapping_calls(const History& history, Interval interval, const Vi
   }
 }
 
+/// Extends `interval` until every call that overlaps it has ended.
+Interval extend_over_calls(const History& history, Interval interval) {
+  visit_overlapping_calls(history, interval,
+                          [&](const CallSample& call) { interval.end_s = std::max(interval.end_s, call.get_end_s()); });
+  return interval;
+}
+
 /// Returns the latest fault that targeted the evicted server, or null.
 const FaultRecord* find_cause(const History& history, const Eviction& eviction) {
   const FaultRecord* cause = nullptr;
@@ -51,10 +58,7 @@ FaultImpact measure_fault_impact(const History& history, const FaultRecord& reco
     if (Interval{fault.at_s, repaired_s}.contains(copy.time_s)) impact.copied_bytes += copy.bytes;
   }
 
-  impact.first_stall = {fault.at_s, eviction_s};
-  visit_overlapping_calls(history, impact.first_stall, [&](const CallSample& call) {
-    impact.first_stall.end_s = std::max(impact.first_stall.end_s, call.get_end_s());
-  });
+  impact.first_stall = extend_over_calls(history, {fault.at_s, eviction_s});
 
   Interval window{fault.at_s, std::max(repaired_s, fault.at_s + fault.duration_s + kFailoverSeconds)};
   const auto next =
@@ -78,6 +82,15 @@ void remove_self_delayed_calls(History& history) {
       for (auto* calls : {&worker.pushes, &worker.pulls}) std::erase_if(*calls, is_delayed);
     }
   }
+}
+
+std::vector<Interval> list_first_stalls(const History& history, const std::vector<FaultImpact>& impacts) {
+  std::vector<Interval> stalls(impacts.size());
+  std::ranges::transform(impacts, stalls.begin(), &FaultImpact::first_stall);
+  if (!history.faults.empty()) return stalls;
+  for (const Eviction& eviction : history.trace.evictions)
+    stalls.push_back(extend_over_calls(history, {eviction.time_s, eviction.time_s}));
+  return stalls;
 }
 
 std::vector<FaultImpact> measure_fault_impacts(const History& history) {

@@ -27,4 +27,7 @@ void remove_self_delayed_calls(History& history);
 /// Returns the impact of each of `history.faults` on the calls of `history`.
 std::vector<FaultImpact> measure_fault_impacts(const History& history);
 
+/// Returns the first_stall of each of `impacts` or, in a run whose faults came from outside, of each eviction.
+std::vector<Interval> list_first_stalls(const History& history, const std::vector<FaultImpact>& impacts);
+
 }  // namespace chainps::bench

@@ -141,10 +141,11 @@ void add_latencies(const History& history, const std::vector<FaultImpact>& impac
       return Interval{record.fault.at_s, record.fault.at_s + kFailoverSeconds}.contains(due_s);
     });
   };
+  const std::vector<Interval> first_stalls = list_first_stalls(history, impacts);
   const auto is_copying = [&](double due_s) {
     const auto contains_time = [&](Interval interval) { return interval.contains(due_s); };
     return std::ranges::any_of(history.trace.copy_intervals, contains_time) &&
-           std::ranges::none_of(impacts, contains_time, &FaultImpact::first_stall);
+           std::ranges::none_of(first_stalls, contains_time);
   };
   report["push_ms"] = summarize_latencies(history, &WorkerHistory::pushes, is_any_time);
   report["pull_ms"] = summarize_latencies(history, &WorkerHistory::pulls, is_any_time);

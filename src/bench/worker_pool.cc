@@ -55,7 +55,9 @@ size_t WorkerPool::count_shared_processes(size_t worker_count) const {
   const size_t connection_count = workload.range_count + 1;
   const size_t max_per_process = std::max<size_t>(1, sysconf(_SC_OPEN_MAX) / 2 / connection_count);
   // On one machine, a server pays for waking an idle worker thread, so few busy ones distort the result least.
-  const size_t preferred_count = options_.cpus.size() / (options_.is_cluster_local ? 4 : 1);
+  // Aligned workers, however, would mostly measure how they wait for each other in their process.
+  const size_t cores_per_local_process = workload.is_aligned ? 2 : 4;
+  const size_t preferred_count = options_.cpus.size() / (options_.is_cluster_local ? cores_per_local_process : 1);
   return std::clamp(preferred_count, divide_workers(max_per_process), worker_count);
 }
 

@@ -7,6 +7,7 @@
 #include "bench/waiting.h"
 #include "bench/worker.h"
 #include "client/event_loop_thread.h"
+#include "os/parallel.h"
 
 namespace chainps::bench {
 namespace {
@@ -35,32 +36,48 @@ void run_workers(std::deque<Worker>& workers, EventLoop& loop, const SharedRunSt
   stopped->get_future().wait();
 }
 
+/// Returns a client for each of `options.workers`. They share one I/O thread.
+std::vector<std::optional<Client>> connect_clients(const WorkerProcessOptions& options, const SharedRunState& run) {
+  // Connecting mostly waits for a write to etcd, which concurrent clients share.
+  constexpr size_t kMaxConcurrentConnects = 8;
+  const Workload& workload = run.get_workload();
+  std::vector<std::optional<Client>> clients(options.workers.size());
+  const auto connect_worker = [&](size_t index) {
+    ClientOptions client_options{.coalesce = workload.coalesce,
+                                 .atomicity = workload.atomicity,
+                                 .bfloat16 = workload.bfloat16,
+                                 .merge_pushes = workload.merge_pushes,
+                                 .group_ranges = workload.group_ranges};
+    client_options.worker_id = run.get_spec().get_worker_id(options.workers[index]);
+    if (index > 0) client_options.io_thread = clients.front()->get_io_thread();
+    clients[index] = Client::connect(options.cluster_file, client_options);
+  };
+  connect_worker(0);
+  run_in_parallel(std::min(kMaxConcurrentConnects, clients.size() - 1), [&](size_t thread_index, size_t thread_count) {
+    for (size_t index = 1 + thread_index; index < clients.size(); index += thread_count) connect_worker(index);
+  });
+  return clients;
+}
+
 }  // namespace
 
 void run_worker_process(const WorkerProcessOptions& options) {
   SharedRunState run(options.shared_state_file);
   const bool is_restart = run.get_start_time().has_value();
   const Workload& workload = run.get_workload();
-  ClientOptions client_options{.coalesce = workload.coalesce,
-                               .atomicity = workload.atomicity,
-                               .bfloat16 = workload.bfloat16,
-                               .merge_pushes = workload.merge_pushes,
-                               .group_ranges = workload.group_ranges};
-  std::vector<BenchTable> tables;
+  // The page faults of a process that hosts many workers would delay them all.
+  if (options.workers.size() >= 8) Buffer::reserve_blocks(std::min<size_t>(options.workers.size(), 32) * kMiB);
+  std::vector<std::optional<Client>> clients = connect_clients(options, run);
+  const auto io_thread = clients.front()->get_io_thread();
+  const std::vector<BenchTable> tables = open_tables(*clients.front(), workload, run.get_spec());
   std::vector<std::vector<float>> gradients;
+  gradients.reserve(tables.size());
+  for (const BenchTable& table : tables)
+    gradients.emplace_back(table.get_value_count(table.plan.get_table().rows_per_step));
   std::deque<Worker> workers;
-  for (const uint32_t worker : options.workers) {
-    client_options.worker_id = run.get_spec().get_worker_id(worker);
-    Client client = Client::connect(options.cluster_file, client_options);
-    if (workers.empty()) {
-      client_options.io_thread = client.get_io_thread();
-      tables = open_tables(client, workload, run.get_spec());
-      for (const BenchTable& table : tables)
-        gradients.emplace_back(table.get_value_count(table.plan.get_table().rows_per_step));
-    }
-    workers.emplace_back(worker, std::move(client), tables, gradients, run);
-  }
-  run_workers(workers, client_options.io_thread->get_loop(), run, is_restart);
+  for (size_t index = 0; index < clients.size(); ++index)
+    workers.emplace_back(options.workers[index], *std::move(clients[index]), tables, gradients, run);
+  run_workers(workers, io_thread->get_loop(), run, is_restart);
 }
 
 }  // namespace chainps::bench

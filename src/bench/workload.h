@@ -64,7 +64,7 @@ struct Workload {
   uint32_t server_thread_count = 0;  // 0: the servers' default, or 1 if they are pinned.
   Encryption encryption = Encryption::kRemote;
   Durability durability = Durability::kMemory;
-  uint32_t min_failure_timeout_ms = kMinFailureTimeoutMs;
+  uint32_t min_failure_timeout_ms = kDefaultMinFailureTimeoutMs;
 
   uint32_t worker_count = 0;
   uint32_t workers_per_process = 0;  // 0: chosen by the bench.

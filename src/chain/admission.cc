@@ -7,6 +7,27 @@ namespace {
 constexpr Duration kStallTimeout = 1s;
 }
 
+Admission::Admission(const ServerContext& server, const RangeConfig& config, const RangeLog& log,
+                     const ReplyPath& replies, std::function<void(Buffer)> append_entry)
+    : server_(server),
+      log_(log),
+      replies_(replies),
+      append_entry_(std::move(append_entry)),
+      memory_admission_(server, config, log, replies,
+                        [this](Buffer request) { merge_or_append_request(std::move(request)); }),
+      merger_(server.transport, server.limits.merge_delay, append_entry_),
+      progress_time_(server.transport.get_time()) {}
+
+void Admission::submit_request(Buffer request, bool is_synced) {
+  if (const auto refusal = check_request(request)) {
+    replies_.refuse_request(request, *refusal);
+  } else if (is_synced) {
+    memory_admission_.submit_request(std::move(request));
+  } else {
+    hold_request(std::move(request));
+  }
+}
+
 std::optional<Outcome> Admission::check_request(const Buffer& request) const {
   if (is_stalled() || log_.get_retained_bytes() + held_bytes_ > server_.limits.retained_bytes) {
     record_probe("head_retry");
@@ -36,8 +57,22 @@ std::vector<Buffer> Admission::take_held_requests() {
   return std::exchange(held_requests_, {});
 }
 
-void Admission::refuse_held_requests() {
-  for (const Buffer& request : take_held_requests()) replies_.refuse_request(request, {ReplyCode::kRetry});
+void Admission::submit_held_requests() {
+  for (Buffer& request : take_held_requests()) memory_admission_.submit_request(std::move(request));
+}
+
+void Admission::merge_or_append_request(Buffer request) {
+  if (!merger_.try_add_request(request, log_.get_state().tables)) append_entry_(std::move(request));
+}
+
+void Admission::refuse_waiting_requests() {
+  refuse_requests(take_held_requests());
+  refuse_requests(merger_.take_fragments());
+  memory_admission_.refuse_deferred_requests();
+}
+
+void Admission::refuse_requests(const std::vector<Buffer>& requests) const {
+  for (const Buffer& request : requests) replies_.refuse_request(request, {ReplyCode::kRetry});
 }
 
 void Admission::refuse_retained_entries() {
@@ -54,7 +89,7 @@ void Admission::detect_stall(bool is_synced) {
     progress_time_ = now;
     is_stall_reported_ = false;
   } else if (now - progress_time_ >= kStallTimeout && !std::exchange(is_stall_reported_, true)) {
-    refuse_held_requests();
+    refuse_requests(take_held_requests());
     refuse_retained_entries();
   }
 }

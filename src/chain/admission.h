@@ -1,25 +1,35 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
+#include "chain/memory_admission.h"
+#include "chain/push_merger.h"
 #include "chain/reply_path.h"
 
 namespace chainps {
 
-/// The head's decision on each request: log it, hold it until SYNC, or refuse it. Whatever may fail is refused here
-/// or by MemoryAdmission, so that applying an entry cannot.
+/// Takes a request from its arrival at the head to the log. Whatever may fail is refused here, so that applying an
+/// entry cannot. The stages are:
+///
+///  1. Validation, and the limits on retained and staged bytes. Until SYNC, the request is then held.
+///  2. MemoryAdmission, which may defer a fragment that creates rows.
+///  3. PushMerger, which may sum a fragment with those of other workers.
 class Admission {
  public:
-  Admission(const ServerContext& server, const RangeLog& log, const ReplyPath& replies)
-      : server_(server), log_(log), replies_(replies), progress_time_(server.transport.get_time()) {}
+  /// `append_entry` receives what has passed all stages.
+  Admission(const ServerContext& server, const RangeConfig& config, const RangeLog& log, const ReplyPath& replies,
+            std::function<void(Buffer)> append_entry);
 
-  /// Returns the refusal of `request`, or nullopt to admit it.
-  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request) const;
+  /// Every member reports its memory through it, not only the head.
+  [[nodiscard]] MemoryAdmission& get_memory_admission() { return memory_admission_; }
 
-  void hold_request(Buffer request);
-  std::vector<Buffer> take_held_requests();
-  void refuse_held_requests();
+  void submit_request(Buffer request, bool is_synced);
+  /// Call it after SYNC.
+  void submit_held_requests();
+  /// Answers RETRY to the requests in all stages.
+  void refuse_waiting_requests();
   /// The entries stay in the log, so their repeats will be duplicates.
   void refuse_retained_entries();
 
@@ -27,14 +37,23 @@ class Admission {
   void detect_stall(bool is_synced);
 
  private:
+  /// Returns the refusal of `request`, or nullopt to admit it.
+  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request) const;
+  void hold_request(Buffer request);
+  std::vector<Buffer> take_held_requests();
+  void refuse_requests(const std::vector<Buffer>& requests) const;
+  void merge_or_append_request(Buffer request);
   [[nodiscard]] bool is_stalled() const { return is_stall_reported_ && progress_index_ == log_.get_applied_index(); }
 
   const ServerContext& server_;
   const RangeLog& log_;
   const ReplyPath& replies_;
+  std::function<void(Buffer)> append_entry_;
+  MemoryAdmission memory_admission_;
+  PushMerger merger_;
   std::vector<Buffer> held_requests_;
   size_t held_bytes_ = 0;
-  LogIndex progress_index_ = 0;
+  LogIndex progress_index_{};
   TimePoint progress_time_;
   bool is_stall_reported_ = false;
 };

@@ -107,13 +107,27 @@ void ClientRegistry::send_replies(ConnectionId connection, std::span<Buffer> rep
 Buffer ClientRegistry::build_refusal(const Buffer& request, const Outcome& outcome) {
   ++refusal_count_;
   Buffer reply = encode_reply(request, outcome);
-  get_header<ReplyHeader>(reply).index = 0;
+  get_header<ReplyHeader>(reply).index = kNoLogIndex;
   return reply;
 }
 
 void ClientRegistry::close_connections() {
   for (const auto& [connection, client] : std::exchange(connections_, {})) transport_.close_connection(connection);
   clients_.clear();
+}
+
+void ClientRegistry::record_report(ConnectionId connection, WorkerReport report) {
+  reported_latencies_ += report.latencies;
+  if (report.progress.name.empty() || report.progress.name.size() > kMaxReportedNameBytes) return;
+  clients_.at(connections_.at(connection)).progress = std::make_unique<ReportedProgress>(std::move(report.progress));
+}
+
+std::vector<ReportedProgress> ClientRegistry::list_worker_progress() const {
+  std::vector<ReportedProgress> workers;
+  for (const auto& [id, client] : clients_) {
+    if (client.progress) workers.push_back(*client.progress);
+  }
+  return workers;
 }
 
 }  // namespace chainps

@@ -7,6 +7,7 @@
 #include "range/outcome.h"
 #include "wire/control_messages.h"
 #include "wire/transport.h"
+#include "wire/worker_report.h"
 
 namespace chainps {
 
@@ -52,6 +53,11 @@ class ClientRegistry {
   }
   void close_connections();
 
+  /// `connection` is a client's. The worker's progress is kept until that client has no connection.
+  void record_report(ConnectionId connection, WorkerReport report);
+  [[nodiscard]] const CallLatencies& get_reported_latencies() const { return reported_latencies_; }
+  /// Of the named workers that report to this thread.
+  [[nodiscard]] std::vector<ReportedProgress> list_worker_progress() const;
   [[nodiscard]] ServedClientCounters get_counters() const { return {clients_.size(), reply_count_, refusal_count_}; }
 
  private:
@@ -59,6 +65,7 @@ class ClientRegistry {
     boost::container::small_vector<ConnectionId, 2> connections;
     uint32_t reply_count = 0;
     TimePoint last_frame_time;
+    std::unique_ptr<ReportedProgress> progress;
 
     [[nodiscard]] ConnectionId get_reply_connection() const { return connections[reply_count % connections.size()]; }
   };
@@ -71,6 +78,7 @@ class ClientRegistry {
   TimePoint recount_time_;
   uint64_t reply_count_ = 0;
   uint64_t refusal_count_ = 0;
+  CallLatencies reported_latencies_;
   boost::unordered_flat_map<ClientId, Client> clients_;
   boost::unordered_flat_set<ClientId> relayed_clients_;
   boost::unordered_flat_map<ConnectionId, ClientId> connections_;

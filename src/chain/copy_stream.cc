@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "base/test_hooks.h"
-#include "chain/stream_messages.h"
+#include "range/stream_messages.h"
 
 namespace chainps {
 namespace {
@@ -36,10 +36,12 @@ CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, c
       max_window_bytes_(server.limits.copy_window_bytes / count_copy_links(server.map, joiner)),
       copy_delay_(server.limits.copy_delay / (config.members.size() > 1 ? 1 : 4)) {
   // Invariant: two disks have a snapshot before an entry is acknowledged, because a rebuild needs one as its base.
-  // Until the range has applied an entry, its standbys may have none, so a sole member awaits the joiner's promotion.
+  // Until the range has applied an entry, its former members may have none, so a sole member awaits the joiner's
+  // promotion.
   awaits_promotion_ =
       server.is_durable() && config.members.size() == 1 && log.get_applied_index() == server.limits.initial_index;
-  if (const Standby* standby = config.find_standby(joiner)) eviction_epoch_ = standby->eviction_epoch;
+  if (const FormerMember* former_member = config.find_former_member(joiner))
+    eviction_epoch_ = former_member->eviction_epoch;
 }
 
 void CopyStream::advance_stream() {
@@ -67,14 +69,14 @@ void CopyStream::handle_link_close() {
 }
 
 void CopyStream::send_snapshot() {
-  window_ = std::make_unique<CopyWindow>(link_->get_copy_queue(), rank_, max_window_bytes_);
+  window_ = std::make_unique<CopyWindow>(link_->get_copy_queue(), rank_, max_window_bytes_, epoch_start_time_);
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
   compensated_bytes_ = get_creation_credit(log_);
   for (Buffer& message : build_snapshot_messages(messages_, log_)) link_->send_frame(std::move(message));
   const ReplayLog* replay_log = log_.get_replay_log();
   if (replay_log == nullptr || replay_log->get_first_epoch() > eviction_epoch_) return;
   replay_end_ = replay_log->get_entry_count();
-  link_->send_frame(messages_.build_message(FrameType::kStreamReplay, 0));
+  link_->send_frame(messages_.build_message(FrameType::kStreamReplay));
 }
 
 void CopyStream::send_replay_log() {
@@ -100,7 +102,7 @@ bool CopyStream::is_copy_delayed() const {
 
 void CopyStream::end_stream() {
   window_ = nullptr;
-  link_->send_frame(messages_.build_message(FrameType::kStreamEnd, 0));
+  link_->send_frame(messages_.build_message(FrameType::kStreamEnd));
 }
 
 void CopyStream::send_entries() {
@@ -132,6 +134,7 @@ void CopyStream::handle_echo(const Buffer& echo) {
   const auto& header = get_header<ChainHeader>(echo);
   if (!awaits_promotion_) echoed_index_ = std::clamp(header.index, echoed_index_, sent_index_);
   if (const auto chunk_number = decode_value<uint64_t>(get_chain_body(echo).get_bytes()); chunk_number && window_) {
+    window_->record_busy_time(transport_.get_thread_times().busy_time, transport_.get_time());
     window_->record_echo(*chunk_number, transport_.get_time());
   }
 }

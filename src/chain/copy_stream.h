@@ -9,8 +9,8 @@ namespace chainps {
 /// The tail's end of the stream to one joiner: a snapshot of the sessions, then chunks of rows interleaved with every
 /// log entry. Each chunk holds its rows as of the preceding kStreamApply.
 ///
-/// A joiner that is a standby gets the ReplayLog instead of the rows, if that has all that it lacks. While such a
-/// standby may still return, the rows for another joiner are delayed by ServerLimits::copy_delay.
+/// A joiner that is a former member gets the ReplayLog instead of the rows, if that has all that it lacks. While such a
+/// former member may still return, the rows for another joiner are delayed by ServerLimits::copy_delay.
 class CopyStream {
  public:
   CopyStream(const ServerContext& server, const RangeConfig& config, const RangeLog& log, ServerId joiner);
@@ -42,17 +42,18 @@ class CopyStream {
   std::shared_ptr<Link> link_;
   CopyQueue::Rank rank_;
   size_t max_window_bytes_;
-  Epoch eviction_epoch_ = 0;  // Of the joiner, if it is a standby.
+  Epoch eviction_epoch_{};  // Of the joiner, if it is a former member.
   Duration copy_delay_;
+  TimePoint epoch_start_time_ = transport_.get_time();
   std::unique_ptr<CopyWindow> window_;  // While rows remain to be sent.
 
   bool awaits_promotion_ = false;  // The joiner's echoes do not count in this epoch.
   bool is_started_ = false;
   bool is_broken_ = false;
 
-  LogIndex sent_index_ = 0;
-  LogIndex echoed_index_ = 0;
-  LogIndex announced_applied_index_ = 0;
+  LogIndex sent_index_{};
+  LogIndex echoed_index_{};
+  LogIndex announced_applied_index_{};
 
   // Offsets in the ReplayLog. The entries from `replay_end_` on are sent as new entries.
   size_t replay_cursor_ = 0;

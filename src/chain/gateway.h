@@ -31,7 +31,7 @@ class Gateway {
 
  private:
   struct HeldRange {
-    Epoch epoch = 0;
+    Epoch epoch{};
     uint32_t thread_index = 0;
   };
 
@@ -55,7 +55,7 @@ class Gateway {
   SiblingThreads& siblings_;
   uint32_t thread_index_;
   RequestSink handle_local_request_;
-  MapVersion map_version_ = 0;
+  MapVersion map_version_{};
   boost::container::flat_map<RangeId, HeldRange> ranges_;
   boost::unordered_flat_map<ClientId, Groups> groups_;
 };

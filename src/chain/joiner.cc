@@ -3,15 +3,15 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "chain/stream_messages.h"
+#include "range/stream_messages.h"
 
 namespace chainps {
 
-Joiner::Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& standby,
+Joiner::Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& former_log,
                JoinerLog& joiner_log)
     : server_(server),
       config_(config),
-      standby_(standby),
+      former_log_(former_log),
       joiner_log_(joiner_log),
       tail_(server.acquire_link(config, config.members.back(), LinkDirection::kUpstream)),
       echo_timer_(server.transport, [this] { send_echo(); }) {}
@@ -21,13 +21,13 @@ Joiner::~Joiner() {
 }
 
 std::unique_ptr<RangeLog> Joiner::release_log() {
-  return is_caught_up_ ? std::move(uses_standby_ ? standby_ : copy_) : nullptr;
+  return is_caught_up_ ? std::move(uses_former_member_ ? former_log_ : copy_) : nullptr;
 }
 
 void Joiner::log_copy_end(std::string_view outcome) const {
   const TableSet& tables = get_log()->get_state().tables;
   write_log("range {}: the {} from {} {} after {} ms, with {} rows and {} bytes", to_underlying(config_.id),
-            catch_up_ || uses_standby_ ? "catch-up" : "copy", source_name_, outcome,
+            catch_up_ || uses_former_member_ ? "catch-up" : "copy", source_name_, outcome,
             (server_.transport.get_time() - start_time_) / 1ms, tables.get_row_count(), tables.get_state_bytes());
 }
 
@@ -45,7 +45,8 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
       (type == FrameType::kStreamChunk || type == FrameType::kStreamReplay || type == FrameType::kStreamEnd))
     return;
   if (catch_up_ && type == FrameType::kStreamEnd) return continue_catch_up();
-  CHAINPS_CHECK(load_stream_message(frame, server_.memory, uses_standby_ ? standby_ : copy_) || get_log() == nullptr);
+  CHAINPS_CHECK(load_stream_message(frame, server_.memory, uses_former_member_ ? former_log_ : copy_) ||
+                get_log() == nullptr);
   if (get_log() == nullptr) return;
   switch (type) {
     case FrameType::kRequest:
@@ -61,7 +62,7 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
       handle_replay_message(frame);
       [[fallthrough]];
     case FrameType::kStreamChunk:
-      received_chunk_number_ = get_header<ChainHeader>(frame).index;
+      received_chunk_number_ = to_underlying(get_header<ChainHeader>(frame).index);
       echo_timer_.fire_within(0s);
       break;
     case FrameType::kStreamEnd:
@@ -73,7 +74,8 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
 }
 
 void Joiner::record_frame(const Buffer& frame) {
-  if (config_.standbys.empty() || is_bug_seeded("no_joiner_log") || joiner_log_.try_append_to_memory(frame)) return;
+  if (config_.former_members.empty() || is_bug_seeded("no_joiner_log") || joiner_log_.try_append_to_memory(frame))
+    return;
   if (!log_file_) {
     const auto handle_sync = [this](const LogWriter& writer) {
       if (writer.get_synced_index()) joiner_log_.mark_file_synced(config_.epoch);
@@ -93,13 +95,12 @@ void Joiner::count_frame(const Buffer& frame) const {
 }
 
 void Joiner::handle_replay_message(const Buffer& message) {
-  // The standby may have been dropped under a map that etcd has lost, or because an operator has removed this server.
-  if (!standby_ || is_bug_seeded("joiner_lacks_standby")) {
+  // The replica may have been dropped under a map that etcd has lost, or because an operator has removed this server.
+  if (!former_log_ || is_bug_seeded("joiner_lacks_standby")) {
     is_copy_abandoned_ = true;
-    return tail_->send_frame(
-        ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kReplayRefusal, 0));
+    return tail_->send_frame(ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kReplayRefusal));
   }
-  if (!catch_up_) catch_up_.emplace(*standby_, *copy_);
+  if (!catch_up_) catch_up_.emplace(*former_log_, *copy_);
   catch_up_->replay_message(message);
 }
 
@@ -108,17 +109,17 @@ void Joiner::continue_catch_up() {
   if (!catch_up_->try_finish(server_.limits.apply_step_bytes)) return catch_up_timer_.fire_within(0s);
   catch_up_.reset();
   copy_.reset();
-  uses_standby_ = true;
+  uses_former_member_ = true;
   finish_copy();
 }
 
 void Joiner::finish_copy() {
   CHAINPS_CHECK(!is_copy_abandoned_);  // It lacks rows, so it must never become a member.
   has_all_rows_ = true;
-  server_.attach_store(*get_log(), config_.arc);
-  if (ReplicaStore* store = get_log()->get_store()) {
-    store->record_epoch(config_.epoch);
-    store->set_observer([this] { handle_store_sync(); });
+  server_.attach_persistence(*get_log(), config_.arc);
+  if (LogPersistence* persistence = get_log()->get_persistence()) {
+    persistence->record_epoch(config_.epoch);
+    persistence->set_observer([this] { handle_store_sync(); });
   }
   handle_store_sync();
 }
@@ -134,7 +135,9 @@ void Joiner::handle_store_sync() {
 LogIndex Joiner::get_safe_index() const {
   // Until its first snapshot is durable the copy cannot become a member, so only the joiner log counts.
   const LogIndex index = get_log()->get_durable_index().value_or(get_log()->get_last_index());
-  return log_file_ && !config_.standbys.empty() ? std::min(index, log_file_->get_synced_index().value_or(0)) : index;
+  return log_file_ && !config_.former_members.empty()
+             ? std::min(index, log_file_->get_synced_index().value_or(kNoLogIndex))
+             : index;
 }
 
 void Joiner::check_memory() {

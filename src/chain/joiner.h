@@ -2,8 +2,8 @@
 
 #include "chain/catch_up.h"
 #include "chain/joiner_log.h"
-#include "chain/log_writer.h"
 #include "chain/role.h"
+#include "disk/log_writer.h"
 
 namespace chainps {
 
@@ -12,11 +12,11 @@ namespace chainps {
 /// If its joiner log cannot be written, it echoes no further entry, and the range answers RETRY until the copy ends.
 /// If its rows do not fit in memory, it abandons the copy and asks to be replaced.
 ///
-/// If the tail sends its ReplayLog instead of the rows, a CatchUp updates the standby, which then replaces the copy.
+/// If the tail sends its ReplayLog instead of the rows, a CatchUp updates `former_log`, which then replaces the copy.
 class Joiner final : public Role {
  public:
-  /// `config`, `standby` and `joiner_log` outlive the role.
-  Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& standby,
+  /// `config`, `former_log` and `joiner_log` outlive the role.
+  Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& former_log,
          JoinerLog& joiner_log);
   ~Joiner() override;
   Joiner(const Joiner&) = delete;
@@ -24,7 +24,7 @@ class Joiner final : public Role {
 
   void handle_link_frame(Link& link, Buffer frame) override;
   [[nodiscard]] ReplicaPhase get_phase() const override;
-  [[nodiscard]] RangeLog* get_log() const override { return uses_standby_ ? standby_.get() : copy_.get(); }
+  [[nodiscard]] RangeLog* get_log() const override { return uses_former_member_ ? former_log_.get() : copy_.get(); }
   std::unique_ptr<RangeLog> release_log() override;
 
  private:
@@ -44,7 +44,7 @@ class Joiner final : public Role {
 
   const ServerContext& server_;
   const RangeConfig& config_;
-  std::unique_ptr<RangeLog>& standby_;
+  std::unique_ptr<RangeLog>& former_log_;
   JoinerLog& joiner_log_;
   std::shared_ptr<Link> tail_;
   Timer echo_timer_;
@@ -53,9 +53,9 @@ class Joiner final : public Role {
   std::unique_ptr<RangeLog> copy_;
   std::optional<CatchUp> catch_up_;
   Timer catch_up_timer_{server_.transport, [this] { continue_catch_up(); }};
-  bool uses_standby_ = false;
+  bool uses_former_member_ = false;
   std::unique_ptr<LogWriter> log_file_;  // This epoch's part of the joiner log, once that is on disk.
-  LogIndex echoed_index_ = 0;
+  LogIndex echoed_index_{};
   uint64_t received_chunk_number_ = 0;
   uint64_t echoed_chunk_number_ = 0;
   std::optional<TimePoint> memory_deadline_;  // Set while the copy waits for memory.

@@ -3,18 +3,18 @@
 #include <deque>
 #include <functional>
 
-#include "chain/log_reader.h"
 #include "chain/server_context.h"
+#include "disk/log_reader.h"
 
 namespace chainps {
 
-/// The entries and kStreamApply messages that a server received as a joiner while its range had a standby, stamped with
-/// the epoch of receipt. A rebuild replays them on the standby. They are kept in memory up to the thread's
-/// joiner_log_bytes, and from then on in files. With durability = "disk", all are kept in files.
+/// The entries and kStreamApply messages that a server received as a joiner while its range had a former member,
+/// stamped with the epoch of receipt. A rebuild replays them on that server's replica. They are kept in memory up to
+/// the thread's joiner_log_bytes, and from then on in files. With durability = "disk", all are kept in files.
 class JoinerLog {
  public:
   explicit JoinerLog(const ServerContext& server) : server_(server) {}
-  ~JoinerLog() { discard_before(UINT64_MAX); }
+  ~JoinerLog() { discard_before(kMaxEpoch); }
   JoinerLog(const JoinerLog&) = delete;
   JoinerLog& operator=(const JoinerLog&) = delete;
 
@@ -43,20 +43,20 @@ class JoinerLog {
   struct Segment {
     std::shared_ptr<std::byte[]> storage;
     size_t used_bytes = 0;
-    Epoch last_epoch = 0;
+    Epoch last_epoch{};
 
     [[nodiscard]] std::vector<Buffer> copy_frames() const;
   };
 
   struct EpochFile {
     DataFile file;
-    Epoch epoch = 0;
+    Epoch epoch{};
     bool is_synced = false;
   };
 
   const ServerContext& server_;
   std::deque<Segment> segments_;
-  MapVersion first_map_version_ = 0;
+  MapVersion first_map_version_{};
   std::vector<EpochFile> files_;
   std::optional<Epoch> first_complete_epoch_;  // Set while earlier frames are needed but missing.
 };

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "wire/codec.h"
 
 namespace chainps {
 namespace {
 constexpr Duration kThroughputTimeConstant = 2s;
+constexpr Duration kMinNewSilence = kHeartbeatInterval + 5ms;
+constexpr Duration kMaxNewSilence = 4 * kHeartbeatInterval;
 
 bool is_acquired(const std::shared_ptr<Link>& link) { return link.use_count() > 1; }
 }  // namespace
@@ -70,6 +73,7 @@ void LinkSet::handle_frame(ConnectionId connection, Buffer frame) {
     link.send_frame(encode_message(LinkPing{.is_answer = true}));
   } else if (const auto ping_time = std::exchange(link.unanswered_ping_time_, std::nullopt)) {
     link.round_trip_ = transport_.get_time() - *ping_time;
+    link.path_.record_sample(link.round_trip_, transport_.get_path_statistics(connection), transport_.get_time());
   }
 }
 
@@ -78,6 +82,7 @@ void LinkSet::handle_close(ConnectionId connection, CloseReason /*reason*/) {
   connections_.erase(connection);
   link.connection_ = {};
   link.is_closed_ = true;
+  link.path_ = {};
   link.unanswered_ping_time_.reset();
   if (std::exchange(link.is_open_, false)) observer_.handle_link_close(link);
 }
@@ -100,6 +105,7 @@ void LinkSet::handle_tick(Duration pause) {
     if (auto& ping_time = link->unanswered_ping_time_) {
       ping_time = std::min(now, *ping_time + pause);
       transport_.expect_input(link->connection_);
+      link->path_.record_unanswered_ping(now - *ping_time, transport_.get_path_statistics(link->connection_));
     } else if (link->is_open_) {
       ping_time = now;
       link->send_frame(encode_message(LinkPing{}));
@@ -109,6 +115,14 @@ void LinkSet::handle_tick(Duration pause) {
       links_, [](const auto& item) { return !is_acquired(item.second) && item.second->connection_ == ConnectionId{}; });
 }
 
+bool LinkSet::has_newly_silent_link() const {
+  if (is_bug_seeded("silence_is_reported_late")) return false;
+  return std::ranges::any_of(links_, [now = transport_.get_time()](const auto& entry) {
+    const Duration silence = now - entry.second->last_frame_time_;
+    return is_acquired(entry.second) && silence >= kMinNewSilence && silence < kMaxNewSilence;
+  });
+}
+
 std::vector<LinkReport> LinkSet::build_reports() const {
   const TimePoint now = transport_.get_time();
   std::vector<LinkReport> reports;
@@ -116,7 +130,8 @@ std::vector<LinkReport> LinkSet::build_reports() const {
     if (!is_acquired(link)) continue;
     const Duration lag = std::max(link->round_trip_, now - link->unanswered_ping_time_.value_or(now));
     reports.push_back({key.peer, now - link->last_frame_time_, lag,
-                       link->recent_bytes_ / (kThroughputTimeConstant / 1s), link->is_closed_});
+                       link->recent_bytes_ / (kThroughputTimeConstant / 1s), link->is_closed_, link->path_.get_delay(),
+                       link->path_.get_loss_ppm(now)});
   }
   return reports;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "chain/copy_window.h"
+#include "chain/path_monitor.h"
 #include "wire/chain_messages.h"
 #include "wire/control_messages.h"
 #include "wire/transport.h"
@@ -45,6 +46,7 @@ class Link {
   std::optional<TimePoint> unanswered_ping_time_;
   Duration round_trip_{};
   uint64_t recent_bytes_ = 0;  // Sent and received. Decays exponentially.
+  PathMonitor path_;           // Of `connection_`.
   CopyQueue copy_queue_;
 };
 
@@ -74,6 +76,8 @@ class LinkSet final : public ConnectionHandler {
   /// Pings, reconnects and closes unused links. This thread did not run for the last `pause`.
   void handle_tick(Duration pause);
   [[nodiscard]] std::vector<LinkReport> build_reports() const;
+  /// Whether a peer has been silent for longer than its pings explain, but not for long.
+  [[nodiscard]] bool has_newly_silent_link() const;
 
   void handle_open(ConnectionId connection) override;
   void handle_frame(ConnectionId connection, Buffer frame) override;

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
-#include "store/prefetch.h"
+#include "rows/prefetch.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -18,7 +18,7 @@ std::shared_ptr<Link> acquire_neighbour_link(const ServerContext& server, const 
   return server.acquire_link(config, std::ranges::find(config.members, server.id)[is_upstream ? -1 : 1], direction);
 }
 
-constexpr LogIndex kPrefetchedEntryCount = 8;
+constexpr uint64_t kPrefetchedEntryCount = 8;
 
 /// Starts to load what the entries after the applied index, up to `last_index`, access first. They have left the cache
 /// while they awaited their acknowledgement. The iterations of each loop are independent, so their misses overlap.
@@ -31,6 +31,18 @@ void prefetch_entries(const RangeLog& log, LogIndex last_index) {
   }
 }
 
+/// Whether `request` is the retry of a fragment that the tail has not acknowledged yet.
+bool retains_original(const RangeLog& log, const RequestHeader& request) {
+  const auto get_key = [](const RequestHeader& header) {
+    return std::tuple(header.operation, header.worker, header.ballot, header.sequence, header.fragment_index);
+  };
+  if (request.operation != Operation::kStage) return false;
+  for (LogIndex index = log.get_applied_index() + 1; index <= log.get_last_index(); ++index) {
+    if (get_key(get_header<RequestHeader>(log.get_entry(index))) == get_key(request)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Member::Member(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog> log)
@@ -41,12 +53,11 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
       predecessor_(acquire_neighbour_link(server, config, LinkDirection::kUpstream)),
       successor_(acquire_neighbour_link(server, config, LinkDirection::kDownstream)),
       replies_(server, config, predecessor_.get(), successor_.get()),
-      admission_(server, *log_, replies_),
-      memory_admission_(server, config, *log_, replies_,
-                        [this](Buffer request) { merge_or_append_request(std::move(request)); }),
-      acknowledge_timer_(server.transport, [this] { apply_and_acknowledge(); }),
-      merger_(server.transport, server.limits.merge_delay, [this](Buffer entry) { append_request(std::move(entry)); }) {
-  if (ReplicaStore* store = log_->get_store()) store->set_observer([this] { propagate_entries(); });
+      relay_cache_(server.limits),
+      successor_cache_(server.limits, messages_, std::ranges::find(config.members, server.id) - config.members.begin()),
+      admission_(server, config, *log_, replies_, [this](Buffer request) { append_request(std::move(request)); }),
+      acknowledge_timer_(server.transport, [this] { apply_and_acknowledge(); }) {
+  if (LogPersistence* persistence = log_->get_persistence()) persistence->set_observer([this] { propagate_entries(); });
   if (!is_tail()) return;
   for (const ServerId joiner : config.joiners) streams_.emplace_back(server, config, *log_, joiner);
   finish_collection();
@@ -57,25 +68,10 @@ ReplicaPhase Member::get_phase() const {
   return is_synced_ ? ReplicaPhase::kServing : ReplicaPhase::kSyncing;
 }
 
-void Member::handle_request(Buffer request) {
-  if (const auto refusal = admission_.check_request(request)) {
-    replies_.refuse_request(request, *refusal);
-  } else if (is_synced_) {
-    memory_admission_.submit_request(std::move(request));
-  } else {
-    admission_.hold_request(std::move(request));
-  }
-}
-
-void Member::refuse_held_requests() {
-  for (Buffer& fragment : merger_.take_fragments()) admission_.hold_request(std::move(fragment));
-  admission_.refuse_held_requests();
-  memory_admission_.refuse_deferred_requests();
-}
-
 void Member::handle_tick() {
   if (is_head()) admission_.detect_stall(is_synced_);
-  if (is_synced_ && memory_admission_.is_report_stale()) send_acknowledgement();
+  if (is_synced_ && admission_.get_memory_admission().is_report_stale()) send_acknowledgement();
+  if (Buffer release = successor_cache_.expire_requests(); !release.empty()) successor_->send_frame(std::move(release));
   propagate_entries();  // Resumes the streams that waited for the rows of a split to be separated.
 }
 
@@ -91,6 +87,7 @@ void Member::relay_request(Buffer request) {
     handle_request(std::move(request));
   } else if (predecessor_->is_open() && predecessor_->get_queued_bytes() <= server_.limits.client_queue_bytes) {
     record_probe("relayed_request");
+    relay_cache_.add_request(request);
     predecessor_->send_frame(std::move(request));
   } else {
     record_probe("relay_refused");
@@ -104,7 +101,11 @@ void Member::handle_link_open(Link& link) {
 }
 
 void Member::handle_link_close(Link& link) {
-  if (&link == successor_.get()) successor_index_.reset();
+  if (&link == predecessor_.get()) relay_cache_.clear();
+  if (&link == successor_.get()) {
+    successor_index_.reset();
+    successor_cache_.clear();
+  }
   for (CopyStream& stream : streams_) {
     if (!stream.uses_link(link)) continue;
     record_probe("broken_stream");
@@ -131,6 +132,9 @@ void Member::handle_link_frame(Link& link, Buffer frame) {
 void Member::handle_predecessor_frame(Buffer frame) {
   if (get_frame_type(frame) == FrameType::kRequest) {
     if (log_->try_append(std::move(frame))) propagate_entries();
+  } else if (get_frame_type(frame) == FrameType::kCachedEntry) {
+    Buffer entry = relay_cache_.take_entry(frame);
+    if (!entry.empty() && log_->try_append(std::move(entry))) propagate_entries();
   } else if (get_frame_type(frame) == FrameType::kSync) {
     // The predecessor has collected this log and sent all that it lacks, so the two logs end at the same entry.
     CHAINPS_CHECK(is_collected_ && log_->get_last_index() == get_header<ChainHeader>(frame).index);
@@ -147,6 +151,10 @@ void Member::handle_predecessor_frame(Buffer frame) {
 void Member::handle_successor_frame(Buffer frame) {
   const auto& header = get_header<ChainHeader>(frame);
   switch (get_frame_type(frame)) {
+    case FrameType::kCachedRequest:
+      successor_cache_.add_request(frame);
+      relay_request(std::move(frame));
+      break;
     case FrameType::kRequest:
       if (!get_header<RequestHeader>(frame).is_log_entry()) return relay_request(std::move(frame));
       if (!log_->try_append(std::move(frame))) break;
@@ -157,14 +165,14 @@ void Member::handle_successor_frame(Buffer frame) {
     case FrameType::kLogOffer:
       // The offered entries precede this message, and no member applies an entry before all members hold it.
       CHAINPS_CHECK(header.index <= log_->get_last_index() && header.index >= log_->get_applied_index());
-      memory_admission_.handle_report_message(frame);
+      admission_.get_memory_admission().handle_report_message(frame);
       successor_index_ = header.index;
-      announced_durable_index_ = 0;
+      announced_durable_index_ = kNoLogIndex;
       if (is_synced_) sync_successor();
       if (!is_collected_) finish_collection();
       break;
     case FrameType::kAcknowledge:
-      memory_admission_.handle_report_message(frame);
+      admission_.get_memory_admission().handle_report_message(frame);
       // SYNC and every entry pass this member before the successor can acknowledge them.
       CHAINPS_CHECK(is_synced_ && header.index <= log_->get_last_index());
       acknowledged_index_ = header.index;
@@ -192,13 +200,14 @@ void Member::offer_log() {
   for (LogIndex index = log_->get_applied_index() + 1; index <= log_->get_last_index(); ++index) {
     predecessor_->send_frame(log_->stamp_entry(index, messages_.epoch));
   }
-  predecessor_->send_frame(memory_admission_.build_report_message(FrameType::kLogOffer, log_->get_last_index()));
+  predecessor_->send_frame(
+      admission_.get_memory_admission().build_report_message(FrameType::kLogOffer, log_->get_last_index()));
 }
 
 void Member::finish_sync() {
   is_synced_ = true;
   sync_successor();
-  for (Buffer& request : admission_.take_held_requests()) memory_admission_.submit_request(std::move(request));
+  admission_.submit_held_requests();
 }
 
 void Member::sync_successor() {
@@ -206,15 +215,11 @@ void Member::sync_successor() {
   if (successor_index_) successor_->send_frame(messages_.build_message(FrameType::kSync, *successor_index_));
 }
 
-void Member::merge_or_append_request(Buffer request) {
-  if (!merger_.try_add_request(request, log_->get_state().tables)) append_request(std::move(request));
-}
-
 void Member::append_request(Buffer request) {
   // An index names one entry: only the head assigns indexes, and only once it holds the longest log of the chain.
   CHAINPS_CHECK(is_head() && is_synced_);
   auto& header = get_header<RequestHeader>(request);
-  if (is_bug_seeded("head_acknowledges_duplicate") && header.sequence != 0 && header.get_gateway()) {
+  if (is_bug_seeded("head_acknowledges_duplicate") && retains_original(*log_, header)) {
     replies_.refuse_request(request, {ReplyCode::kOk});
   }
   header.epoch = messages_.epoch;
@@ -225,17 +230,17 @@ void Member::append_request(Buffer request) {
 
 void Member::propagate_entries() {
   if (!is_synced_) return;
-  if (is_tail()) commit_entries();
+  if (is_tail()) apply_replicated_entries();
   while (successor_index_ && *successor_index_ < log_->get_last_index()) {
-    successor_->send_frame(log_->stamp_entry(++*successor_index_, messages_.epoch));
+    successor_->send_frame(successor_cache_.encode_entry(log_->stamp_entry(++*successor_index_, messages_.epoch)));
   }
   if (successor_index_ && server_.is_durable()) announce_durable_index();
 }
 
 LogIndex Member::get_durable_index() const {
   // A recovery from an older map could choose a replica that lacks the entries of this epoch.
-  if (server_.has_replica_files() && server_.stored_map_version < map_version_) return 0;
-  const LogIndex index = log_->get_durable_index().value_or(0);
+  if (server_.has_replica_files() && server_.stored_map_version < map_version_) return kNoLogIndex;
+  const LogIndex index = log_->get_durable_index().value_or(kNoLogIndex);
   if (is_head() || !server_.is_durable() || is_bug_seeded("only_tail_syncs")) return index;
   return std::min(index, upstream_durable_index_);
 }
@@ -246,7 +251,7 @@ void Member::announce_durable_index() {
   successor_->send_frame(messages_.build_message(FrameType::kDurable, announced_durable_index_));
 }
 
-void Member::commit_entries() {
+void Member::apply_replicated_entries() {
   // An entry is applied only once every participant of the epoch holds it, which only a synced tail can know.
   CHAINPS_CHECK(is_tail() && is_synced_);
   LogIndex index = get_durable_index();
@@ -264,7 +269,7 @@ void Member::apply_and_acknowledge() {
   const TableSet& tables = log_->get_state().tables;
   const uint64_t end_bytes = tables.get_applied_bytes() + server_.limits.apply_step_bytes;
   const auto has_backlog = [this] { return log_->get_applied_index() < acknowledged_index_; };
-  for (LogIndex prefetched_index = 0; has_backlog() && tables.get_applied_bytes() < end_bytes;) {
+  for (LogIndex prefetched_index{}; has_backlog() && tables.get_applied_bytes() < end_bytes;) {
     if (log_->get_applied_index() >= prefetched_index) {
       prefetched_index = std::min(acknowledged_index_, log_->get_applied_index() + kPrefetchedEntryCount);
       prefetch_entries(*log_, prefetched_index);
@@ -282,42 +287,18 @@ void Member::apply_entries(LogIndex index) {
       log_->get_state().tables.apply_fragment(entry);
     }
     if (is_bug_seeded("drop_reply") && request.operation == Operation::kPull && request.commit.sequence == 7) return;
-    if (is_responder(request)) {
-      answer_entry(entry, outcome);
+    if (replies_.is_responder(request)) {
+      replies_.answer_entry(*log_, entry, outcome);
     } else if (is_tail()) {
       acknowledge_timer_.fire_within(0s);  // The gateway's reply waits for it.
     }
   });
 }
 
-bool Member::is_responder(const RequestHeader& request) const {
-  if (request.operation == Operation::kDigest) return true;
-  const std::optional<GatewayAddress> gateway = request.get_gateway();
-  return gateway ? gateway->member_index == replies_.get_member_index() : is_tail();
-}
-
-void Member::answer_entry(const Buffer& entry, const Outcome& outcome) {
-  const auto& request = get_header<RequestHeader>(entry);
-  // A reply reflects the state at its entry's index, so it does not depend on which member sends it.
-  CHAINPS_CHECK(request.index == log_->get_applied_index());
-  if ((request.flags & kNoReply) != 0) return;
-  if (request.get_gateway() && request.operation != Operation::kDigest) record_probe("relayed_reply");
-  if (request.get_merged_count() > 0) {
-    for (const Buffer& fragment : list_merged_fragments(entry)) {
-      replies_.send_reply(get_header<RequestHeader>(fragment), encode_reply(fragment, outcome));
-    }
-    return;
-  }
-  const bool reads_rows =
-      request.operation == Operation::kPull || (request.operation == Operation::kStage && count_read_bytes(entry) > 0);
-  const bool is_refused = reads_rows && replies_.is_congested(request);
-  replies_.send_reply(request, is_refused ? encode_reply(entry, {ReplyCode::kRetry})
-                                          : log_->get_state().answer_entry(entry, outcome, server_.id));
-}
-
 void Member::send_acknowledgement() {
   if (is_head()) return;
-  predecessor_->send_frame(memory_admission_.build_report_message(FrameType::kAcknowledge, log_->get_applied_index()));
+  predecessor_->send_frame(
+      admission_.get_memory_admission().build_report_message(FrameType::kAcknowledge, log_->get_applied_index()));
 }
 
 }  // namespace chainps

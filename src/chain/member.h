@@ -5,8 +5,7 @@
 
 #include "chain/admission.h"
 #include "chain/copy_stream.h"
-#include "chain/memory_admission.h"
-#include "chain/push_merger.h"
+#include "chain/relay_cache.h"
 #include "chain/role.h"
 
 namespace chainps {
@@ -26,9 +25,9 @@ class Member final : public Role {
 
   [[nodiscard]] bool is_head() const { return !predecessor_; }
   /// Head only. `request` holds at least a RequestHeader, and names this range's arc.
-  void handle_request(Buffer request);
+  void handle_request(Buffer request) { admission_.submit_request(std::move(request), is_synced_); }
   /// Call it before the epoch ends.
-  void refuse_held_requests();
+  void refuse_held_requests() { admission_.refuse_waiting_requests(); }
   /// Call it before the head leaves the chain. Its successor may have dropped these entries, which nobody will resend.
   void refuse_retained_entries() { admission_.refuse_retained_entries(); }
 
@@ -53,20 +52,16 @@ class Member final : public Role {
   void finish_sync();
   void sync_successor();
 
-  void merge_or_append_request(Buffer request);
   void append_request(Buffer request);
-  /// Sends new entries to the successor or, at the tail, commits them.
+  /// Sends new entries to the successor or, at the tail, applies them.
   void propagate_entries();
   /// The last entry that is durable on this member and on all before it.
   [[nodiscard]] LogIndex get_durable_index() const;
   void announce_durable_index();
-  void commit_entries();
+  void apply_replicated_entries();
   /// Takes one step of applying what the successor has acknowledged, and acknowledges the applied index upstream.
   void apply_and_acknowledge();
   void apply_entries(LogIndex index);
-  /// Whether this member answers `request` when it applies it.
-  [[nodiscard]] bool is_responder(const RequestHeader& request) const;
-  void answer_entry(const Buffer& entry, const Outcome& outcome);
   void send_acknowledgement();
 
   const ServerContext& server_;
@@ -76,18 +71,18 @@ class Member final : public Role {
   std::shared_ptr<Link> predecessor_;
   std::shared_ptr<Link> successor_;
   ReplyPath replies_;
+  RelayCache relay_cache_;
+  RelayCacheMirror successor_cache_;
   Admission admission_;
-  MemoryAdmission memory_admission_;
   std::vector<CopyStream> streams_;
   Timer acknowledge_timer_;
-  PushMerger merger_;
 
   bool is_collected_ = false;  // The log includes those of all members downstream.
   bool is_synced_ = false;
   std::optional<LogIndex> successor_index_;  // The successor's last entry, once it has offered on this connection.
-  LogIndex acknowledged_index_ = 0;          // By the successor.
-  LogIndex upstream_durable_index_ = 0;
-  LogIndex announced_durable_index_ = 0;
+  LogIndex acknowledged_index_{};            // By the successor.
+  LogIndex upstream_durable_index_{};
+  LogIndex announced_durable_index_{};
 };
 
 }  // namespace chainps

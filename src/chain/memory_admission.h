@@ -22,7 +22,7 @@ class MemoryAdmission {
 
   MemoryAdmission(const ServerContext& server, const RangeConfig& config, const RangeLog& log, const ReplyPath& replies,
                   RequestSink handle_admitted);
-  ~MemoryAdmission() { release_window(UINT64_MAX); }
+  ~MemoryAdmission() { release_window(kMaxLogIndex); }
   MemoryAdmission(const MemoryAdmission&) = delete;
   MemoryAdmission& operator=(const MemoryAdmission&) = delete;
 
@@ -50,7 +50,7 @@ class MemoryAdmission {
   };
 
   struct AdmittedGrowth {
-    LogIndex index = 0;
+    LogIndex index{};
     size_t byte_count = 0;
   };
 

@@ -57,8 +57,7 @@ Buffer merge_fragments(const std::vector<Buffer>& fragments) {
   }
 
   RequestHeader header = get_header<RequestHeader>(fragments.front());
-  header.flags |= kMergedPushes;
-  header.fragment_index = fragments.size();
+  header.mark_merged(fragments.size());
   size_t body_bytes = fragments.size() * sizeof(RequestHeader);
   for (const SectionGroup& group : groups) body_bytes += group.header.get_section_bytes();
   Buffer entry = allocate_frame(header, body_bytes);

@@ -30,7 +30,7 @@ void RebuildSource::handle_link_close(Link& link) {
 
 void RebuildSource::handle_link_frame(Link& link, Buffer frame) {
   if (&link != target_.get() || get_frame_type(frame) != FrameType::kJoinerLogRequest) return;
-  if (get_header<ChainHeader>(frame).index == 0) reader_.emplace(joiner_log_, config_.arc);
+  if (get_header<ChainHeader>(frame).index == kFirstBatch) reader_.emplace(joiner_log_, config_.arc);
   if (reader_) reader_->read_frames(std::bind_front(&RebuildSource::send_batch, this));
 }
 
@@ -42,35 +42,35 @@ void RebuildSource::send_batch(const Status& status, const std::vector<Buffer>& 
   std::vector<std::byte> body;
   for (const Buffer& frame : frames) body.insert(body.end(), frame.data(), frame.data() + frame.size());
   target_->send_frame(
-      ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogBatch, 0, body));
+      ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogBatch, kNoLogIndex, body));
 }
 
-RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& config,
-                             std::unique_ptr<RangeLog>& own_standby, const JoinerLog& joiner_log)
+RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& own_log,
+                             const JoinerLog& joiner_log)
     : server_(server),
       config_(config),
       joiner_log_(joiner_log),
-      standby_(config.rebuild->standby == server.id ? own_standby : loaded_standby_) {
+      former_log_(config.rebuild->former_member == server.id ? own_log : loaded_log_) {
   plan_steps();
   if (phase_ != ReplicaPhase::kCopying) return;
-  if (server.directory.has_stopped_without_map(config.rebuild->standby)) {
+  if (server.directory.has_stopped_without_map(config.rebuild->former_member)) {
     // It was a member since the cluster started, and the range acknowledged nothing while it was.
-    standby_ = std::make_unique<RangeLog>(server.memory, server.limits.initial_index);
+    former_log_ = std::make_unique<RangeLog>(server.memory, server.limits.initial_index);
   }
-  if (!standby_) {
-    loader_.emplace(server, config, config.rebuild->standby, ReplicaLoader::Mode::kLoad,
-                    std::bind_front(&RebuildTarget::handle_loaded_standby, this));
+  if (!former_log_) {
+    loader_.emplace(server.disk, config, config.rebuild->former_member, ReplicaLoader::Mode::kLoad,
+                    std::bind_front(&RebuildTarget::handle_loaded_log, this));
     return;
   }
-  if (ReplicaStore* store = standby_->get_store()) store->suspend_writes();
+  if (LogPersistence* persistence = former_log_->get_persistence()) persistence->suspend_writes();
   start_step();
 }
 
 void RebuildTarget::plan_steps() {
   const Rebuild& rebuild = *config_.rebuild;
-  first_epoch_ = config_.find_standby(rebuild.standby)->eviction_epoch;
+  first_epoch_ = config_.find_former_member(rebuild.former_member)->eviction_epoch;
   // Files may be older than the eviction. Their epoch is known only once they are loaded.
-  Epoch first_epoch = standby_ ? first_epoch_ : config_.standbys.front().eviction_epoch;
+  Epoch first_epoch = former_log_ ? first_epoch_ : config_.former_members.front().eviction_epoch;
   for (const auto& [epoch, joiners] : config_.joiner_history) {
     if (epoch < first_epoch) continue;
     for (const ServerId source : rebuild.sources) {
@@ -89,14 +89,14 @@ void RebuildTarget::plan_steps() {
   if (!std::ranges::all_of(rebuild.sources, has_step)) phase_ = ReplicaPhase::kSourceCrashed;
 }
 
-void RebuildTarget::handle_loaded_standby(ReplicaLoader::Result result) {
+void RebuildTarget::handle_loaded_log(ReplicaLoader::Result result) {
   if (!result.status.is_ok()) {
     phase_ = report_failure(server_, config_, result.status.message);
     return;
   }
   record_probe("replica_loaded");
-  standby_ = std::move(result.log);
-  if (result.position.epoch != 0) first_epoch_ = result.position.epoch;
+  former_log_ = std::move(result.log);
+  if (result.position.epoch != kNoEpoch) first_epoch_ = result.position.epoch;
   start_step();
 }
 
@@ -106,10 +106,10 @@ void RebuildTarget::start_step() {
     return;
   }
   write_log("range {}: rebuilt {} rows, up to index {}", to_underlying(config_.id),
-            standby_->get_state().tables.get_row_count(), standby_->get_last_index());
-  if (ReplicaStore* store = standby_->get_store()) store->start_snapshot();
-  server_.attach_store(*standby_, config_.arc);
-  if (ReplicaStore* store = standby_->get_store()) store->record_epoch(config_.epoch);
+            former_log_->get_state().tables.get_row_count(), former_log_->get_last_index());
+  if (LogPersistence* persistence = former_log_->get_persistence()) persistence->start_snapshot();
+  server_.attach_persistence(*former_log_, config_.arc);
+  if (LogPersistence* persistence = former_log_->get_persistence()) persistence->record_epoch(config_.epoch);
   server_.report_timer.fire_within(0s);
 }
 
@@ -120,8 +120,8 @@ void RebuildTarget::finish_step() {
 
 void RebuildTarget::request_batch(bool is_first) {
   if (Link* link = steps_.front().link.get()) {
-    link->send_frame(
-        ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogRequest, is_first ? 0 : 1));
+    link->send_frame(ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogRequest,
+                                                                                  is_first ? kFirstBatch : kNextBatch));
     return;
   }
   if (is_first) local_reader_.emplace(joiner_log_, config_.arc);
@@ -129,7 +129,7 @@ void RebuildTarget::request_batch(bool is_first) {
 }
 
 bool RebuildTarget::is_reading_from(const Link& link) const {
-  return phase_ == ReplicaPhase::kCopying && standby_ && !steps_.empty() && steps_.front().link.get() == &link;
+  return phase_ == ReplicaPhase::kCopying && former_log_ && !steps_.empty() && steps_.front().link.get() == &link;
 }
 
 void RebuildTarget::handle_link_open(Link& link) {
@@ -149,7 +149,7 @@ void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>
   });
   if (!is_contiguous && is_loss_accepted(server_.map, config_)) {
     write_warning("range {} loses the entries after index {}, as an operator has accepted", to_underlying(config_.id),
-                  standby_->get_last_index());
+                  former_log_->get_last_index());
     while (!steps_.empty()) finish_step();
     start_step();
   } else if (!status.is_ok() || !is_contiguous) {
@@ -166,28 +166,29 @@ bool RebuildTarget::replay_frame(const Buffer& frame) {
   const LogIndex index = get_header<ChainHeader>(frame).index;
   // A second joiner's log of the same epochs may be from an old disk, and end before the entry was superseded.
   const bool is_superseded =
-      index > standby_->get_applied_index() && index <= standby_->get_last_index() &&
-      get_header<RequestHeader>(standby_->get_entry(index)).epoch > get_header<ChainHeader>(frame).epoch;
+      index > former_log_->get_applied_index() && index <= former_log_->get_last_index() &&
+      get_header<RequestHeader>(former_log_->get_entry(index)).epoch > get_header<ChainHeader>(frame).epoch;
   if (get_frame_type(frame) == FrameType::kStreamApply) {
-    standby_->apply_entries(index, [](const Buffer&, const Outcome&) {});
-  } else if (!standby_->try_append(frame) && !is_superseded && !is_bug_seeded("rebuild_keeps_stale_entry")) {
-    standby_->replace_entry(frame);
+    former_log_->apply_entries(index);
+  } else if (!former_log_->try_append(frame) && !is_superseded && !is_bug_seeded("rebuild_keeps_stale_entry")) {
+    former_log_->replace_entry(frame);
   }
-  return index <= standby_->get_last_index();
+  return index <= former_log_->get_last_index();
 }
 
 ReplicaPhase RebuildTarget::get_phase() const {
   if (phase_ != ReplicaPhase::kCopying) return phase_;
   const auto has_crashed = [this](const Step& step) { return server_.map.has_crashed(step.source); };
   if (std::ranges::any_of(steps_, has_crashed)) return ReplicaPhase::kSourceCrashed;
-  const bool is_complete = standby_ && steps_.empty() && standby_->get_durable_index() == standby_->get_last_index();
+  const bool is_complete =
+      former_log_ && steps_.empty() && former_log_->get_durable_index() == former_log_->get_last_index();
   return is_complete ? ReplicaPhase::kCaughtUp : ReplicaPhase::kCopying;
 }
 
 std::unique_ptr<RangeLog> RebuildTarget::release_log() {
   if (get_phase() != ReplicaPhase::kCaughtUp) return nullptr;
   record_probe("rebuild");
-  return std::move(standby_);
+  return std::move(former_log_);
 }
 
 }  // namespace chainps

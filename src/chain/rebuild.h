@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "chain/joiner_log.h"
-#include "chain/replica_loader.h"
 #include "chain/role.h"
+#include "disk/replica_loader.h"
 
 // The two roles of a rebuild epoch. Having adopted it, the sources echo nothing in older epochs, so no old chain can
 // acknowledge an entry that their logs lack. The constructors' `config` and `joiner_log` outlive the roles.
@@ -34,32 +34,32 @@ class RebuildSource final : public Role {
   ReplicaPhase phase_ = ReplicaPhase::kIdle;
 };
 
-/// Replays the sources' joiner logs of each epoch that a standby may lack on that standby. At each index, the entry
-/// received in the latest epoch wins. It applies only what a tail had applied. That bounds its memory, and leaves a
-/// valid standby if the rebuild is abandoned.
+/// Replays, on a former member's replica, the sources' joiner logs of each epoch that it may lack. At each index,
+/// the entry received in the latest epoch wins. It applies only what a tail had applied. That bounds its memory, and
+/// leaves the replica valid if the rebuild is abandoned.
 class RebuildTarget final : public Role {
  public:
-  /// The standby is `own_standby`, unless the rebuild names a crashed server whose files this one has inherited.
-  RebuildTarget(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& own_standby,
+  /// The replica is `own_log`, unless the rebuild names a crashed server whose files this one has inherited.
+  RebuildTarget(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& own_log,
                 const JoinerLog& joiner_log);
 
   void handle_link_open(Link& link) override;
   void handle_link_frame(Link& link, Buffer frame) override;
   [[nodiscard]] ReplicaPhase get_phase() const override;
-  [[nodiscard]] RangeLog* get_log() const override { return standby_.get(); }
+  [[nodiscard]] RangeLog* get_log() const override { return former_log_.get(); }
   std::unique_ptr<RangeLog> release_log() override;
 
  private:
   /// The epochs that one source supplies.
   struct Step {
-    Epoch first_epoch = 0;
-    Epoch last_epoch = 0;
+    Epoch first_epoch{};
+    Epoch last_epoch{};
     ServerId source{};
     std::shared_ptr<Link> link;  // Null if this server is the source.
   };
 
   void plan_steps();
-  void handle_loaded_standby(ReplicaLoader::Result result);
+  void handle_loaded_log(ReplicaLoader::Result result);
   [[nodiscard]] bool is_reading_from(const Link& link) const;
   void start_step();
   void finish_step();
@@ -71,9 +71,9 @@ class RebuildTarget final : public Role {
   const ServerContext& server_;
   const RangeConfig& config_;
   const JoinerLog& joiner_log_;
-  std::unique_ptr<RangeLog> loaded_standby_;
-  std::unique_ptr<RangeLog>& standby_;
-  Epoch first_epoch_ = 0;  // The standby holds every entry that was acknowledged before this epoch.
+  std::unique_ptr<RangeLog> loaded_log_;
+  std::unique_ptr<RangeLog>& former_log_;
+  Epoch first_epoch_{};  // `former_log_` holds every entry that was acknowledged before this epoch.
   std::optional<ReplicaLoader> loader_;
   std::vector<std::shared_ptr<Link>> finished_links_;  // A source would report a released link as broken.
   std::deque<Step> steps_;                             // The unfinished ones.

@@ -17,12 +17,12 @@ std::string_view get_role_name(const RangeConfig& config, ServerId server) {
   if (config.has_joiner(server)) return "a joiner";
   if (config.rebuild && config.rebuild->target == server) return "the target of a rebuild";
   if (config.rebuild && contains_value(config.rebuild->sources, server)) return "a source of a rebuild";
-  return config.find_standby(server) != nullptr ? "a standby" : "a former joiner";
+  return config.find_former_member(server) != nullptr ? "a former member" : "a former joiner";
 }
 
 /// Returns the first epoch whose joiner logs a rebuild may need.
 Epoch get_first_logged_epoch(const RangeConfig& config) {
-  return config.standbys.empty() ? config.epoch + 1 : config.standbys.front().eviction_epoch;
+  return config.former_members.empty() ? config.epoch + 1 : config.former_members.front().eviction_epoch;
 }
 
 /// Whether `next` relies on a joiner log that `previous` told `server` to discard. Then etcd has lost `previous`.
@@ -38,40 +38,45 @@ bool Replica::is_needed(const RangeConfig& config, ServerId server) {
   return contains_value(config.list_referenced_servers(), server);
 }
 
+bool Replica::has_all_rows() const {
+  return idle_log_ || config_.has_member(server_.id) || (role_ && role_->get_phase() == ReplicaPhase::kCaughtUp);
+}
+
 void Replica::adopt_config(const RangeConfig& config) {
   if (needs_discarded_log(config_, config, server_.id))
     joiner_log_.mark_missing_before(get_first_logged_epoch(config_));
   if (config.epoch != config_.epoch) start_epoch(config);
   config_ = config;
 
-  // A joiner may be catching up with its standby.
-  if (config.find_standby(server_.id) == nullptr && !config.has_joiner(server_.id)) standby_.reset();
+  // A joiner may be catching up with the replica that it kept as a former member.
+  if (config.find_former_member(server_.id) == nullptr && !config.has_joiner(server_.id)) idle_log_.reset();
   joiner_log_.discard_before(get_first_logged_epoch(config));
 }
 
 void Replica::handle_tick() {
-  for (RangeLog* log : {standby_.get(), get_log()}) {
+  for (RangeLog* log : {idle_log_.get(), get_log()}) {
     if (log != nullptr && !is_replay_log_useful(*log)) log->set_replay_log(nullptr);
   }
   if (role_) role_->handle_tick();
 }
 
 void Replica::start_replay_log(Epoch first_epoch) {
-  if (standby_->get_replay_log() != nullptr) return;
-  if (is_bug_seeded("replay_log_has_gap")) first_epoch = 1;
-  standby_->set_replay_log(
+  if (idle_log_->get_replay_log() != nullptr) return;
+  if (is_bug_seeded("replay_log_has_gap")) first_epoch = kFirstEpoch;
+  idle_log_->set_replay_log(
       std::make_unique<ReplayLog>(server_.memory, server_.replay_log_bytes, first_epoch, server_.transport.get_time()));
 }
 
 bool Replica::is_replay_log_useful(const RangeLog& log) const {
   const ReplayLog* replay_log = log.get_replay_log();
-  // A rebuild in which an operator has accepted a loss continues with other entries than some standby has applied.
+  // A rebuild in which an operator has accepted a loss continues with other entries than some former member has
+  // applied.
   if (replay_log == nullptr || config_.rebuild) return false;
-  const auto may_return = [&](const Standby& standby) {
-    return standby.server != server_.id && !server_.map.has_crashed(standby.server) &&
-           standby.eviction_epoch >= replay_log->get_first_epoch();
+  const auto may_return = [&](const FormerMember& former_member) {
+    return former_member.server != server_.id && !server_.map.has_crashed(former_member.server) &&
+           former_member.eviction_epoch >= replay_log->get_first_epoch();
   };
-  if (std::ranges::none_of(config_.standbys, may_return)) return false;
+  if (std::ranges::none_of(config_.former_members, may_return)) return false;
   const size_t free_bytes_per_thread =
       server_.memory.get_usage().get_free_bytes() / server_.map.find_server(server_.id)->info.thread_count;
   return replay_log->get_byte_count() <= log.get_state().tables.get_state_bytes() &&
@@ -80,11 +85,16 @@ bool Replica::is_replay_log_useful(const RangeLog& log) const {
 
 std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {
   record_probe("split");
-  end_role(true);
+  end_role(/*keeps_log=*/true);
   role_.reset();
-  auto replica =
-      std::make_unique<Replica>(server_, standby_ ? std::make_unique<RangeLog>(*standby_, part.id, part.arc) : nullptr);
-  if (standby_) server_.attach_store(*replica->standby_, part.arc, standby_->get_store());
+  auto replica = std::make_unique<Replica>(
+      server_, idle_log_ ? std::make_unique<RangeLog>(*idle_log_, part.id, part.arc) : nullptr);
+  if (idle_log_) {
+    RangeLog& part_log = *replica->idle_log_;
+    if (const LogPersistence* whole = idle_log_->get_persistence())
+      part_log.set_persistence(whole->split_off(part.arc, part_log));
+    server_.attach_persistence(part_log, part.arc);
+  }
   replica->config_.epoch = config_.epoch;
   return replica;
 }
@@ -99,8 +109,8 @@ void Replica::stop_serving() {
   leave_chain();
   head_ = nullptr;
   // A joiner or a rebuild target that has caught up may be a member in a map that it has not seen.
-  if (auto log = role_ ? role_->release_log() : nullptr) standby_ = std::move(log);
-  if (standby_ && standby_->get_store() != nullptr) standby_->get_store()->set_observer({});
+  if (auto log = role_ ? role_->release_log() : nullptr) idle_log_ = std::move(log);
+  if (idle_log_ && idle_log_->get_persistence() != nullptr) idle_log_->get_persistence()->set_observer({});
   role_.reset();
 }
 
@@ -111,29 +121,33 @@ bool Replica::separate_rows() {
 
 void Replica::end_role(bool keeps_log) {
   if (head_ != nullptr) std::exchange(head_, nullptr)->refuse_held_requests();
-  if (role_ && keeps_log) standby_ = role_->release_log();
-  if (standby_ && standby_->get_store() != nullptr) standby_->get_store()->set_observer({});
+  if (auto log = role_ && keeps_log ? role_->release_log() : nullptr) idle_log_ = std::move(log);
+  if (idle_log_ && idle_log_->get_persistence() != nullptr) idle_log_->get_persistence()->set_observer({});
 }
 
 void Replica::start_epoch(const RangeConfig& config) {
   // A server that was evicted after the last epoch that it adopted was a member, even if it skipped its promotion.
-  const Standby* standby = config.find_standby(server_.id);
-  const bool keeps_log =
-      config.has_member(server_.id) || (standby != nullptr && standby->eviction_epoch > config_.epoch);
+  const FormerMember* former_member = config.find_former_member(server_.id);
+  const bool was_evicted = former_member != nullptr && former_member->eviction_epoch > config_.epoch;
+  // Otherwise etcd has lost its promotion. Its replica has replaced the one that `config` relies on, and may be the
+  // last.
+  const bool was_member = former_member != nullptr && config_.has_member(server_.id) && config_.arc == config.arc;
+  const bool keeps_log = config.has_member(server_.id) || was_evicted || was_member;
   if (!config.has_member(server_.id)) leave_chain();
-  if (head_ == nullptr && config.epoch > 1)
+  if (head_ == nullptr && config.epoch > kFirstEpoch)
     owner_connect_deadline_ = server_.transport.get_time() + kOwnerSilenceTimeout;
   end_role(keeps_log);
-  CHAINPS_CHECK(standby_ || !keeps_log);
-  if (keeps_log) {
-    server_.attach_store(*standby_, config.arc);
+  // Only a map that etcd has lost can have dropped the replica of a former member. A rebuild that needs it then fails.
+  CHAINPS_CHECK(idle_log_ || !config.has_member(server_.id));
+  if (keeps_log && idle_log_) {
+    server_.attach_persistence(*idle_log_, config.arc);
     start_replay_log(config_.epoch + 1);
-  } else if (standby == nullptr) {
-    standby_.reset();
+  } else if (former_member == nullptr) {
+    idle_log_.reset();
   }
   config_ = config;
-  if (standby_ && !is_replay_log_useful(*standby_)) standby_->set_replay_log(nullptr);
-  if (config.epoch > 1) {
+  if (idle_log_ && !is_replay_log_useful(*idle_log_)) idle_log_->set_replay_log(nullptr);
+  if (config.epoch > kFirstEpoch) {
     write_log("range {} epoch {}: this server is {}; members [{}], joiners [{}]", to_underlying(config.id),
               config.epoch, get_role_name(config, server_.id), server_.map.format_names(config.members),
               server_.map.format_names(config.joiners));
@@ -143,18 +157,18 @@ void Replica::start_epoch(const RangeConfig& config) {
 
 std::unique_ptr<Role> Replica::create_role() {
   if (config_.has_member(server_.id)) {
-    if (ReplicaStore* store = standby_->get_store()) store->record_epoch(config_.epoch);
-    auto member = std::make_unique<Member>(server_, config_, std::move(standby_));
+    if (LogPersistence* persistence = idle_log_->get_persistence()) persistence->record_epoch(config_.epoch);
+    auto member = std::make_unique<Member>(server_, config_, std::move(idle_log_));
     if (member->is_head()) head_ = member.get();
     return member;
   }
   if (config_.has_joiner(server_.id) && !config_.members.empty()) {
-    return std::make_unique<Joiner>(server_, config_, standby_, joiner_log_);
+    return std::make_unique<Joiner>(server_, config_, idle_log_, joiner_log_);
   }
-  // A server that an operator has removed may be alive, but the map no longer lists its standby.
+  // A server that an operator has removed may be alive, but the map no longer lists it as a former member.
   if (!config_.rebuild || server_.map.is_removed(server_.id)) return nullptr;
   if (config_.rebuild->target == server_.id)
-    return std::make_unique<RebuildTarget>(server_, config_, standby_, joiner_log_);
+    return std::make_unique<RebuildTarget>(server_, config_, idle_log_, joiner_log_);
   if (!contains_value(config_.rebuild->sources, server_.id)) return nullptr;
   return std::make_unique<RebuildSource>(server_, config_, joiner_log_);
 }

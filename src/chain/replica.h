@@ -14,7 +14,7 @@ class Replica {
  public:
   /// `initial_log` is the replica of a member that has no earlier role: that of a new cluster, or part of a split.
   Replica(const ServerContext& server, std::unique_ptr<RangeLog> initial_log)
-      : server_(server), standby_(std::move(initial_log)) {}
+      : server_(server), idle_log_(std::move(initial_log)) {}
   /// For a server that had no part in the range in `previous_epoch`.
   Replica(const ServerContext& server, Epoch previous_epoch) : server_(server), config_{.epoch = previous_epoch} {}
   Replica(const Replica&) = delete;
@@ -23,6 +23,7 @@ class Replica {
   /// Whether `server` has anything to do or to keep for the range.
   static bool is_needed(const RangeConfig& config, ServerId server);
 
+  [[nodiscard]] bool has_all_rows() const;
   void adopt_config(const RangeConfig& config);
   void handle_tick();
   /// Ends this replica's role, and returns the replica that is to adopt `part`, a range split off from this one.
@@ -41,12 +42,12 @@ class Replica {
   [[nodiscard]] Role* get_role() const { return role_.get(); }
   /// Returns null unless this server is the head.
   [[nodiscard]] Member* get_head() const { return head_; }
-  [[nodiscard]] RangeLog* get_log() const { return role_ ? role_->get_log() : standby_.get(); }
+  [[nodiscard]] RangeLog* get_log() const { return role_ ? role_->get_log() : idle_log_.get(); }
   [[nodiscard]] const JoinerLog& get_joiner_log() const { return joiner_log_; }
   [[nodiscard]] ReplicaReport build_report() const;
 
  private:
-  /// With `keeps_log`, the role's replica replaces the standby.
+  /// With `keeps_log`, the role's replica becomes `idle_log_`.
   void end_role(bool keeps_log);
   void start_epoch(const RangeConfig& config);
   void start_replay_log(Epoch first_epoch);
@@ -55,7 +56,7 @@ class Replica {
 
   const ServerContext& server_;
   RangeConfig config_;
-  std::unique_ptr<RangeLog> standby_;  // A complete replica that no role is using.
+  std::unique_ptr<RangeLog> idle_log_;  // A complete replica that no role is using.
   JoinerLog joiner_log_{server_};
   std::unique_ptr<Role> role_;
   Member* head_ = nullptr;

@@ -1,5 +1,6 @@
 #include "chain/reply_path.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 
 namespace chainps {
@@ -33,6 +34,31 @@ bool ReplyPath::is_congested(const RequestHeader& request) const {
   return exit == local_exit_ && server_.clients.is_congested(request.client);
 }
 
+bool ReplyPath::is_responder(const RequestHeader& request) const {
+  if (request.operation == Operation::kDigest) return true;
+  const std::optional<GatewayAddress> gateway = request.get_gateway();
+  return gateway ? gateway->member_index == get_member_index() : successor_ == nullptr;
+}
+
+void ReplyPath::answer_entry(RangeLog& log, const Buffer& entry, const Outcome& outcome) const {
+  const auto& request = get_header<RequestHeader>(entry);
+  // A reply reflects the state at its entry's index, so it does not depend on which member sends it.
+  CHAINPS_CHECK(request.index == log.get_applied_index());
+  if ((request.flags & kNoReply) != 0) return;
+  if (request.get_gateway() && request.operation != Operation::kDigest) record_probe("relayed_reply");
+  if (request.is_merged()) {
+    for (const Buffer& fragment : list_merged_fragments(entry)) {
+      send_reply(get_header<RequestHeader>(fragment), encode_reply(fragment, outcome));
+    }
+    return;
+  }
+  const bool reads_rows =
+      request.operation == Operation::kPull || (request.operation == Operation::kStage && count_read_bytes(entry) > 0);
+  const bool is_refused = reads_rows && is_congested(request);
+  send_reply(request, is_refused ? encode_reply(entry, {ReplyCode::kRetry})
+                                 : log.get_state().answer_entry(entry, outcome, server_.id));
+}
+
 void ReplyPath::refuse_request(const Buffer& request, const Outcome& outcome) const {
   send_reply(get_header<RequestHeader>(request), server_.clients.build_refusal(request, outcome));
 }
@@ -52,7 +78,7 @@ void ReplyPath::route_reply(const GatewayAddress& exit, const Buffer& reply) con
       link->get_queued_bytes() > server_.limits.retained_bytes + server_.limits.client_queue_bytes)
     return;
   const Buffer frame = is_read_reply(reply) && is_congested(*link) ? make_retry_reply(reply) : reply;
-  link->send_frame(messages_.build_message(FrameType::kRelayedReply, std::bit_cast<uint64_t>(exit), frame.get_bytes()));
+  link->send_frame(messages_.build_message(FrameType::kRelayedReply, std::bit_cast<LogIndex>(exit), frame.get_bytes()));
 }
 
 }  // namespace chainps

@@ -11,17 +11,21 @@ class ReplyPath {
   /// The links are null at the ends of the chain, and outlive this object.
   ReplyPath(const ServerContext& server, const RangeConfig& config, Link* predecessor, Link* successor);
 
-  [[nodiscard]] uint32_t get_member_index() const { return local_exit_.member_index; }
-  /// Whether send_reply() would discard the rows of a reply, which then need not be read.
-  [[nodiscard]] bool is_congested(const RequestHeader& request) const;
+  /// Whether this member answers `request` when it applies it.
+  [[nodiscard]] bool is_responder(const RequestHeader& request) const;
 
-  void send_reply(const RequestHeader& request, const Buffer& reply) const { route_reply(find_exit(request), reply); }
+  /// Answers the requests of `entry`, which `log` has just applied with `outcome`.
+  void answer_entry(RangeLog& log, const Buffer& entry, const Outcome& outcome) const;
   /// Head only. Answers a request without an entry of the log.
   void refuse_request(const Buffer& request, const Outcome& outcome) const;
   /// `message` is a valid kRelayedReply from a neighbour.
   void handle_relayed_reply(const Buffer& message) const;
 
  private:
+  [[nodiscard]] uint32_t get_member_index() const { return local_exit_.member_index; }
+  /// Whether send_reply() would discard the rows of a reply, which then need not be read.
+  [[nodiscard]] bool is_congested(const RequestHeader& request) const;
+  void send_reply(const RequestHeader& request, const Buffer& reply) const { route_reply(find_exit(request), reply); }
   [[nodiscard]] GatewayAddress find_exit(const RequestHeader& request) const;
   /// Returns null if `exit` is at this member, or is beyond the tail.
   [[nodiscard]] Link* find_link_toward(const GatewayAddress& exit) const;

@@ -5,8 +5,9 @@
 #include "chain/client_registry.h"
 #include "chain/gateway.h"
 #include "chain/link_set.h"
-#include "chain/range_log.h"
 #include "chain/server_limits.h"
+#include "disk/replica_writer.h"
+#include "range/range_log.h"
 
 namespace chainps {
 
@@ -30,24 +31,28 @@ struct ServerContext {
   Timer& report_timer;  // Sends a heartbeat. Fire it when the managers wait for a new phase.
   DataDirectory& directory;
   /// With durability = "disk", the latest map that is durable in `directory`.
-  MapVersion stored_map_version = 0;
+  MapVersion stored_map_version{};
   /// Of all joiner logs in memory.
   mutable size_t joiner_log_bytes = 0;
   /// Of all replay logs.
   mutable size_t replay_log_bytes = 0;
   mutable RepairTraffic repair_traffic{};
   mutable DownstreamMemory downstream_memory{};
-  /// A ReplicaStore holds a copy while it compacts its file, so that only one does at a time.
-  std::shared_ptr<void> compaction_token = std::make_shared<char>();
+  DiskContext disk{.transport = transport,
+                   .memory = memory,
+                   .directory = directory,
+                   .separation_step_bytes = limits.separation_step_bytes,
+                   .snapshot_step_bytes = limits.snapshot_step_bytes,
+                   .compaction_slack_bytes = limits.compaction_slack_bytes};
 
   [[nodiscard]] bool is_durable() const { return map.durability == Durability::kDisk; }
   /// Whether the data directory has files that an older map would take for current.
   [[nodiscard]] bool has_replica_files() const { return is_durable() || directory.has_stop_marker(map.cluster_id); }
 
   /// With durability = "disk", starts to keep the complete replica `log` on disk, unless it is kept already.
-  void attach_store(RangeLog& log, const Arc& arc, const ReplicaStore* whole = nullptr) const {
-    if (is_durable() && log.get_store() == nullptr)
-      log.set_store(std::make_unique<ReplicaStore>(*this, arc, log, whole));
+  void attach_persistence(RangeLog& log, const Arc& arc) const {
+    if (is_durable() && log.get_persistence() == nullptr)
+      log.set_persistence(std::make_unique<ReplicaWriter>(disk, arc, log));
   }
 
   [[nodiscard]] std::shared_ptr<Link> acquire_link(const RangeConfig& range, ServerId peer,

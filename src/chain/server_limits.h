@@ -16,11 +16,13 @@ struct ServerLimits {
   size_t staged_bytes = 256 * kMiB;
   /// Per thread: beyond it, joiner logs spill to the data directory.
   size_t joiner_log_bytes = 2 * kGiB;
-  /// Per thread: beyond it, replay logs are dropped, and their standbys need a copy.
+  /// Per thread: beyond it, replay logs are dropped, and their former members need a copy.
   size_t replay_log_bytes = 512 * kMiB;
-  /// How long after an eviction the rows are not copied, because the standby may return. A range with a sole member
-  /// waits a quarter of it.
+  /// How long after an eviction the rows are not copied, because the former member may return. A range with a sole
+  /// member waits a quarter of it.
   Duration copy_delay = 1250ms;
+  /// A member keeps a request of this size that it relays upstream, so that its body need not come back.
+  size_t min_cached_request_bytes = kKiB;
   /// Per connection: beyond it, pulls are answered with RETRY.
   size_t client_queue_bytes = 32 * kMiB;
   /// Per joiner, shared by its streams: row bytes in flight. Log entries wait behind at most this much.
@@ -44,7 +46,7 @@ struct ServerLimits {
   size_t disconnected_session_count = 4096;
   Duration session_expiry_delay = 30s;
   /// The index before a new cluster's first entry.
-  LogIndex initial_index = 0;
+  LogIndex initial_index{};
 };
 
 }  // namespace chainps

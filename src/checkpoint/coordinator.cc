@@ -7,7 +7,7 @@
 namespace chainps {
 namespace {
 
-using Peer = ParticipantPoller::Peer;
+using Peer = CheckpointTaskPoller::Peer;
 
 constexpr Duration kCoordinatorTickInterval = 5ms;
 constexpr uint64_t kTicksPerMapRequest = 20;
@@ -71,31 +71,31 @@ void CheckpointCoordinator::start_scan(const OpenSessionResponse& response) {
       transport_, initial_map_, RouterOptions{.managers = &managers_, .handle_failure = [this](const Status& failure) {
                                                 finish_attempt(failure);
                                               }});
-  participants_ = std::make_unique<ParticipantPoller>(transport_, assign_ranges(initial_map_, manifest_.id, options_));
+  tasks_ = std::make_unique<CheckpointTaskPoller>(transport_, assign_ranges(initial_map_, manifest_.id, options_));
   handle_tick();
 }
 
 void CheckpointCoordinator::handle_tick() {
-  for (const Status& status : {check_map(), participants_->get_status()}) {
+  for (const Status& status : {check_map(), tasks_->get_status()}) {
     if (!status.is_ok()) return finish_attempt(status);
   }
   tick_timer_.fire_within(kCoordinatorTickInterval);
   if (++tick_count_ % kTicksPerMapRequest == 0) managers_.request_map(router_->get_routes().get_map());
-  participants_->send_requests();
-  if (participants_->is_phase_done() && !std::exchange(is_between_phases_, true)) finish_phase();
+  tasks_->send_requests();
+  if (tasks_->is_phase_done() && !std::exchange(is_between_phases_, true)) finish_phase();
 }
 
 Status CheckpointCoordinator::check_map() {
   const ClusterMap& map = router_->get_routes().get_map();
-  const auto is_participant = [this](ServerId server) { return initial_map_.is_available(server); };
+  const auto is_task = [this](ServerId server) { return initial_map_.is_available(server); };
   for (const RangeConfig& range : map.ranges) {
     if (range.is_lost) return make_status(StatusCode::kDataLoss, "range {} is lost", to_underlying(range.id));
-    if (range.members.empty() || !std::ranges::all_of(range.members, is_participant)) {
+    if (range.members.empty() || !std::ranges::all_of(range.members, is_task)) {
       return make_status(StatusCode::kUnavailable, "range {} is being repaired or moved", to_underlying(range.id));
     }
   }
   if (map.ranges.size() != initial_map_.ranges.size()) return {StatusCode::kUnavailable, "a range has split"};
-  for (const Peer& peer : participants_->get_peers()) {
+  for (const Peer& peer : tasks_->get_peers()) {
     if (!map.is_available(peer.server.id))
       return make_status(StatusCode::kUnavailable, "server {:?} has left", peer.server.name);
   }
@@ -108,7 +108,7 @@ void CheckpointCoordinator::finish_phase() {
     barrier_->start();
   } else if (phase_ == CheckpointPhase::kStop) {
     Cut cut;
-    for (const Peer& peer : participants_->get_peers()) cut.add_commits(peer.response.commits);
+    for (const Peer& peer : tasks_->get_peers()) cut.add_commits(peer.response.commits);
     manifest_.cut = cut.list_commits();
     barrier_ = std::make_unique<BatchCall>(*router_, continue_with_phase(CheckpointPhase::kSync),
                                            std::vector{make_request({.operation = Operation::kBarrier})});
@@ -135,20 +135,21 @@ Completion CheckpointCoordinator::continue_with_phase(CheckpointPhase phase) {
 }
 
 void CheckpointCoordinator::publish_manifest(const TableResponse& catalog) {
-  for (const Status& status : {catalog.status, participants_->get_status()}) {
+  for (const Status& status : {catalog.status, tasks_->get_status()}) {
     if (!status.is_ok()) return finish_attempt(status);
   }
-  manifest_.tables = list_saved_tables(catalog.tables, participants_->get_peers());
+  manifest_.tables = list_saved_tables(catalog.tables, tasks_->get_peers());
   manifest_.ranges.resize(initial_map_.ranges.size());
-  for (const Peer& peer : participants_->get_peers()) {
+  for (const Peer& peer : tasks_->get_peers()) {
     for (size_t index = 0; index < peer.request.ranges.size(); ++index) {
       const size_t range_index = initial_map_.find_range_index(peer.request.ranges[index].arc.first);
       manifest_.ranges[range_index].push_back(peer.response.files.at(index));
     }
   }
   const Buffer manifest_file = encode_manifest_file(manifest_);
+  if (options_.before_publication) options_.before_publication();
   start_phase(CheckpointPhase::kPublish, [&](Peer& peer) {
-    const bool is_first = &peer == &participants_->get_peers().front();
+    const bool is_first = &peer == &tasks_->get_peers().front();
     if (options_.is_shared ? !is_first : peer.thread_index != 0) return;
     peer.request.manifest_byte_count = manifest_file.size();
     peer.unsent_manifest = manifest_file;
@@ -158,7 +159,7 @@ void CheckpointCoordinator::publish_manifest(const TableResponse& catalog) {
 void CheckpointCoordinator::start_phase(CheckpointPhase phase, const std::function<void(Peer&)>& edit_request) {
   phase_ = phase;
   is_between_phases_ = false;
-  participants_->start_phase(phase, edit_request);
+  tasks_->start_phase(phase, edit_request);
 }
 
 void CheckpointCoordinator::finish_attempt(const Status& status) {
@@ -167,18 +168,17 @@ void CheckpointCoordinator::finish_attempt(const Status& status) {
   tick_timer_.cancel();
   managers_.cancel_call(catalog_call_id_);
   managers_.close_connections();
-  if (!participants_) return;
+  if (!tasks_) return;
   router_->stop();
-  if (!status.is_ok()) participants_->send_aborts();
-  participants_.reset();
+  if (!status.is_ok()) tasks_->send_aborts();
+  tasks_.reset();
 }
 
 // Entries keep arriving while a barrier is stuck, so bytes count as progress only during a phase.
 uint64_t CheckpointCoordinator::get_progress() const {
   uint64_t progress = to_underlying(phase_);
-  if (!participants_ || is_between_phases_) return progress;
-  for (const Peer& peer : participants_->get_peers())
-    progress += peer.response.is_done ? 1 : peer.response.written_bytes;
+  if (!tasks_ || is_between_phases_) return progress;
+  for (const Peer& peer : tasks_->get_peers()) progress += peer.response.is_done ? 1 : peer.response.written_bytes;
   return progress;
 }
 

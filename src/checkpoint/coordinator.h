@@ -1,9 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
-#include "checkpoint/participant_poller.h"
+#include "checkpoint/task_poller.h"
 #include "session/range_call.h"
 #include "session/router.h"
 #include "wire/manager_messages.h"
@@ -15,6 +16,7 @@ struct CheckpointOptions {
   bool is_shared = false;  // All servers see one directory, so only the head writes a range. Otherwise all members do.
   bool is_final = false;   // The servers stop serving workers, and resume only if the checkpoint fails.
   int64_t unix_time_s = 0;
+  std::function<void()> before_publication;  // Runs, if set, once only the manifest remains to be written.
 };
 
 /// One attempt to write a checkpoint that holds whole pushes, while training continues:
@@ -45,7 +47,7 @@ class CheckpointCoordinator {
   /// Returns the completion of a barrier, which starts `phase` at the barrier's indexes.
   Completion continue_with_phase(CheckpointPhase phase);
   void publish_manifest(const TableResponse& catalog);
-  void start_phase(CheckpointPhase phase, const std::function<void(ParticipantPoller::Peer&)>& edit_request);
+  void start_phase(CheckpointPhase phase, const std::function<void(CheckpointTaskPoller::Peer&)>& edit_request);
   void finish_attempt(const Status& status);
 
   Transport& transport_;
@@ -55,7 +57,7 @@ class CheckpointCoordinator {
   ClusterMap initial_map_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<RangeCall> barrier_;
-  std::unique_ptr<ParticipantPoller> participants_;
+  std::unique_ptr<CheckpointTaskPoller> tasks_;
   CheckpointPhase phase_ = CheckpointPhase::kScan;
   bool is_between_phases_ = false;
   uint64_t tick_count_ = 0;

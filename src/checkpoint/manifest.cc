@@ -68,9 +68,7 @@ Buffer encode_manifest_file(const Manifest& manifest) { return encode_record_fil
 Manifest decode_manifest_file(Buffer content, std::string_view path) {
   RecordReader reader;
   reader.supply_bytes(std::move(content));
-  const std::optional<Buffer> frame = reader.read_frame();
-  std::optional<Manifest> manifest =
-      frame ? decode_message<Manifest>(*frame, reader.get_format_version()) : std::nullopt;
+  std::optional<Manifest> manifest = reader.read_message<Manifest>();
   const Status status = manifest ? validate_manifest(*manifest) : reader.get_status();
   if (!status.is_ok()) throw_error(status.code, "{}: {}", path, status.message);
   if (!manifest) throw_error(StatusCode::kDataLoss, "{}: the manifest is truncated or malformed", path);

@@ -17,7 +17,7 @@ enum class CheckpointPhase : uint32_t {
 struct RangeAssignment {
   RangeId range{};
   Arc arc;
-  LogIndex barrier_index = 0;  // kStop and kSync wait until the replica has applied it.
+  LogIndex barrier_index{};  // kStop and kSync wait until the replica has applied it.
 };
 
 /// A server abandons a checkpoint after this long without a request, and a coordinator without a response.

@@ -5,7 +5,7 @@
 #include "base/test_hooks.h"
 #include "range/range_state.h"
 #include "range/row_scan.h"
-#include "store/heap_memory.h"
+#include "rows/heap_memory.h"
 #include "wire/chain_messages.h"
 #include "wire/record_file.h"
 #include "wire/row_records.h"

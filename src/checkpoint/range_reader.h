@@ -30,7 +30,7 @@ class RangeReader {
   const Manifest& manifest_;
   const RangeFile& file_;
   ByteSource source_;
-  LogIndex last_index_ = UINT64_MAX;
+  LogIndex last_index_ = kMaxLogIndex;
   boost::unordered_flat_set<RingPosition> pushed_rows_;
 };
 

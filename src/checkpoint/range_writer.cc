@@ -16,7 +16,7 @@ void RangeWriter::handle_applied_entry(const Buffer& entry) {
   RequestHeader header = get_header<RequestHeader>(entry);
   if (header.operation == Operation::kImportRows) return;  // A delayed repeat, since the restore has finished.
   // The cut cannot divide a sum, so the attempt fails. That is rare, because a barrier suspends merging.
-  if (is_stopped_ && header.get_merged_count() > 0) return detach_log();
+  if (is_stopped_ && header.is_merged()) return detach_log();
   const bool is_closing = header.operation == Operation::kCloseSession;
   if ((is_closing || is_anonymous(header.worker)) && !is_stopped_) {
     // The record may be deleted before the stop mark, while a range that stopped earlier reports an older commit.
@@ -33,7 +33,7 @@ bool RangeWriter::try_scan(size_t chunk_bytes) {
   const std::optional<RowChunk> chunk = scan_.take_chunk(log_->get_state().tables, chunk_bytes);
   is_scanned_ = !chunk;
   records_.append_frame(chunk ? build_chunk_message(messages_, *chunk)
-                              : messages_.build_message(FrameType::kStreamEnd, 0));
+                              : messages_.build_message(FrameType::kStreamEnd));
   return is_scanned_;
 }
 

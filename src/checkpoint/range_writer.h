@@ -1,7 +1,7 @@
 #pragma once
 
-#include "chain/stream_messages.h"
 #include "checkpoint/manifest.h"
+#include "range/stream_messages.h"
 #include "wire/record_file.h"
 
 namespace chainps {

@@ -5,63 +5,55 @@
 namespace chainps {
 
 CheckpointService::CheckpointService(CheckpointContext context)
-    : context_(std::move(context)), silence_timer_(context_.transport, [this] { release_participant(); }) {}
+    : context_(std::move(context)), silence_timer_(context_.transport, [this] { release_task(); }) {
+  context_.node.set_service(*this);
+}
 
-void CheckpointService::handle_frame(ConnectionId connection, Buffer frame) {
-  const bool excludes_workers = has_published_final_ || (participant_ && participant_->get_request().is_final);
-  if (excludes_workers && is_from_worker(connection, frame)) {
-    // The managers then recover the worker's staged pushes, as if it had died.
-    context_.transport.close_connection(connection);
-    return handle_close(connection, CloseReason::kOrderly);
-  }
+bool CheckpointService::try_handle_frame(ConnectionId connection, const Buffer& frame) {
   const auto handler = [&](auto& message) { this->handle_message(connection, message); };
-  if (get_frame_type(frame) < FrameType::kCheckpointRequest ||
-      !dispatch_message<CheckpointRequest, ReadFileRequest, RemoveCheckpointRequest>(frame, handler)) {
-    context_.node.handle_frame(connection, std::move(frame));
-  }
+  return dispatch_message<CheckpointRequest, ReadFileRequest, RemoveCheckpointRequest>(frame, handler);
 }
 
-bool CheckpointService::is_from_worker(ConnectionId connection, const Buffer& frame) const {
-  const auto hello = decode_message<ClientHello>(frame);
-  const std::optional<ClientId> client = hello ? hello->client : context_.node.get_clients().find_client(connection);
-  return client && (to_underlying(*client) & kToolClientBit) == 0;
-}
-
-void CheckpointService::handle_close(ConnectionId connection, CloseReason reason) {
-  if (connection == coordinator_) release_participant();
+void CheckpointService::handle_close(ConnectionId connection) {
+  if (connection == coordinator_) release_task();
   open_files_.erase(connection);
-  context_.node.handle_close(connection, reason);
 }
 
-void CheckpointService::release_participant() {
-  const std::shared_ptr<Participant> participant = std::exchange(participant_, nullptr);
-  if (!participant) return;
-  const CheckpointRequest& request = participant->get_request();
+void CheckpointService::release_task() {
+  const std::shared_ptr<CheckpointTask> task = std::exchange(task_, nullptr);
+  if (!task) return;
+  const CheckpointRequest& request = task->get_request();
   has_published_final_ = has_published_final_ || (request.is_final && request.phase == CheckpointPhase::kPublish);
-  if (!participant->may_be_published()) participant->remove_files();
+  if (!task->may_be_published()) task->remove_files();
+  update_worker_exclusion();
+}
+
+void CheckpointService::update_worker_exclusion() {
+  context_.node.set_excludes_workers(has_published_final_ || (task_ && task_->get_request().is_final));
 }
 
 void CheckpointService::handle_message(ConnectionId connection, CheckpointRequest& request) {
   context_.transport.send_frame(connection, encode_message(answer_request(connection, std::move(request))));
+  update_worker_exclusion();
 }
 
 CheckpointResponse CheckpointService::answer_request(ConnectionId connection, CheckpointRequest request) {
   if (request.server != context_.server.id) return {{StatusCode::kUnavailable, "the server has restarted"}};
-  if (participant_ && connection != coordinator_) {
+  if (task_ && connection != coordinator_) {
     return {make_status(StatusCode::kResourceExhausted, "another checkpoint is being written to {:?}",
-                        participant_->get_request().directory)};
+                        task_->get_request().directory)};
   }
-  if (participant_ && request.phase == CheckpointPhase::kAbort) std::exchange(participant_, nullptr)->remove_files();
-  if (!participant_) {
+  if (task_ && request.phase == CheckpointPhase::kAbort) std::exchange(task_, nullptr)->remove_files();
+  if (!task_) {
     if (connection == coordinator_ || request.phase != CheckpointPhase::kScan) {
       return {{StatusCode::kUnavailable, "the server has abandoned the checkpoint"}};
     }
     coordinator_ = connection;
-    participant_ = std::make_shared<Participant>(context_, request);
-    participant_->start();
+    task_ = std::make_shared<CheckpointTask>(context_, request);
+    task_->start();
   }
   silence_timer_.set_deadline(context_.transport.get_time() + kCheckpointSilenceTimeout);
-  return participant_->answer_request(std::move(request));
+  return task_->answer_request(std::move(request));
 }
 
 void CheckpointService::handle_message(ConnectionId connection, const ReadFileRequest& request) {

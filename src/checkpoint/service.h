@@ -3,20 +3,19 @@
 #include <map>
 #include <memory>
 
-#include "checkpoint/participant.h"
+#include "checkpoint/task.h"
 
 namespace chainps {
 
-/// Handles the connections that a server thread accepts: it answers the calls of checkpoint/messages.h, and passes
-/// everything else to the ServerNode. During and after a final checkpoint it disconnects workers instead.
-class CheckpointService final : public ConnectionHandler {
+/// Answers the calls of checkpoint/messages.h for one server thread. During and after a final checkpoint, it makes the
+/// ServerNode exclude workers.
+class CheckpointService final : public NodeService {
  public:
+  /// Registers itself with `context.node`.
   explicit CheckpointService(CheckpointContext context);
 
-  void handle_open(ConnectionId connection) override { context_.node.handle_open(connection); }
-  void handle_frame(ConnectionId connection, Buffer frame) override;
-  void handle_close(ConnectionId connection, CloseReason reason) override;
-  [[nodiscard]] size_t get_max_frame_bytes() const override { return context_.node.get_max_frame_bytes(); }
+  bool try_handle_frame(ConnectionId connection, const Buffer& frame) override;
+  void handle_close(ConnectionId connection) override;
 
  private:
   struct OpenFile {
@@ -28,11 +27,11 @@ class CheckpointService final : public ConnectionHandler {
   void handle_message(ConnectionId connection, const ReadFileRequest& request);
   void handle_message(ConnectionId connection, const RemoveCheckpointRequest& request);
   CheckpointResponse answer_request(ConnectionId connection, CheckpointRequest request);
-  void release_participant();
-  [[nodiscard]] bool is_from_worker(ConnectionId connection, const Buffer& frame) const;
+  void release_task();
+  void update_worker_exclusion();
 
   CheckpointContext context_;
-  std::shared_ptr<Participant> participant_;
+  std::shared_ptr<CheckpointTask> task_;
   ConnectionId coordinator_{};
   Timer silence_timer_;
   bool has_published_final_ = false;

@@ -1,14 +1,12 @@
 #include <fmt/format.h>
 #include <memory>
 
-#include "checkpoint/remote_files.h"
+#include "checkpoint_tools/remote_files.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "client/blocking_calls.h"
 #include "manager/restore.h"
 #include "os/unix_time.h"
 #include "safetensors/export.h"
-#include "safetensors/import.h"
 
 namespace chainps {
 namespace {
@@ -84,61 +82,6 @@ void add_export_command(CLI::App& app) {
   });
 }
 
-std::map<std::string, Optimizer> list_optimizers(float learning_rate) {
-  std::map<std::string, Optimizer> optimizers;
-  for (const Optimizer& optimizer : {Optimizer::make_sgd(learning_rate), Optimizer::make_adagrad(learning_rate),
-                                     Optimizer::make_rowwise_adagrad(learning_rate),
-                                     Optimizer::make_adam(learning_rate), Optimizer::make_ftrl(learning_rate)}) {
-    optimizers.emplace(get_optimizer_name(optimizer.kind), optimizer);
-  }
-  return optimizers;
-}
-
-struct ImportArguments {
-  std::string path;
-  std::vector<std::string> selections;
-  std::string optimizer_name;
-  float learning_rate = 0;
-};
-
-/// Returns an upper bound on the bytes of one copy of the model.
-uint64_t compute_model_capacity(const StatusResponse& status) {
-  uint64_t limit_bytes = 0;
-  for (const ServerStatus& server : status.servers) limit_bytes = std::max(limit_bytes, server.memory_limit_bytes);
-  if (limit_bytes == 0) return UINT64_MAX;  // The manager has just started, and has heard from no server.
-  return limit_bytes * status.servers.size() / status.map.replica_count;
-}
-
-void run_import(const ImportArguments& arguments, const ClusterArguments& cluster) {
-  ImportOptions options{arguments.selections};
-  if (!arguments.optimizer_name.empty())
-    options.optimizer = list_optimizers(arguments.learning_rate).at(arguments.optimizer_name);
-  const TensorReader reader(arguments.path);
-  Client client = Client::connect(cluster.cluster_file, {.timeout = cluster.timeout});
-  const StatusResponse status = fetch_status(ClusterFile::read(cluster.cluster_file), cluster.timeout);
-  import_tensors(client, reader, options, compute_model_capacity(status),
-                 [](const std::string& line) { fmt::print("{}\n", line); });
-}
-
-void add_import_command(CLI::App& app) {
-  const auto arguments = std::make_shared<ImportArguments>();
-  CLI::App& command = add_cluster_command(
-      app, "import", "Assign the tensors of a safetensors file to tables",
-      [arguments](const ClusterArguments& cluster) { run_import(*arguments, cluster); }, kCheckpointTimeout);
-  command.add_option("file", arguments->path, "A safetensors file, the index of a sharded one, or their directory")
-      ->type_name("PATH")
-      ->required();
-  command
-      .add_option("--tensor", arguments->selections,
-                  "Import only this tensor; repeatable (default: all, each to the table of its name)")
-      ->type_name("KEY[=TABLE]")
-      ->allow_extra_args(false);
-  CLI::Option* learning_rate = command.add_option("--learning-rate", arguments->learning_rate, "Of --optimizer");
-  CLI::Option* optimizer =
-      command.add_option("--optimizer", arguments->optimizer_name, "For the tables that do not exist yet");
-  optimizer->check(CLI::IsMember(list_optimizers(0)))->needs(learning_rate->needs(optimizer));
-}
-
 }  // namespace
 
 void add_checkpoint_commands(CLI::App& app) {
@@ -146,7 +89,6 @@ void add_checkpoint_commands(CLI::App& app) {
   add_gather_command(app);
   add_restore_command(app);
   add_export_command(app);
-  add_import_command(app);
 }
 
 }  // namespace chainps

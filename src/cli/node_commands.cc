@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/buffer.h"
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -28,6 +29,8 @@ ServerOptions& configure_server_command(CLI::App& command) {
     options->cluster = ClusterFile::read(*cluster_file);
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
+    // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.
+    Buffer::reserve_blocks(64 * kMiB);
     ServerProcess process(*options);
     stop_server_on_signal(process, options->cluster, signals);
   });

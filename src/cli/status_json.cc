@@ -42,14 +42,22 @@ Json describe_range(const StatusResponse& response, const RangeConfig& range) {
   return {{"id", range.id},
           {"epoch", range.epoch},
           {"share", range.arc.get_share()},
-          {"owner", format_id(range.owner)},
+          {"owner", format_id(range.token_holder)},
           {"members", make_array(range.members, format_id<ServerId>)},
           {"joiners", make_array(range.joiners, format_id<ServerId>)},
-          {"standbys", make_array(range.standbys, [](const Standby& standby) { return format_id(standby.server); })},
+          {"standbys", make_array(range.former_members,
+                                  [](const FormerMember& former_member) { return format_id(former_member.server); })},
           {"copied_bytes", copy.copied_bytes},
           {"copy_total_bytes", copy.total_bytes},
           {"lost", range.is_lost},
           {"stall_reason", stall != nullptr ? Json(stall->reason) : Json()}};
+}
+
+Json describe_failure(const RecentFailure& failure) {
+  return {
+      {"server", failure.server_name}, {"state", kServerStateNames.at(to_underlying(failure.state))},
+      {"reason", failure.reason},      {"map_version", failure.map_version},
+      {"age_s", failure.age / 1s},     {"downtime_s", failure.downtime ? Json(to_seconds(*failure.downtime)) : Json()}};
 }
 
 Json describe_local_nodes(std::vector<LocalNode> nodes, NodeRole role) {
@@ -73,9 +81,11 @@ std::string format_status_json(const StatusReport& report) {
                    {"cluster_id", format_id(response.map.cluster_id)},
                    {"map_version", response.map.version},
                    {"etcd_error", response.store_status.is_ok() ? Json() : Json(response.store_status.message)},
+                   {"silent_etcd_endpoints", response.silent_etcd_endpoints},
                    {"servers", make_array(response.servers, std::bind_front(describe_server, std::cref(response)))},
                    {"ring", make_array(response.map.ring, format_id<ServerId>)},
                    {"ranges", make_array(response.map.ranges, std::bind_front(describe_range, std::cref(response)))}};
+  document["recent_failures"] = make_array(response.failures.recent_failures, describe_failure);
   if (const auto& checkpoint = response.checkpoint) {
     document["checkpoint"] = {{"directory", checkpoint->directory}, {"age_s", checkpoint->age / 1s}};
   }

@@ -84,6 +84,8 @@ std::string format_warnings(const StatusReport& report) {
   if (const Status& store = report.response.store_status; !store.is_ok()) {
     text += fmt::format("Warning: failures cannot be repaired while etcd is unavailable: {}\n", store.message);
   }
+  for (const std::string& endpoint : report.response.silent_etcd_endpoints)
+    text += fmt::format("Warning: the etcd member at {} does not answer\n", replace_control_characters(endpoint));
   for (const ServerStatus& server : report.response.servers) {
     if (const std::string failure = describe_server_failure(report.response, server); !failure.empty()) {
       text += replace_control_characters(fmt::format("Warning: {} is out of service: {}", server.info.name, failure)) +
@@ -133,8 +135,29 @@ std::string format_unhealthy_ranges(const StatusResponse& response) {
   for (const RangeConfig& range : response.map.ranges) {
     const std::string problem = describe_problem(response, range);
     if (problem.empty()) continue;
-    rows.push_back({std::to_string(to_underlying(range.id)), std::to_string(range.epoch),
+    rows.push_back({std::to_string(to_underlying(range.id)), std::to_string(to_underlying(range.epoch)),
                     response.map.format_names(range.members), response.map.format_names(range.joiners), problem});
+  }
+  return format_table(rows);
+}
+
+std::string format_duration(Duration duration) {
+  if (duration < 2min) return fmt::format("{} s", duration / 1s);
+  return duration < 2h ? fmt::format("{} min", duration / 1min) : fmt::format("{} h", duration / 1h);
+}
+
+std::string format_downtime(std::optional<Duration> downtime) {
+  if (!downtime) return "ongoing";
+  return *downtime < 10s ? fmt::format("{} ms", *downtime / 1ms) : format_duration(*downtime);
+}
+
+std::string format_recent_failures(std::span<const RecentFailure> failures) {
+  constexpr size_t kMaxRowCount = 5;
+  std::vector<Row> rows = {{"FAILURE", "SERVER", "AGE", "DOWNTIME", "MAP", "REASON"}};
+  for (const RecentFailure& failure : failures.last(std::min(failures.size(), kMaxRowCount))) {
+    rows.push_back({std::string(kServerStateNames.at(to_underlying(failure.state))), failure.server_name,
+                    format_duration(failure.age), format_downtime(failure.downtime),
+                    fmt::to_string(failure.map_version), failure.reason});
   }
   return format_table(rows);
 }
@@ -143,7 +166,8 @@ std::string format_unhealthy_ranges(const StatusResponse& response) {
 
 std::string format_status_text(const StatusReport& report) {
   return format_summary(report.response) + format_copies(report.response) + format_checkpoint(report) +
-         format_warnings(report) + format_servers(report.response) + format_unhealthy_ranges(report.response);
+         format_warnings(report) + format_servers(report.response) + format_unhealthy_ranges(report.response) +
+         format_recent_failures(report.response.failures.recent_failures);
 }
 
 }  // namespace chainps

@@ -17,7 +17,7 @@ namespace {
 
 struct UpArguments {
   std::string data_directory;
-  LocalClusterOptions options{.is_temporary = false, .is_owner_dedicated = true};
+  LocalClusterOptions options{.is_temporary = false, .is_launcher_dedicated = true};
 };
 
 struct DownArguments {
@@ -64,7 +64,7 @@ void detach_process() {
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.get(), stream);
 }
 
-/// Leaves a child process as the cluster's owner, which holds the port reservations and reaps the nodes.
+/// Leaves a child process as the cluster's launcher, which holds the port reservations and reaps the nodes.
 void run_detached(const UpArguments& arguments) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot create a pipe");

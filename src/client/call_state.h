@@ -25,6 +25,8 @@ struct CallState {
   // Used only by the I/O thread.
   CallId id{};
   std::vector<Completion> completions;
+
+  [[nodiscard]] bool is_push() const { return step != 0; }
 };
 
 }  // namespace chainps

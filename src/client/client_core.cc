@@ -37,7 +37,8 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
                                        .bfloat16 = options.bfloat16,
                                        .merge_pushes = options.merge_pushes,
                                        .group_ranges = options.group_ranges,
-                                       .shared_client_count = kSharedClientCount};
+                                       .shared_client_count = kSharedClientCount,
+                                       .sends_reports = true};
   std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
     if (!core->io_thread_.is_inherited()) delete core;
   });
@@ -138,7 +139,7 @@ void ClientCore::await_calls(const Call& call, const Call& last_call, const Dead
   const auto await_outcome = [&] {
     if (wait_until(lock, deadline, [&] { return call->is_ready && last_call->is_ready; })) return;
     const double seconds = to_seconds(deadline.timeout);
-    if (call->step == 0) throw_error(StatusCode::kTimeout, "the call is still pending after {} s", seconds);
+    if (!call->is_push()) throw_error(StatusCode::kTimeout, "the call is still pending after {} s", seconds);
     throw PushTimeoutError(fmt::format("the push with step {0} timed out after {1} s and may still be applied: wait "
                                        "for its future, or retry it with step={0}",
                                        call->step, seconds),
@@ -146,7 +147,7 @@ void ClientCore::await_calls(const Call& call, const Call& last_call, const Dead
   };
   clean_up_on_exception(await_outcome, [&] {
     if (!lock) lock.lock();
-    if (call->step != 0) steps_.mark_timed_out(call);
+    if (call->is_push()) steps_.mark_timed_out(call);
   });
   steps_.mark_reported(call);
   throw_if_error(call->status);
@@ -163,7 +164,7 @@ void ClientCore::await_or_cancel_call(const Call& call, std::string_view name, c
 
 void ClientCore::cancel_call(const Call& call, const Status& reason) {
   // The copy of a call in a forked child never runs.
-  if (call->step != 0 || io_thread_.is_inherited()) return;
+  if (call->is_push() || io_thread_.is_inherited()) return;
   Lock lock(mutex_);
   if (call->is_ready) return;
   enqueue_task(lock, [this, call, status = reason]() mutable {
@@ -252,7 +253,7 @@ void ClientCore::complete_call(const Call& call, const Status& status) {
   Lock lock(mutex_);
   call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failure() : status;
   pending_bytes_ -= call->byte_count;
-  if (call->step != 0) steps_.complete_push(call, session_->get_commit().step >= call->step);
+  if (call->is_push()) steps_.complete_push(call, session_->get_commit().step >= call->step);
   if (range_index_) {
     range_index_ = session_->get_range_index();
     counters_ = session_->get_counters();

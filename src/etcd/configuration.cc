@@ -79,27 +79,27 @@ void configure_etcd(const std::vector<EtcdAddresses>& members, const std::filesy
 std::string get_etcd_member_name(size_t member_index) { return fmt::format("etcd-{}", member_index); }
 
 std::string get_etcd_peer_url(const ClusterFile& cluster, size_t member_index) {
-  return make_etcd_url(cluster.etcd_peers.at(member_index));
+  // A joining etcd finds its member id by comparing URLs after resolving each host to its first address, which several
+  // machines may share. The user name keeps the URLs distinct.
+  return make_etcd_url(get_etcd_member_name(member_index) + "@" + cluster.etcd_peers.at(member_index));
 }
 
 std::vector<std::string> make_etcd_command(const ClusterFile& cluster, const EtcdCommandOptions& options) {
-  const auto& [member_index, data_directory, other_indexes, private_client_port, forces_new_cluster] = options;
+  const auto& [member_index, data_directory, other_members, private_client_port, forces_new_cluster] = options;
   const auto if_private = [&](uint16_t port) {
     return options.private_client_port != 0 ? std::optional(port) : std::nullopt;
   };
-  const auto format_member = [&](size_t index) {
-    return get_etcd_member_name(index) + "=" + get_etcd_peer_url(cluster, index);
-  };
-  std::string members = format_member(member_index);
-  for (const size_t index : other_indexes) members += "," + format_member(index);
   const std::string& client_url = cluster.etcd_endpoints.at(member_index);
   const std::string peer_url = get_etcd_peer_url(cluster, member_index);
+  std::string members = get_etcd_member_name(member_index) + "=" + peer_url;
+  for (const auto& [index, url] : other_members) members += fmt::format(",{}={}", get_etcd_member_name(index), url);
   return {find_etcd_executable(), "--name=" + get_etcd_member_name(member_index),
           "--data-dir=" + data_directory.string(),
           "--listen-client-urls=" + choose_listen_url(client_url, if_private(private_client_port)),
-          "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + choose_listen_url(peer_url, if_private(0)),
+          "--advertise-client-urls=" + client_url,
+          "--listen-peer-urls=" + choose_listen_url(make_etcd_url(cluster.etcd_peers[member_index]), if_private(0)),
           "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=" + members,
-          fmt::format("--initial-cluster-state={}", other_indexes.empty() ? "new" : "existing"),
+          fmt::format("--initial-cluster-state={}", other_members.empty() ? "new" : "existing"),
           fmt::format("--force-new-cluster={}", forces_new_cluster),
           // Gives a new etcd cluster its own id, so that it rejects the data directories of an earlier one.
           fmt::format("--initial-cluster-token={}", std::random_device()()),

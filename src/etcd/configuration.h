@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -33,11 +34,13 @@ void configure_etcd(const std::vector<EtcdAddresses>& members, const std::filesy
 [[nodiscard]] std::string get_etcd_member_name(size_t member_index);
 [[nodiscard]] std::string get_etcd_peer_url(const ClusterFile& cluster, size_t member_index);
 
+using EtcdPeerUrls = std::map<size_t, std::string>;  // By member index.
+
 struct EtcdCommandOptions {
   size_t member_index = 0;
   std::filesystem::path data_directory;
   /// With an empty `data_directory`, the member joins these, or creates a new etcd cluster if there are none.
-  std::vector<size_t> other_indexes;
+  EtcdPeerUrls other_members;
   uint16_t private_client_port = 0;  // If not 0, the member listens on none of the cluster file's ports.
   bool forces_new_cluster = false;   // Removes all other members from the configuration in `data_directory`.
 };

@@ -7,11 +7,8 @@
 #include <boost/beast/core/detail/base64.hpp>
 #include <boost/beast/http.hpp>
 
-#include <cstring>
-#include <list>
-
 #include "base/error.h"
-#include "net/cached_name.h"
+#include "etcd/tcp_connect.h"
 #include "net/openssl_setup.h"
 #include "os/file.h"
 
@@ -62,30 +59,6 @@ std::string make_login_request(const ClusterFile& cluster) {
     throw_error(StatusCode::kInvalidArgument, "etcd_password_file '{}' is not UTF-8 text",
                 cluster.etcd_password_file.string());
   }
-}
-
-/// Tries all `addresses` at once, because any of them may drop packets.
-asio::ip::tcp::socket connect_to_any(asio::io_context& io_context, const std::vector<SocketAddress>& addresses,
-                                     Duration timeout) {
-  std::list<asio::ip::tcp::socket> sockets;
-  std::optional<asio::ip::tcp::socket> connected_socket;
-  beast::error_code last_error;
-  for (const SocketAddress& address : addresses) {
-    asio::ip::tcp::endpoint endpoint;
-    std::memcpy(endpoint.data(), address.get(), address.size);
-    asio::ip::tcp::socket& socket = sockets.emplace_back(io_context);
-    socket.async_connect(endpoint, [&, socket = &socket](beast::error_code error) {
-      last_error = error == asio::error::operation_aborted ? beast::error::timeout : error;
-      if (!error && socket->is_open() && !connected_socket) connected_socket = std::move(*socket);
-    });
-  }
-  const TimePoint deadline = TimePoint::clock::now() + timeout;
-  io_context.restart();
-  while (!connected_socket && io_context.run_one_until(deadline) > 0) continue;
-  for (asio::ip::tcp::socket& socket : sockets) socket.close();
-  io_context.run();  // The handlers of the aborted attempts refer to these variables.
-  if (!connected_socket) throw boost::system::system_error(last_error);
-  return *std::move(connected_socket);
 }
 
 }  // namespace
@@ -151,7 +124,7 @@ class EtcdConnection::HttpClient {
     if (!token.empty()) request.set(http::field::authorization, token);
     request.prepare_payload();
 
-    const std::vector<SocketAddress> addresses = get_addresses();
+    const std::vector<SocketAddress> addresses = get_known_addresses(name_);
     tcp_.expires_after(timeout);
     if (!is_open()) open_connection(addresses, timeout);
     beast::flat_buffer buffer;
@@ -173,17 +146,8 @@ class EtcdConnection::HttpClient {
     operation.get();
   }
 
-  std::vector<SocketAddress> get_addresses() {
-    if (name_.get_snapshot().addresses.empty()) name_.refresh_addresses();
-    name_.wait_for_first_query();
-    const CachedName::Snapshot name = name_.get_snapshot();
-    if (name.addresses.empty()) throw_error(StatusCode::kUnavailable, "etcd at {}: {}", endpoint_, name.error);
-    return name.addresses;
-  }
-
   void open_connection(const std::vector<SocketAddress>& addresses, Duration timeout) {
     tcp_.socket() = connect_to_any(io_context_, addresses, timeout);
-    tcp_.socket().set_option(asio::ip::tcp::no_delay(true));
     if (!tls_context_) return;
     tls_.emplace(tcp_, *tls_context_);
     const std::string host = make_certificate_name(address_.host);

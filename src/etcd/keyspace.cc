@@ -40,6 +40,12 @@ std::string EtcdKeyspace::encode_key(std::string_view key) const {
   return encode_base64(std::string(key_prefix_).append(key));
 }
 
+nlohmann::json EtcdKeyspace::post_request(const std::string& path, const nlohmann::json& request) {
+  nlohmann::json response = connection_.post_request(path, request, timeout_);
+  latest_term_ = std::stoull(response.at("header").at("raft_term").get<std::string>());
+  return response;
+}
+
 std::string EtcdKeyspace::read_value(std::string_view key) {
   const nlohmann::json response = post_request("/v3/kv/range", {{"key", encode_key(key)}});
   return resolve_entry(key, get_range_value(response), response.at("header").at("revision"));

@@ -28,9 +28,9 @@ class EtcdKeyspace {
   SwapResult compare_and_swap(std::string_view key, std::string_view expected_value, std::string_view new_value);
 
   [[nodiscard]] std::string encode_key(std::string_view key) const;
-  nlohmann::json post_request(const std::string& path, const nlohmann::json& request) {
-    return connection_.post_request(path, request, timeout_);
-  }
+  nlohmann::json post_request(const std::string& path, const nlohmann::json& request);
+  /// Returns the Raft term of the latest response, or 0.
+  [[nodiscard]] uint64_t get_latest_term() const { return latest_term_; }
 
  private:
   /// Returns the value that `key` had at `revision`, when it held `entry`.
@@ -41,6 +41,7 @@ class EtcdKeyspace {
   EtcdConnection& connection_;
   std::string_view key_prefix_;
   Duration timeout_;
+  uint64_t latest_term_ = 0;
 };
 
 }  // namespace chainps

@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "etcd/configuration.h"
 #include "etcd/membership.h"
+#include "etcd/peer_proxy.h"
 #include "etcd/recreation.h"
 #include "etcd/survey.h"
 #include "os/process.h"
@@ -19,6 +20,7 @@ namespace chainps {
 namespace {
 
 constexpr Duration kJoinRetryInterval = 50ms;
+constexpr Duration kExitPollInterval = 100ms;
 /// An etcd that has run for this long has opened its data.
 constexpr Duration kSuccessfulStartDuration = 2s;
 
@@ -35,7 +37,7 @@ class MemberStarter {
       : cluster_(cluster), member_index_(member_index), directory_(data_directory) {}
 
   /// Returns the members to join as a learner, or none to start from the directory as it is.
-  std::vector<size_t> wait_for_admission() {
+  EtcdPeerUrls wait_for_admission() {
     for (;; std::this_thread::sleep_for(kJoinRetryInterval)) {
       if (!state_server_) state_server_.emplace(cluster_, member_index_, directory_);
       if (directory_.remove_new_cluster_mark()) return {};
@@ -43,7 +45,7 @@ class MemberStarter {
       const EtcdMemberReports reports = survey_etcd_members(cluster_, member_index_, state);
       const EtcdStartDecision decision = decide_etcd_start(reports, member_index_);
       if (decision.action == EtcdStartAction::kWait) {
-        if (const auto other_indexes = try_join_quorum(reports)) return *other_indexes;
+        if (const auto other_members = try_join_quorum(reports)) return *other_members;
       }
       log_change(decision.description);
       switch (decision.action) {
@@ -72,7 +74,7 @@ class MemberStarter {
     write_log("etcd member {} {}", member_index_, description);
   }
 
-  std::optional<std::vector<size_t>> try_join_quorum(const EtcdMemberReports& reports) {
+  std::optional<EtcdPeerUrls> try_join_quorum(const EtcdMemberReports& reports) {
     for (size_t index = 0; index < reports.size(); ++index) {
       if (reports[index].phase != EtcdMemberPhase::kVoter) continue;
       try {
@@ -88,7 +90,7 @@ class MemberStarter {
     return std::nullopt;
   }
 
-  std::vector<size_t> join_quorum(const EtcdMemberReports& reports, EtcdMembership& membership) {
+  EtcdPeerUrls join_quorum(const EtcdMemberReports& reports, EtcdMembership& membership) {
     // Invariant: the data is neither used nor deleted before this. Afterwards, a quorum without this member holds every
     // write that it has acknowledged and every term in which it has voted, so it may forget both.
     membership.commit_empty_write();
@@ -110,17 +112,17 @@ class MemberStarter {
     state_server_.reset();
     directory_.remove_data();
     membership.add_learner(member_index_);
-    std::vector<size_t> other_indexes;
+    EtcdPeerUrls other_members;
     for (const EtcdMembership::Member& other : membership.list_members()) {
       if (other.index == member_index_) continue;
       // A joining etcd exits if it asks a member that has not applied the addition. It cannot ask an unreachable one.
       if (!has_caught_up(cluster_, other.index) && reports[other.index].is_running()) {
         throw_error(StatusCode::kUnavailable, "member {} has not caught up", other.index);
       }
-      other_indexes.push_back(other.index);
+      other_members[other.index] = other.peer_url;
     }
     log_change("joins as a learner");
-    return other_indexes;
+    return other_members;
   }
 
   const ClusterFile& cluster_;
@@ -189,11 +191,14 @@ void prepare_etcd_process(const ClusterFile& cluster, size_t member_index) {
 
 void run_etcd_member(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory) {
   prepare_etcd_process(cluster, member_index);
-  const std::vector<size_t> other_indexes = MemberStarter(cluster, member_index, data_directory).wait_for_admission();
+  const EtcdPeerUrls other_members = MemberStarter(cluster, member_index, data_directory).wait_for_admission();
+  EtcdPeerProxy proxy(cluster);
   run_in_grandchild([&, process = get_current_process()] {
+    if (proxy.is_needed()) proxy.start_serving();
     complete_start(cluster, member_index, EtcdDirectory(data_directory), process);
+    while (proxy.is_needed() && is_running(process)) std::this_thread::sleep_for(kExitPollInterval);
   });
-  replace_current_process(make_etcd_command(cluster, {member_index, data_directory, other_indexes}));
+  replace_current_process(make_etcd_command(cluster, {member_index, data_directory, other_members}));
 }
 
 bool must_restart_etcd_member(const ClusterFile& cluster, size_t member_index) {

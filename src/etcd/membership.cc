@@ -12,8 +12,10 @@ std::vector<EtcdMembership::Member> parse_members(const ClusterFile& cluster, co
   std::vector<EtcdMembership::Member> members;
   for (size_t index = 0; index < cluster.etcd_peers.size(); ++index) {
     for (const nlohmann::json& entry : entries) {
-      if (entry.at("peerURLs").at(0) != get_etcd_peer_url(cluster, index)) continue;
-      members.push_back({index, entry.value("ID", ""), entry.value("isLearner", false)});
+      const std::string url = entry.at("peerURLs").at(0);
+      // The URL of a member that chainps 0.1.0 added has no user name.
+      if (url.substr(url.find_last_of("/@") + 1) != cluster.etcd_peers[index]) continue;
+      members.push_back({index, entry.value("ID", ""), entry.value("isLearner", false), url});
     }
   }
   return members;
@@ -23,7 +25,7 @@ std::vector<EtcdMembership::Member> parse_members(const ClusterFile& cluster, co
 
 std::optional<EtcdMembership::LocalView> EtcdMembership::fetch_local_view(const ClusterFile& cluster,
                                                                           size_t member_index) {
-  EtcdConnection connection(cluster, get_etcd_peer_url(cluster, member_index));
+  EtcdConnection connection(cluster, make_etcd_url(cluster.etcd_peers.at(member_index)));
   try {
     const auto [cluster_id, entries] = connection.get_peer_resource("/members", kMembershipTimeout);
     return LocalView{cluster_id, parse_members(cluster, entries)};

@@ -15,6 +15,7 @@ class EtcdMembership {
     size_t index = 0;  // In the cluster file.
     std::string id;    // Empty in a LocalView.
     bool is_learner = false;
+    std::string peer_url;
   };
 
   struct LocalView {

@@ -17,8 +17,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, arguments, log_file, cpus)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, metrics_address, spec, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalClusterOptions, server_count, spare_count, range_count, replica_count,
                                    thread_count, memory_limit_bytes, encryption, durability, server_cpus,
-                                   server_arguments, executable, is_detached, is_owner_dedicated)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, options, owner, nodes, ports)
+                                   server_arguments, executable, is_detached)
+
+// The stored format calls the launcher "owner".
+void to_json(nlohmann::json& json, const ClusterRecord& record) {
+  json = {{"options", record.options}, {"owner", record.launcher}, {"nodes", record.nodes}, {"ports", record.ports}};
+  json["options"]["is_owner_dedicated"] = record.options.is_launcher_dedicated;
+}
+
+void from_json(const nlohmann::json& json, ClusterRecord& record) {
+  json.at("options").get_to(record.options);
+  json.at("options").at("is_owner_dedicated").get_to(record.options.is_launcher_dedicated);
+  json.at("owner").get_to(record.launcher);
+  json.at("nodes").get_to(record.nodes);
+  json.at("ports").get_to(record.ports);
+}
 
 constexpr const char* kRecordFileName = "processes.json";
 

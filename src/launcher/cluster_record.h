@@ -23,7 +23,7 @@ struct LocalClusterOptions {
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
   bool shuffles_tokens = false;
-  uint32_t min_failure_timeout_ms = kMinFailureTimeoutMs;
+  uint32_t min_failure_timeout_ms = kDefaultMinFailureTimeoutMs;
   uint32_t thread_count = 0;        // Per server. 0: by the machine's cores.
   uint64_t memory_limit_bytes = 0;  // Per server. 0: the servers share one server's default equally.
   Encryption encryption = Encryption::kRemote;
@@ -37,8 +37,8 @@ struct LocalClusterOptions {
   uint32_t checkpoint_interval_s = ClusterFile{}.checkpoint_interval_s;
   std::filesystem::path restore_directory;  // Of the checkpoint to start from.
   bool is_detached = false;
-  /// The starting process exists only to own the cluster, so stop() in another process sends it SIGTERM too.
-  bool is_owner_dedicated = false;
+  /// The launcher exists only for this cluster, so stop() in another process sends it SIGTERM too.
+  bool is_launcher_dedicated = false;
 };
 
 enum class NodeRole { kEtcd, kManager, kServer };
@@ -55,7 +55,7 @@ struct LocalNode {
 /// The processes of a local cluster, as stored in its data directory.
 struct ClusterRecord {
   LocalClusterOptions options;
-  ProcessId owner;               // Started the cluster, and holds its port reservations.
+  ProcessId launcher;            // The process that started the cluster, and holds its port reservations.
   std::vector<LocalNode> nodes;  // Empty once the cluster has been stopped.
   std::set<uint16_t> ports;      // Every port that the nodes listen on.
 

@@ -1,13 +1,13 @@
 #include "launcher/local_cluster.h"
 
 #include <csignal>
-#include <span>
 
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
-#include "chain/data_directory.h"
 #include "etcd/configuration.h"
+#include "launcher/cluster_directory.h"
+#include "launcher/node_processes.h"
 #include "launcher/readiness.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"
@@ -31,67 +31,12 @@ LocalNode& get_recorded_node(ClusterRecord& record, std::string_view name) {
   return *node;
 }
 
-/// The owner of a cluster whose nodes have all been killed has nothing left to save, but still holds their ports.
-void kill_orphaned_owner(const ClusterRecord& record) {
-  if (!record.options.is_owner_dedicated || std::ranges::any_of(record.nodes, is_running, &LocalNode::process)) return;
-  send_signal(record.owner, SIGKILL);
-  wait_for_exit(record.owner);
-}
-
-/// Refuses a directory in which a new cluster would overwrite a live cluster's files or the user's own.
-void check_unused(const fs::path& data_directory) {
-  if (const auto record = ClusterRecord::read(data_directory)) {
-    const bool has_owner = record->options.is_owner_dedicated && is_running(record->owner);
-    if (!has_owner && std::ranges::none_of(record->nodes, is_running, &LocalNode::process)) return;
-    throw_error(StatusCode::kConflict,
-                "a cluster is already running in data directory '{}'; stop it with 'chainps down'",
-                data_directory.string());
-  }
-  for (const char* name : {kClusterFileName, kEtcdDirectoryName, kServersDirectoryName}) {
-    if (fs::exists(data_directory / name)) {
-      throw_error(StatusCode::kConflict, "data directory '{}' contains '{}', which no local cluster created",
-                  data_directory.string(), name);
-    }
-  }
-}
-
-/// Whether `node` is a server that was asked to stop, and has saved its replicas.
-bool has_stop_marker(const fs::path& data_directory, const LocalNode& node) {
-  DataDirectoryOptions directory;
-  std::error_code error;  // A missing directory has no entries.
-  for (const auto& entry : fs::directory_iterator(data_directory / kServersDirectoryName / node.name, error))
-    directory.file_names.push_back(entry.path().filename());
-  return directory.has_saved_cluster();
-}
-
-bool is_running_server(const LocalNode& node) { return node.role == NodeRole::kServer && is_running(node.process); }
-
-/// Returns when the servers among `nodes` have saved their replicas and exited.
-void stop_servers(std::vector<LocalNode> nodes) {
-  std::erase_if(nodes, std::not_fn(is_running_server));
-  for (const LocalNode& node : nodes) send_signal(node.process, SIGINT);
-  for (const LocalNode& node : nodes) wait_for_exit(node.process);
-}
-
-/// Whether the only current copy of the model is in the files of etcd and of the servers.
-bool is_resumable(const fs::path& data_directory, const ClusterRecord& record) {
-  const bool has_files = record.options.durability == Durability::kDisk ||
-                         std::ranges::any_of(record.nodes, std::bind_front(has_stop_marker, data_directory));
-  return has_files && !record.nodes.empty() && LocalModel(data_directory).is_serving();
-}
-
-void remove_node_data(const fs::path& data_directory) {
-  fs::remove_all(data_directory / kEtcdDirectoryName);
-  fs::remove_all(data_directory / kServersDirectoryName);
-}
-
-void spawn_node(LocalNode& node, bool is_detached) {
-  node.process = spawn_process(node.spec, is_detached ? ProcessLifetime::kDetached : ProcessLifetime::kEndsWithCaller);
-}
-
-void kill_and_wait(std::span<const LocalNode> nodes) {
-  for (const LocalNode& node : nodes) kill_process_group(node.process);
-  for (const LocalNode& node : nodes) wait_for_exit(node.process);
+/// Returns the launcher if it is another process that ends with the cluster, and otherwise the default ProcessId.
+ProcessId ask_launcher_to_stop(const ClusterRecord& record) {
+  if (!record.options.is_launcher_dedicated || record.launcher == get_current_process()) return {};
+  send_signal(record.launcher, SIGTERM);
+  send_signal(record.launcher, SIGCONT);
+  return record.launcher;
 }
 
 }  // namespace
@@ -100,10 +45,10 @@ LocalCluster::LocalCluster(const fs::path& data_directory)
     : data_directory_(fs::absolute(data_directory)), planner_(std::make_unique<NodePlanner>(data_directory_)) {}
 
 LocalCluster::~LocalCluster() {
-  if (planner_ == nullptr || !is_owner_) return;
+  if (planner_ == nullptr || !stops_on_destruction_) return;
   try {
     // Not so in a forked child, or if the directory has been reused since.
-    if (read_record(data_directory_).owner == get_current_process()) stop();
+    if (read_record(data_directory_).launcher == get_current_process()) stop();
   } catch (const std::exception& error) {
     write_error("cannot stop the local cluster: {}", error.what());
   }
@@ -117,7 +62,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   LocalCluster cluster(data_directory);
   const bool is_resumed = cluster.try_resume_nodes(options);
   const std::optional<CheckpointDirectory> checkpoint = is_resumed ? std::nullopt : cluster.start_nodes(options);
-  cluster.is_owner_ = true;
+  cluster.stops_on_destruction_ = true;
   const ClusterFile cluster_file = ClusterFile::read(cluster.get_cluster_file_path());
   try {
     wait_until_serving(cluster_file, cluster.list_nodes());
@@ -131,7 +76,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   if (!options.is_temporary && !is_resumed)
     LocalModel(cluster.data_directory_).mark_serving(checkpoint, options.durability);
   if (checkpoint) finish_restore(cluster_file, kCheckpointTimeout);
-  cluster.is_owner_ = !options.is_detached;
+  cluster.stops_on_destruction_ = !options.is_detached;
   return cluster;
 }
 
@@ -139,8 +84,8 @@ bool LocalCluster::try_resume_nodes(const LocalClusterOptions& options) {
   if (!exists(data_directory_)) return false;
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_record(data_directory_);
-  kill_orphaned_owner(record);
-  check_unused(data_directory_);
+  kill_orphaned_launcher(record);
+  check_directory_unused(data_directory_);
   if (!is_resumable(data_directory_, record)) return false;
   if (!options.restore_directory.empty()) {
     CheckpointDirectory(options.restore_directory).verify_ranges();  // Before the servers' files are deleted.
@@ -152,11 +97,11 @@ bool LocalCluster::try_resume_nodes(const LocalClusterOptions& options) {
     throw_error(StatusCode::kConflict, "the cluster in data directory '{}' can recover only at its original path '{}'",
                 data_directory_.string(), original_directory.string());
   }
-  record.owner = get_current_process();
-  record.options.is_owner_dedicated = options.is_owner_dedicated;
+  record.launcher = get_current_process();
+  record.options.is_launcher_dedicated = options.is_launcher_dedicated;
   if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
   for (const uint16_t port : record.ports) planner_->reserve_port(port);
-  is_owner_ = true;
+  stops_on_destruction_ = true;
   for (LocalNode& node : record.nodes) {
     spawn_node(node, options.is_detached);
     record.write(data_directory_);
@@ -167,9 +112,9 @@ bool LocalCluster::try_resume_nodes(const LocalClusterOptions& options) {
 std::optional<CheckpointDirectory> LocalCluster::start_nodes(const LocalClusterOptions& options) {
   fs::create_directories(data_directory_);
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  check_unused(data_directory_);
+  check_directory_unused(data_directory_);
   auto checkpoint = LocalModel(data_directory_).select_checkpoint(options);
-  ClusterRecord record{.options = options, .owner = get_current_process()};
+  ClusterRecord record{.options = options, .launcher = get_current_process()};
   record.options.executable = fs::canonical(options.executable.empty() ? "/proc/self/exe" : options.executable);
   record.write(data_directory_);
   remove_node_data(data_directory_);
@@ -185,7 +130,7 @@ std::optional<CheckpointDirectory> LocalCluster::start_nodes(const LocalClusterO
         prepare_restore(ClusterFile::read(get_cluster_file_path()), *checkpoint, kCheckpointTimeout);
     }
   } catch (...) {
-    kill_and_wait(record.nodes);
+    kill_nodes(record.nodes);
     throw;
   }
   return checkpoint;
@@ -226,8 +171,8 @@ LocalNode LocalCluster::restart_node(std::string_view name) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_record(data_directory_);
   LocalNode& node = get_recorded_node(record, name);
-  kill_and_wait({&node, 1});
-  spawn_node(node, !is_owner_);
+  kill_nodes({&node, 1});
+  spawn_node(node, !stops_on_destruction_);
   record.write(data_directory_);
   return node;
 }
@@ -241,7 +186,7 @@ LocalNode LocalCluster::add_server(bool is_spare) {
   }
   LocalNode& node = record.nodes.emplace_back(planner_->plan_server(record.options, server_count, is_spare));
   planner_->record_ports(record);
-  spawn_node(node, !is_owner_);
+  spawn_node(node, !stops_on_destruction_);
   record.write(data_directory_);
   return node;
 }
@@ -259,7 +204,8 @@ std::optional<fs::path> LocalCluster::save_model(const fs::path& output_director
     const std::jthread server_monitor = start_polling_thread("watching the servers", [&](const std::stop_token&) {
       if (have_servers_exited()) cancellation.request_stop();
     });
-    return model.save_model(output_directory, cancellation.get_token());
+    // The launcher waits for `lock`, and then completes the stop if this process has been killed.
+    return model.save_model(output_directory, cancellation.get_token(), [&] { ask_launcher_to_stop(record); });
   } catch (const Error& error) {
     if (error.get_code() == StatusCode::kDataLoss || have_servers_exited()) return std::nullopt;
     throw_error(error.get_code(),
@@ -275,7 +221,7 @@ void LocalCluster::restart_required_nodes(ClusterRecord& record) const {
       send_signal(node.process, SIGCONT);
     } else if (node.role != NodeRole::kServer || record.options.durability == Durability::kDisk ||
                has_stop_marker(data_directory_, node)) {
-      spawn_node(node, !is_owner_);
+      spawn_node(node, !stops_on_destruction_);
       record.write(data_directory_);
     }
   }
@@ -296,20 +242,16 @@ void LocalCluster::discard_model() {
 void LocalCluster::stop() {
   FileDescriptor lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_record(data_directory_);
-  kill_and_wait(record.nodes);
+  kill_nodes(record.nodes);
   if (!is_resumable(data_directory_, record)) {
     record.nodes.clear();
     remove_node_data(data_directory_);
   }
   record.write(data_directory_);
   LocalModel(data_directory_).remove_old_checkpoints();
-  is_owner_ = false;
-  lock = {};  // The owner takes it to stop.
-  if (record.options.is_owner_dedicated && record.owner != get_current_process()) {
-    send_signal(record.owner, SIGTERM);
-    send_signal(record.owner, SIGCONT);
-    wait_for_exit(record.owner);
-  }
+  stops_on_destruction_ = false;
+  lock = {};  // The launcher takes it to stop.
+  wait_for_exit(ask_launcher_to_stop(record));
 }
 
 }  // namespace chainps

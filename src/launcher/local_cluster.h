@@ -68,7 +68,7 @@ class LocalCluster {
 
   std::filesystem::path data_directory_;
   std::unique_ptr<NodePlanner> planner_;  // Null once moved from.
-  bool is_owner_ = false;                 // The cluster ends with this object.
+  bool stops_on_destruction_ = false;
 };
 
 }  // namespace chainps

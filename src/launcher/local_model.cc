@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
-#include "checkpoint/save.h"
+#include "checkpoint_tools/save.h"
 #include "os/file.h"
 #include "os/unix_time.h"
 
@@ -54,7 +54,8 @@ void LocalModel::mark_serving(const std::optional<CheckpointDirectory>& restored
 }
 
 std::filesystem::path LocalModel::save_model(const std::filesystem::path& output_directory,
-                                             const std::stop_token& stop_token) {
+                                             const std::stop_token& stop_token,
+                                             const std::function<void()>& before_publication) {
   const ClusterFile cluster = ClusterFile::read(data_directory_ / kClusterFileName);
   // A relative path stays valid when the data directory is moved.
   const std::filesystem::path checkpoint =
@@ -64,8 +65,8 @@ std::filesystem::path LocalModel::save_model(const std::filesystem::path& output
   const ModelRecord saved{.state = ModelState::kSaved, .checkpoint = checkpoint, .durability = record_.durability};
   // The servers refuse workers for good after a final checkpoint, so a full or read-only disk must fail before it.
   const StagedFile record_file(data_directory_ / kModelFileName, format_model_record(saved));
-  save_checkpoint(cluster, directory, CheckpointKind::kFinal, kCheckpointTimeout, stop_token);
-  record_file.commit_content();
+  save_checkpoint(cluster, directory, CheckpointKind::kFinal, kCheckpointTimeout, stop_token, before_publication);
+  record_file.publish_content();
   record_ = saved;
   return directory;
 }

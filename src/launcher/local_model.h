@@ -1,11 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <stop_token>
 #include <string>
 
-#include "checkpoint/directory.h"
+#include "checkpoint_tools/directory.h"
 #include "launcher/cluster_record.h"
 
 namespace chainps {
@@ -34,7 +35,9 @@ class LocalModel {
   [[nodiscard]] Durability get_durability() const { return record_.durability; }
   [[nodiscard]] bool is_serving() const { return record_.state == ModelState::kServing; }
   /// Takes the final checkpoint; an empty `output_directory` selects an automatic one. Returns the directory.
-  std::filesystem::path save_model(const std::filesystem::path& output_directory, const std::stop_token& stop_token);
+  /// After `before_publication`, the servers may refuse workers for good, even if this process dies.
+  std::filesystem::path save_model(const std::filesystem::path& output_directory, const std::stop_token& stop_token,
+                                   const std::function<void()>& before_publication);
   /// Call it once the managers have exited. Does nothing unless the model is saved.
   void remove_old_checkpoints() const;
   /// Lets the next cluster start empty. Checkpoints remain.

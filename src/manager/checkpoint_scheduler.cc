@@ -2,7 +2,7 @@
 
 #include "base/containers.h"
 #include "base/log.h"
-#include "checkpoint/remote_files.h"
+#include "checkpoint_tools/remote_files.h"
 #include "manager/etcd_records.h"
 #include "os/polling.h"
 #include "os/unix_time.h"

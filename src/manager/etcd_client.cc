@@ -18,17 +18,17 @@ constexpr uint32_t kTimeoutRoundsPerElection = 2;
 constexpr Duration kEtcdRetryInterval = 20ms;
 constexpr uint32_t kSwapsPerCompaction = 32;
 
+void mark_stored_map(EtcdKeyspace& keyspace, RecoveryCause cause) {
+  std::string record;
+  do {
+    record = keyspace.read_value(kMapKey);
+  } while (!record.empty() && !keyspace.compare_and_swap(kMapKey, record, mark_map_record(record, cause)).has_swapped);
+}
+
 // Invariant: nobody reads or replaces the map in a restored etcd before it has been marked as possibly old.
 void open_checked_connection(EtcdConnection& connection, EtcdKeyspace& keyspace) {
-  const auto mark_map = [&] {
-    std::string record;
-    do {
-      record = keyspace.read_value(kMapKey);
-    } while (!record.empty() &&
-             !keyspace.compare_and_swap(kMapKey, record, mark_map_record_as_restored(record)).has_swapped);
-  };
   try {
-    check_etcd_identity(keyspace, mark_map);
+    check_etcd_identity(keyspace, [&] { mark_stored_map(keyspace, RecoveryCause::kRollback); });
   } catch (const std::exception&) {
     connection.close();
     throw;
@@ -86,17 +86,30 @@ StoreResult EtcdClient::call_with_retries(const EtcdOperation& operation) {
   }
 }
 
+StoreResult EtcdClient::call_member(EtcdConnection& connection, const EtcdOperation& operation) {
+  EtcdKeyspace keyspace(connection, key_prefix_, timeout_);
+  if (!connection.is_open()) {
+    confirmed_term_.reset();  // An etcd that was rolled back repeats terms.
+    open_checked_connection(connection, keyspace);
+  }
+  if (!continuity_) return operation(keyspace);
+  const auto mark_map = [&] { mark_stored_map(keyspace, RecoveryCause::kRestart); };
+  for (;; confirmed_term_.reset()) {
+    if (!confirmed_term_) confirmed_term_ = continuity_->confirm_term(keyspace, mark_map);
+    if (!confirmed_term_) return {{StatusCode::kUnavailable, "the managers are checking whether etcd has restarted"}};
+    StoreResult result = operation(keyspace);
+    if (keyspace.get_latest_term() == confirmed_term_) return result;
+  }
+}
+
 StoreResult EtcdClient::call_any_member(const EtcdOperation& operation) {
   Status failure;
   size_t timeout_count = 0;
   for (size_t attempt = 0; attempt < members_.size(); ++attempt) {
     const TimePoint start_time = std::chrono::steady_clock::now();
     const auto get_elapsed = [&] { return Duration(std::chrono::steady_clock::now() - start_time); };
-    EtcdConnection& connection = members_[member_index_];
     try {
-      EtcdKeyspace keyspace(connection, key_prefix_, timeout_);
-      if (!connection.is_open()) open_checked_connection(connection, keyspace);
-      StoreResult result = operation(keyspace);
+      StoreResult result = call_member(members_[member_index_], operation);
       timeout_ = std::clamp(std::max(2 * get_elapsed(), timeout_ * 7 / 8), kMinTimeout, kMaxTimeout);
       timeout_round_count_ = 0;
       return result;

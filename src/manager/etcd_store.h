@@ -16,11 +16,16 @@ class EtcdStore final : public ConfigStore {
  public:
   /// Throws kInvalidArgument if the etcd settings of `cluster` are invalid.
   EtcdStore(EventLoop& loop, const ClusterFile& cluster)
-      : loop_(loop), map_worker_{EtcdClient(cluster)}, registry_worker_{EtcdClient(cluster)} {}
+      : loop_(loop), continuity_(cluster), map_worker_{EtcdClient(cluster)}, registry_worker_{EtcdClient(cluster)} {
+    map_worker_.client.enable_restart_detection(continuity_);
+  }
 
   void read_record(const std::string& key, Callback callback) override;
   void compare_and_swap(const std::string& key, std::string expected_value, std::string new_value,
                         Callback callback) override;
+  [[nodiscard]] std::vector<std::string> list_silent_members() const override {
+    return continuity_.list_silent_endpoints();
+  }
 
  private:
   struct Worker {
@@ -31,6 +36,7 @@ class EtcdStore final : public ConfigStore {
   void start_operation(const std::string& key, std::function<StoreResult(EtcdClient&)> operation, Callback callback);
 
   EventLoop& loop_;
+  EtcdContinuity continuity_;
   // The map has its own thread, so that a failover never waits behind the calls of clients.
   Worker map_worker_;
   Worker registry_worker_;

@@ -15,7 +15,9 @@ std::string format_manager_metrics(const StatusResponse& status) {
   writer.add_process_metrics();
   writer.add_metric("chainps_healthy", "1 if every range serves with all its members.", status.is_healthy ? 1 : 0);
   writer.add_metric("chainps_etcd_available", "1 if this manager can use etcd.", status.store_status.is_ok() ? 1 : 0);
-  writer.add_metric("chainps_map_version", "Increases with each reconfiguration.", map.version);
+  writer.add_metric("chainps_etcd_silent_members", "etcd members that do not answer this manager.",
+                    status.silent_etcd_endpoints.size());
+  writer.add_metric("chainps_map_version", "Increases with each reconfiguration.", to_underlying(map.version));
 
   writer.start_metric("chainps_servers", "Servers by state.");
   for (const std::string_view state : kServerStateNames) {
@@ -25,6 +27,9 @@ std::string format_manager_metrics(const StatusResponse& status) {
   const auto has_failed = [&](const ServerStatus& server) { return !describe_server_failure(status, server).empty(); };
   writer.add_metric("chainps_servers_failed", "Crashed, evicted or faulty servers that were not restarted or removed.",
                     std::ranges::count_if(status.servers, has_failed));
+  writer.start_metric("chainps_server_failures_total", "Servers that entered a state while this manager ran.");
+  writer.add_sample({{"state", "evicted"}}, status.failures.eviction_count);
+  writer.add_sample({{"state", "crashed"}}, status.failures.crash_count);
 
   const auto lacks_members = [&](const RangeConfig& range) { return range.members.size() < map.replica_count; };
   writer.add_metric("chainps_ranges", "Ranges.", map.ranges.size());

@@ -1,7 +1,7 @@
 #include "manager/restore.h"
 
 #include "base/error.h"
-#include "checkpoint/load.h"
+#include "checkpoint_tools/load.h"
 #include "client/blocking_calls.h"
 #include "manager/checkpoint_records.h"
 #include "manager/etcd_records.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "checkpoint/directory.h"
-#include "checkpoint/save.h"
+#include "checkpoint_tools/directory.h"
+#include "checkpoint_tools/save.h"
 
 // A restore replaces the cluster in etcd by a new one, whose managers open no session until every row is loaded.
 // The steps throw Error, and may be repeated after an interruption.

@@ -25,8 +25,9 @@ std::string describe_server_failure(const StatusResponse& status, const ServerSt
   };
   if (record == nullptr || record->is_drain_requested || std::ranges::any_of(status.map.servers, is_successor))
     return {};
-  if (record->state == ServerState::kCrashed) return "it has crashed";
-  return record->state == ServerState::kEvicted ? "it was evicted; the managers' logs say why" : "";
+  const std::string reason = record->failure_reason.empty() ? "" : " (" + record->failure_reason + ")";
+  if (record->state == ServerState::kCrashed) return "it has crashed" + reason;
+  return record->state == ServerState::kEvicted ? "it was evicted" + reason : "";
 }
 
 CopyProgress get_copy_progress(const StatusResponse& status, std::span<const RangeConfig> ranges) {

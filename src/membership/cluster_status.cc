@@ -50,29 +50,22 @@ std::string describe_rebuild(const RangeConfig& range, const ServerView& target)
   if (phase == ReplicaPhase::kRebuildFailed) {
     return fmt::format("the rebuild on {} failed; waiting for a former member", target.info.name);
   }
-  return fmt::format("rebuilding on the standby {}", target.info.name);
-}
-
-std::string describe_missing_servers(const ClusterMap& map, const std::vector<ServerId>& servers) {
-  // A name would mean the process that has replaced the missing one.
-  std::string ids;
-  for (const ServerId server : servers) ids += fmt::format(" {:016x}", to_underlying(server));
-  return fmt::format("{}. If they are gone: chainps remove --accept-data-loss{}", map.format_names(servers), ids);
+  return fmt::format("rebuilding on the former member {}", target.info.name);
 }
 
 /// `range` is kept on disks, and has neither an available member nor a running rebuild.
 std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, const StoredReplicas& stored_replicas) {
-  for (const ServerId member : range.members) range.standbys.push_back({member, range.epoch + 1});
+  for (const ServerId member : range.members) range.former_members.push_back({member, range.epoch + 1});
   const RebuildPlan plan = plan_rebuild(map, range, stored_replicas);
   if (plan.is_reading_files) return "the servers are reading their files of it";
   if (plan.rebuild) return "its files are ready; waiting for the managers to start the rebuild";
   if (plan.missing_servers.empty()) {
     return "waiting for a server with readable files of it; see the servers' logs, or restore a checkpoint";
   }
-  return fmt::format("{} {}",
+  return fmt::format("{} {}. If they are gone: {}",
                      map.durability == Durability::kDisk ? "the files that returned may be old; waiting for those of"
                                                          : "stopped; start servers on the data directories of",
-                     describe_missing_servers(map, plan.missing_servers));
+                     map.format_names(plan.missing_servers), format_removal_command(plan.missing_servers));
 }
 
 /// Returns why `range` cannot serve, or an empty string.
@@ -100,24 +93,19 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
   if (failed.empty()) return {};
   if (std::ranges::all_of(failed, is_available)) return fmt::format("no heartbeat from {}", map.format_names(failed));
   if (std::ranges::none_of(range.members, is_available)) {
-    return fmt::format("no member is reachable; waiting for a standby or one of {}", map.format_names(range.members));
+    return fmt::format("no member is reachable; waiting for a former member or one of {}",
+                       map.format_names(range.members));
   }
   return fmt::format("too few reachable servers; waiting for a server to replace {}", map.format_names(failed));
 }
 
 }  // namespace
 
-std::string describe_wait_for_disks(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
-                                    TimePoint now) {
-  bool hears_server = false;
-  std::vector<ServerId> missing_servers;
-  for (const auto& [id, server] : servers) {
-    hears_server = hears_server || server.is_heard_within(failure_timeout, now);
-    if (server.is_available() && !server.is_presumed_dead()) missing_servers.push_back(id);
-  }
-  if (!hears_server || missing_servers.empty()) return {};
-  return "too few servers have returned to confirm the map; waiting for " +
-         describe_missing_servers(map, missing_servers);
+std::string format_removal_command(const std::vector<ServerId>& servers) {
+  std::string command = "chainps remove --accept-data-loss";
+  // A name would mean the process that has replaced the missing one.
+  for (const ServerId server : servers) command += fmt::format(" {:016x}", to_underlying(server));
+  return command;
 }
 
 StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ProgressMonitor& progress,

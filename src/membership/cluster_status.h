@@ -11,9 +11,7 @@ namespace chainps {
 StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ProgressMonitor& progress,
                                 const ManagerSettings& settings, TimePoint now);
 
-/// After a restart in which too few disks have returned to prove the map current, returns what an operator can do.
-/// Returns an empty string if no server is heard, because the manager may then be cut off.
-std::string describe_wait_for_disks(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
-                                    TimePoint now);
+/// Returns the command with which an operator gives up the data of `servers`.
+std::string format_removal_command(const std::vector<ServerId>& servers);
 
 }  // namespace chainps

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "chainps/status.h"
 
@@ -9,8 +10,8 @@ namespace chainps {
 
 /// A linearizable store of binary records. An absent record has the empty value.
 ///
-/// Each callback runs exactly once and within a bounded time, on the caller's event loop but never inside the call. The
-/// owner of the store discards pending callbacks when it destroys the caller.
+/// Each callback runs exactly once and within a bounded time, on the caller's event loop but never inside the call. Any
+/// that are pending when the caller is destroyed must be discarded.
 class ConfigStore {
  public:
   /// `value` is the record's value after the operation, unless `status` is kUnavailable.
@@ -27,6 +28,8 @@ class ConfigStore {
   /// It compares values rather than revisions, because a store that was rolled back reissues revisions.
   virtual void compare_and_swap(const std::string& key, std::string expected_value, std::string new_value,
                                 Callback callback) = 0;
+  /// Returns the addresses of the members that do not answer.
+  [[nodiscard]] virtual std::vector<std::string> list_silent_members() const { return {}; }
 };
 
 }  // namespace chainps

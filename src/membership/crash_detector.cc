@@ -16,11 +16,13 @@ bool is_thread_connected(const ThreadView& thread, Duration timeout, TimePoint n
 
 MapVersion get_adopted_version(const ServerView& server) { return server.threads.front().heartbeat.map_version; }
 
-/// A data directory is locked, so a second process on it has replaced the first, even at another address.
+/// A data directory is locked, so a later process on it has replaced `server`, even at another address. Delayed
+/// heartbeats make an earlier process look alive too, but that one cannot have adopted a map that lists `server`.
 bool is_data_directory_taken(const ServerViews& servers, const ServerView& server, Duration timeout, TimePoint now) {
   return server.info.disk_id != DiskId{} && std::ranges::any_of(servers, [&](const auto& entry) {
            const ServerView& other = entry.second;
-           return &other != &server && other.info.disk_id == server.info.disk_id && other.is_heard_within(timeout, now);
+           return &other != &server && other.info.disk_id == server.info.disk_id &&
+                  other.is_heard_within(timeout, now) && get_adopted_version(other) >= server.first_listed_version;
          });
 }
 
@@ -86,7 +88,6 @@ void CrashDetector::update_verdict(const ServerViews& servers, ServerView& serve
   } else if (is_replaced && (is_witnessed || has_current_view)) {
     server.crash_reason = "a new process has its address";
   } else if (has_moved && is_witnessed && has_current_view) {
-    // After a pause, the queued heartbeats of the earlier process would suggest that it has replaced this one.
     server.crash_reason = "a new process has its data directory";
   }
 }

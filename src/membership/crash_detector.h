@@ -18,6 +18,9 @@ namespace chainps {
 ///   a closed and refused port       a server with a chain link   none
 ///   a closed and refused port       another manager              the failure timeout
 ///   another server at its address   that server                  none
+///   a later process on its disk     as for a refused port        as for a refused port
+///
+/// Messages may arrive arbitrarily late, so each kind of evidence must be causally later than the server's start.
 class CrashDetector {
  public:
   CrashDetector(Duration failure_timeout, bool has_peers) : failure_timeout_(failure_timeout), has_peers_(has_peers) {}

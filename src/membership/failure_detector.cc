@@ -4,10 +4,10 @@
 
 #include "base/containers.h"
 #include "base/log.h"
+#include "membership/former_member_return.h"
 #include "membership/link_faults.h"
 #include "membership/move_budget.h"
 #include "membership/reachability.h"
-#include "membership/standby_return.h"
 
 namespace chainps {
 namespace {
@@ -61,7 +61,7 @@ std::optional<ServerFailure> find_write_failure(const ServerView& server) {
 /// A stop is the server's own statement, so it needs no timeout or witness.
 std::optional<ServerFailure> find_stop(const ServerView& server) {
   if (server.stop.phase == StopPhase::kSaving && server.is_available())
-    return ServerFailure{server.info.id, ServerState::kEvicted, "it is stopping"};
+    return ServerFailure{server.info.id, ServerState::kEvicted, kStoppingReason};
   if (server.stop.phase == StopPhase::kStopped && server.state && server.state != ServerState::kStopped)
     return ServerFailure{server.info.id, ServerState::kStopped, "its data directory has all that it held"};
   return std::nullopt;
@@ -176,7 +176,10 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
   for (auto& [id, server] : servers_) {
     const ServerRecord* record = map.find_server(id);
     const bool was_available = server.is_available();
-    if (record != nullptr && !server.state) registration_time_ = now;
+    if (record != nullptr && !server.state) {
+      registration_time_ = now;
+      server.first_listed_version = map.version;
+    }
     if (server.state == ServerState::kEvicted && map.is_available(id)) suspicion_.record_readmission(server);
     if (server.state != ServerState::kCrashed) server.verdict_time = now;
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
@@ -253,9 +256,7 @@ size_t FailureDetector::count_suspecting_peers(ServerId server, TimePoint now) c
   });
 }
 
-std::optional<ServerFailure> FailureDetector::find_silent_failure(const ClusterMap& map, const ServerView& server,
-                                                                  TimePoint now) const {
-  if (auto failure = suspicion_.find_failure(map, servers_, server, now)) return failure;
+std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerView& server, TimePoint now) const {
   const Duration silence = server.get_silence_since_admission(now);
   if (!server.is_available() || silence < failure_timeout_) return std::nullopt;
   Duration timeout = failure_timeout_;
@@ -296,13 +297,19 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .catch_up_candidates = find_catch_up_candidates(map, servers_)};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
+  const auto witnessed_failures =
+      is_current ? suspicion_.list_failures(map, servers_, now) : std::vector<ServerFailure>{};
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);
     if (now < server.copy_retry_time) observations.share_limits[id] = 0;
     if (std::ranges::any_of(server.threads, has_write_error)) observations.full_log_servers.insert(id);
     if (const auto stop = find_stop(server)) observations.failures.push_back(*stop);
     if (is_current && !server.is_presumed_dead()) {
-      if (const auto failure = find_silent_failure(map, server, now)) observations.failures.push_back(*failure);
+      if (const ServerFailure* witnessed_failure = find_element(witnessed_failures, id, &ServerFailure::server)) {
+        observations.failures.push_back(*witnessed_failure);
+      } else if (const auto failure = find_silent_failure(server, now)) {
+        observations.failures.push_back(*failure);
+      }
       if (const auto failure = find_write_failure(server)) observations.failures.push_back(*failure);
       if (is_candidate(map, server, now)) observations.candidates.push_back(server.info);
     }

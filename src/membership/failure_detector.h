@@ -57,8 +57,8 @@ class FailureDetector {
   /// False after a start or a pause, until silence is meaningful and the queued, stale heartbeats have been read.
   [[nodiscard]] bool has_current_view(TimePoint now) const;
   [[nodiscard]] size_t count_suspecting_peers(ServerId server, TimePoint now) const;
-  [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ClusterMap& map, const ServerView& server,
-                                                                 TimePoint now) const;
+  /// Requires another manager as a second witness.
+  [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ServerView& server, TimePoint now) const;
   [[nodiscard]] bool is_candidate(const ClusterMap& map, const ServerView& server, TimePoint now) const;
   void collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const;
 
@@ -70,7 +70,7 @@ class FailureDetector {
   TimePoint map_time_;
   TimePoint registration_time_;  // When a map last listed a new server.
   Duration quarantine_limit_{};  // Lower while a range needs a server.
-  MapVersion map_version_ = 0;
+  MapVersion map_version_{};
   ServerViews servers_;
   CrashDetector crashes_;
   Suspicion suspicion_;

@@ -37,11 +37,11 @@ struct Link {
   [[nodiscard]] bool has_end(const ServerView* server) const { return reporter == server || peer == server; }
 };
 
-/// Returns the links between available servers that this manager has heard without interruption for `period`.
+/// Returns the links between servers that have been available, and heard without interruption, for `period`.
 std::vector<Link> list_links(const ServerViews& servers, Duration period, Duration failure_timeout, TimePoint now) {
   const auto is_steady = [&](const ServerView& server) {
     return server.is_available() && server.is_heard_within(failure_timeout / 2, now) &&
-           now - server.last_silent_time >= period;
+           now - std::max(server.last_silent_time, server.admission_time) >= period;
   };
   std::vector<Link> links;
   for (const auto& [id, server] : servers) {

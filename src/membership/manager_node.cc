@@ -26,6 +26,7 @@ bool is_valid_heartbeat(const ServerHeartbeat& heartbeat) {
 
 ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const ManagerNodeOptions& options)
     : transport_(transport),
+      store_(store),
       settings_(options.settings),
       start_time_(transport.get_time()),
       publisher_(transport, store, [this](bool is_proposer) { handle_new_map(is_proposer); }),
@@ -69,8 +70,8 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   if (heartbeat.is_map_inherited && heartbeat.cluster_id != get_map().cluster_id) {
     if (!publisher_.has_read_store()) return;
     // Unless the store has lost that cluster, another has replaced it, in which this is a new server.
-    if (!publisher_.is_store_empty()) {
-      heartbeat.map_version = 0;
+    if (!publisher_.is_store_empty() && !publisher_.has_lost_maps()) {
+      heartbeat.map_version = kNoMapVersion;
       heartbeat.registry = {};
     }
   }
@@ -113,7 +114,7 @@ void ManagerNode::handle_message(ConnectionId /*connection*/, const SuspectList&
 }
 
 void ManagerNode::handle_message(ConnectionId connection, const MapRequest& request) {
-  const MapVersion known_version = request.cluster_id == get_map().cluster_id ? request.known_version : 0;
+  const MapVersion known_version = request.cluster_id == get_map().cluster_id ? request.known_version : kNoMapVersion;
   // A client may be the only reachable witness of a map that the store has lost.
   publisher_.record_reported_version(get_map().cluster_id, known_version);
   if (get_map().version > known_version) transport_.send_frame(connection, channels_.get_map_frame());
@@ -148,21 +149,18 @@ void ManagerNode::handle_message(ConnectionId connection, TableRequest& request)
 }
 
 Status ManagerNode::get_store_status() const {
-  const std::optional<MapFence>& fence = publisher_.get_fence();
   const Status& status = publisher_.get_store_status();
-  return status.is_ok() && fence ? describe_recovery(get_map(), *fence, detector_.get_servers()) : status;
+  return status.is_ok() && publisher_.get_fence() ? publisher_.get_recovery_status(detector_.get_servers()) : status;
 }
 
 StatusResponse ManagerNode::get_status() const {
   StatusResponse response =
       describe_cluster(get_map(), detector_.get_servers(), progress_, settings_, transport_.get_time());
   response.store_status = get_store_status();
-  if (may_waive_missing_disks() && !can_reconfigure()) {
-    const std::string reason =
-        describe_wait_for_disks(get_map(), detector_.get_servers(), settings_.failure_timeout, transport_.get_time());
-    for (auto& stall : response.stalled_ranges) {
-      if (!reason.empty()) stall.reason = reason;
-    }
+  response.silent_etcd_endpoints = store_.list_silent_members();
+  response.failures = publisher_.get_failure_history().build_summary(transport_.get_time());
+  if (publisher_.get_fence()) {
+    for (auto& stall : response.stalled_ranges) stall.reason = response.store_status.message;
   }
   if (!checkpoint_directory_.empty())
     response.checkpoint = {checkpoint_directory_, transport_.get_time() - checkpoint_time_};
@@ -190,21 +188,12 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
     publisher_.advance_recovery(detector_.get_servers(), request.servers);
   }
   if (const Status status = get_store_status(); !status.is_ok()) return {StatusCode::kUnavailable, status.message};
-  const bool waives_missing_disks =
-      request.action == ServerAction::kRemove && request.accepts_data_loss && may_waive_missing_disks();
-  if (!can_reconfigure() && !waives_missing_disks)
-    return {StatusCode::kUnavailable, "the manager is loading the latest map"};
+  if (!can_reconfigure()) return {StatusCode::kUnavailable, "the manager is loading the latest map"};
   std::vector<ServerId> heard_servers;
   for (const auto& [id, server] : detector_.get_servers()) {
     if (server.is_heard_within(settings_.failure_timeout, transport_.get_time())) heard_servers.push_back(id);
   }
   MapDecision decision{get_map()};
-  if (waives_missing_disks && !heard_servers.empty()) {  // A manager that hears no new server either may be cut off.
-    for (ServerRecord& record : decision.map.servers) {
-      if (record.is_available() && contains_value(request.servers, record.info.id))
-        record.state = ServerState::kEvicted;
-    }
-  }
   const ShareLimits limits = compute_share_limits(get_map(), detector_.get_servers());
   Status status = apply_server_action(decision, request, limits, heard_servers);
   if (!status.is_ok() || decision.map == get_map()) return status;
@@ -278,6 +267,7 @@ void ManagerNode::reconfigure_cluster() {
   if (!can_reconfigure()) return;
   Observations observations = detector_.get_observations(get_map(), transport_.get_time());
   progress_.remove_faulty_candidates(observations.candidates);
+  observations.slow_servers = progress_.list_slow_servers();
   // Another failure may be the cause of a stall.
   if (observations.failures.empty() && detector_.is_witness(transport_.get_time()))
     observations.failures = progress_.list_failures();
@@ -309,47 +299,36 @@ bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)
   bool have_all_reported = true;
   // The crashes of all listed servers do not show that the map is current: a lost one may list others.
   const auto has_reported = [](const auto& entry) { return entry.second.has_reported(); };
-  bool have_all_failed = get_map().version > 0 && std::ranges::any_of(detector_.get_servers(), has_reported);
+  bool have_all_failed =
+      get_map().version != kNoMapVersion && std::ranges::any_of(detector_.get_servers(), has_reported);
   for (const auto& [id, server] : detector_.get_servers()) {
     if (server.is_presumed_dead()) continue;
     const bool is_heard = server.is_heard_within(settings_.failure_timeout, now);
     if (is_heard && std::ranges::any_of(server.threads, is_ahead, &ThreadView::heartbeat)) return false;
-    if (get_map().version > 0 && !server.state) continue;
+    if (get_map().version != kNoMapVersion && !server.state) continue;
     have_all_reported = have_all_reported && (server.has_reported() || !server.is_available());
     have_all_failed = have_all_failed && !server.is_available();
   }
   // Servers that the map does not list may have a newer one, so a new manager first lets them connect.
   const bool has_waited = now - start_time_ >= settings_.failure_timeout;
-  if (!hears_listed_server()) return (have_all_failed && has_waited) || have_most_disks_returned();
+  if (!hears_listed_server()) return (have_all_failed && has_waited) || hears_established_server();
   return have_all_reported || now - start_time_ >= kStartupPeriod;
 }
 
 bool ManagerNode::hears_listed_server() const {
   return std::ranges::any_of(detector_.get_servers(), [this](const auto& entry) {
     const ServerView& server = entry.second;
-    return (server.state || get_map().version == 0) &&
+    return (server.state || get_map().version == kNoMapVersion) &&
            server.is_heard_within(settings_.failure_timeout, transport_.get_time());
   });
 }
 
-// After a restart in which too few disks return to prove the map current, only an operator can accept it.
-bool ManagerNode::may_waive_missing_disks() const {
-  return publisher_.can_propose() && !hears_listed_server() && transport_.get_time() - start_time_ >= kStartupPeriod;
-}
-
-bool ManagerNode::have_most_disks_returned() const {
+bool ManagerNode::hears_established_server() const {
   const TimePoint now = transport_.get_time();
-  std::vector<const ServerInfo*> holders;
-  for (const auto& [id, server] : detector_.get_servers()) {
-    if (server.is_heard_within(settings_.failure_timeout, now) && now - server.last_silent_time >= kStartupPeriod)
-      holders.push_back(&server.info);
-  }
-  const ClusterMap& map = get_map();
-  const auto has_returned = [&](ServerId server) {
-    const ServerInfo& writer = map.find_server(server)->info;
-    return std::ranges::any_of(holders, [&](const ServerInfo* holder) { return holder->has_data_of(writer); });
-  };
-  return 2 * std::ranges::count_if(map.ring, has_returned) > std::ssize(map.ring);
+  return std::ranges::any_of(detector_.get_servers(), [&](const auto& entry) {
+    const ServerView& server = entry.second;
+    return server.is_heard_within(settings_.failure_timeout, now) && now - server.last_silent_time >= kStartupPeriod;
+  });
 }
 
 Status ManagerNode::check_readiness() const {

@@ -72,13 +72,13 @@ class ManagerNode : public ConnectionHandler {
   [[nodiscard]] bool is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const;
   /// A server that the map does not list may have learned all that it knows from this manager, and stores none of it.
   [[nodiscard]] bool hears_listed_server() const;
-  /// After a power loss, new processes know what the listed ones stored. A minority may all have missed the latest map.
-  [[nodiscard]] bool have_most_disks_returned() const;
-  [[nodiscard]] bool may_waive_missing_disks() const;
+  /// Whether some server has been heard for so long that those which started together with it have connected too.
+  [[nodiscard]] bool hears_established_server() const;
   /// Returns kUnavailable unless this manager may issue owner numbers and table ids.
   [[nodiscard]] Status check_readiness() const;
 
   Transport& transport_;
+  const ConfigStore& store_;
   ManagerSettings settings_;
   TimePoint start_time_;
   Registry registry_;

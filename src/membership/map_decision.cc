@@ -6,15 +6,18 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "membership/former_member_return.h"
 #include "membership/map_invariants.h"
 #include "membership/range_decision.h"
 #include "membership/ring_decision.h"
-#include "membership/standby_return.h"
 #include "ring/chain_order.h"
 #include "ring/placement.h"
 
 namespace chainps {
 namespace {
+
+/// A reason may quote a path, and the map must fit in one request to etcd.
+constexpr size_t kMaxFailureReasonBytes = 200;
 
 std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& servers, const ManagerSettings& settings) {
   std::set<std::string_view> addresses;
@@ -41,6 +44,7 @@ void apply_failure(MapDecision& decision, const ServerFailure& failure) {
   const bool corrects_verdict = record->state == ServerState::kCrashed && failure.state == ServerState::kStopped;
   if (has_crashed(record->state) && !corrects_verdict) return;
   record->state = failure.state;
+  record->failure_reason = failure.reason.substr(0, kMaxFailureReasonBytes);
   decision.reasons.push_back(
       fmt::format("server {} {}: {}", record->info.name, get_failure_name(failure.state), failure.reason));
 }
@@ -50,6 +54,7 @@ void withdraw_verdict(MapDecision& decision, ServerId server) {
   if (record == nullptr || record->state != ServerState::kCrashed) return;
   record_probe("verdict_withdrawn");
   record->state = ServerState::kEvicted;
+  record->failure_reason = "it was taken for crashed, but its heartbeats arrive again";
   for (RangeConfig& range : decision.map.ranges) range.crash_count = 0;  // Any of them may have counted this verdict.
   decision.reasons.push_back(fmt::format("server {} has not crashed: its heartbeats arrive again", record->info.name));
 }
@@ -58,6 +63,7 @@ void admit_server(MapDecision& decision, const ServerInfo& server, const CatchUp
   ClusterMap& map = decision.map;
   if (ServerRecord* record = map.find_server(server.id)) {
     if (record->state != ServerState::kEvicted) return;
+    record->failure_reason.clear();
     record->state = contains_value(map.ring, server.id) ? ServerState::kServing : ServerState::kSpare;
     if (record->is_drain_requested) record->state = ServerState::kDraining;
     decision.reasons.push_back(fmt::format("server {} is reachable again", server.name));
@@ -132,7 +138,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   for (const ServerId server : observations.false_crashes) withdraw_verdict(decision, server);
   for (const ServerInfo& server : observations.candidates)
     admit_server(decision, server, observations.catch_up_candidates);
-  assign_spares(decision, observations.share_limits);
+  assign_spares(decision, observations);
   grow_ring(decision, observations);
   reconfigure_ranges(decision, observations);
   prune_servers(decision.map);

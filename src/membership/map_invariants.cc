@@ -26,19 +26,19 @@ void assert_members_are_complete(const RangeConfig& previous, const RangeConfig&
   }
 }
 
-/// A rebuild replays the entries from a standby's eviction epoch on, so it must have been a member until then.
-void assert_standbys_were_members(const RangeConfig& previous, const RangeConfig& next) {
-  for (const Standby& standby : next.standbys) {
-    CHAINPS_CHECK(!next.has_member(standby.server));
-    const Standby* earlier = previous.find_standby(standby.server);
-    if (earlier != nullptr && *earlier == standby) continue;
-    CHAINPS_CHECK(previous.has_member(standby.server) && standby.eviction_epoch == next.epoch);
+/// A rebuild replays the entries from a former member's eviction epoch on, so it must have been a member until then.
+void assert_former_members_were_members(const RangeConfig& previous, const RangeConfig& next) {
+  for (const FormerMember& former_member : next.former_members) {
+    CHAINPS_CHECK(!next.has_member(former_member.server));
+    const FormerMember* earlier = previous.find_former_member(former_member.server);
+    if (earlier != nullptr && *earlier == former_member) continue;
+    CHAINPS_CHECK(previous.has_member(former_member.server) && former_member.eviction_epoch == next.epoch);
   }
 }
 
-/// A rebuild learns from the joiner history which epochs may have acknowledged pushes since a standby's eviction.
+/// A rebuild learns from the joiner history which epochs may have acknowledged pushes since a former member's eviction.
 void assert_serving_epoch_is_recorded(const RangeConfig& next) {
-  if (next.standbys.empty()) return;
+  if (next.former_members.empty()) return;
   CHAINPS_CHECK(!next.joiner_history.empty());
   CHAINPS_CHECK(next.joiner_history.back().epoch == next.epoch && next.joiner_history.back().joiners == next.joiners);
 }
@@ -46,15 +46,15 @@ void assert_serving_epoch_is_recorded(const RangeConfig& next) {
 /// A rebuild needs the log of every serving epoch since the eviction. Its epoch has no participants, and its sources
 /// adopt it, so nothing more is acknowledged meanwhile.
 void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) {
-  const auto& [target, sources, standby_server] = *next.rebuild;
-  const Standby* standby = next.find_standby(standby_server);
+  const auto& [target, sources, former_member_server] = *next.rebuild;
+  const FormerMember* former_member = next.find_former_member(former_member_server);
   CHAINPS_CHECK(next.members.empty() && next.joiners.empty());
-  CHAINPS_CHECK(standby != nullptr && map.holds_data(target, standby_server));
+  CHAINPS_CHECK(former_member != nullptr && map.holds_data(target, former_member_server));
   // With disk durability, the members' files may show instead that an epoch acknowledged nothing.
   if (map.durability == Durability::kDisk) return;
   for (const auto& [epoch, joiners] : next.joiner_history) {
     const auto source = std::ranges::find_first_of(sources, joiners, std::bind_front(&ClusterMap::holds_data, &map));
-    CHAINPS_CHECK(epoch < standby->eviction_epoch || source != sources.end());
+    CHAINPS_CHECK(epoch < former_member->eviction_epoch || source != sources.end());
   }
 }
 
@@ -70,16 +70,17 @@ void assert_enough_participants(const ClusterMap& map, const RangeConfig& next) 
                 1 + next.crash_count + listed_crash_count >= map.replica_count);
 }
 
-/// The standbys and joiner logs of a removed server have been forgotten.
+/// The replicas and joiner logs of a removed server have been forgotten.
 void assert_removals_are_final(const ClusterMap& current, const ClusterMap& next) {
   for (const ServerRecord& record : next.servers) {
     CHAINPS_CHECK(record.state == ServerState::kRemoved || !current.is_removed(record.info.id));
   }
 }
 
-/// Copies, standbys and joiner logs cannot be divided.
+/// Copies, former members' replicas and joiner logs cannot be divided.
 void assert_range_can_split(const ClusterMap& map, const RangeConfig& previous) {
-  CHAINPS_CHECK(previous.members.size() == map.replica_count && previous.joiners.empty() && previous.standbys.empty());
+  CHAINPS_CHECK(previous.members.size() == map.replica_count && previous.joiners.empty() &&
+                previous.former_members.empty());
 }
 
 }  // namespace
@@ -91,7 +92,7 @@ void assert_map_invariants(const ClusterMap& current, const ClusterMap& next, co
     const RangeConfig& previous = current.ranges[current.find_range_index(range.arc.first)];
     assert_epoch_names_one_configuration(previous, range);
     assert_members_are_complete(previous, range, reports);
-    assert_standbys_were_members(previous, range);
+    assert_former_members_were_members(previous, range);
     if (range.arc != previous.arc) assert_range_can_split(current, previous);
     if (range.epoch == previous.epoch) continue;
     if (range.rebuild) {

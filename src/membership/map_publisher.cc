@@ -15,8 +15,8 @@ constexpr size_t kLineageLength = 32;
 constexpr Duration kReadInterval = 500ms;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kWriteCheckInterval = 2s;
-/// Live servers hand a new manager their maps within this time. An operator must not abandon those maps before.
-constexpr Duration kMinUptimeForRemoval = 1s;
+/// Reachable servers hand a manager their maps within this time. No recovery abandons those maps before.
+constexpr Duration kMapCollectionPeriod = 1s;
 constexpr const char* kImpossibleRecord = "?";
 
 }  // namespace
@@ -35,14 +35,26 @@ void MapPublisher::propose_map(MapDecision decision) {
   write_successor(std::move(decision), map_.version + 1, std::nullopt);
 }
 
+RecoveryCause MapPublisher::get_recovery_cause() const {
+  return get_evidence().version > stored_version_ ? RecoveryCause::kRollback : stored_cause_;
+}
+
+Status MapPublisher::get_recovery_status(const ServerViews& servers) const {
+  return describe_recovery(map_, assess_recovery(map_, *fence_, get_recovery_cause(), servers));
+}
+
 void MapPublisher::advance_recovery(const ServerViews& servers, const std::vector<ServerId>& removed_servers) {
-  if (!can_write() || (!removed_servers.empty() && transport_.get_time() - start_time_ < kMinUptimeForRemoval)) return;
-  const std::vector<ServerId> missing_witnesses = list_missing_witnesses(map_, *fence_, servers);
-  const auto is_removed = [&](ServerId server) { return contains_value(removed_servers, server); };
-  if (!std::ranges::all_of(missing_witnesses, is_removed)) return;
-  if (map_.version < fence_->min_version || !missing_witnesses.empty()) {
-    record_probe(missing_witnesses.empty() ? "map_recovered" : "map_recovered_by_operator");
-    write_successor(decide_recovered_map(map_, *fence_, servers, missing_witnesses),
+  const TimePoint now = transport_.get_time();
+  if (!can_write() || (!removed_servers.empty() && now - start_time_ < kMapCollectionPeriod)) return;
+  const RecoveryProgress progress = assess_recovery(map_, *fence_, get_recovery_cause(), servers, removed_servers);
+  if (!progress.has_quorum) return quorum_time_.reset();
+  const bool is_automatic = progress.removed_witnesses.empty();
+  quorum_time_ = quorum_time_.value_or(now);
+  if (is_automatic && !progress.is_conclusive && now - *quorum_time_ < kMapCollectionPeriod) return;
+  if (map_.version < fence_->min_version || !is_automatic) {
+    record_probe(is_automatic ? "map_recovered" : "map_recovered_by_operator");
+    if (progress.missing_witnesses != progress.removed_witnesses) record_probe("map_recovered_without_witness");
+    write_successor(decide_recovered_map(map_, *fence_, servers, progress.removed_witnesses),
                     std::max(map_.version + 1, fence_->min_version), fence_);
   } else {
     write_map(map_, std::nullopt);
@@ -56,6 +68,7 @@ Status MapPublisher::adopt_map(ClusterMap map) {
     for (const std::string& reason : proposal_reasons_) write_log("map {}: {}", proposal_version_, reason);
   }
   proposal_tag_.reset();
+  failure_history_.record_map(map_, map, transport_.get_time());
   map_ = std::move(map);
   if (!is_busy_ && stored_version_ < map_.version) read_timer_.fire_within(0ms);
   on_new_map_(is_proposer);
@@ -71,7 +84,7 @@ void MapPublisher::record_reported_version(ClusterId cluster, MapVersion version
 MapPublisher::Evidence MapPublisher::get_evidence() const {
   Evidence evidence{map_.cluster_id, map_.version};
   for (const auto& [cluster, report] : reports_) {
-    if (map_.version != 0 && cluster != map_.cluster_id) continue;
+    if (map_.version != kNoMapVersion && cluster != map_.cluster_id) continue;
     evidence.version = std::max(evidence.version, report.version);
     evidence.fences.insert(report.fences.begin(), report.fences.end());
   }
@@ -80,6 +93,7 @@ MapPublisher::Evidence MapPublisher::get_evidence() const {
 
 bool MapPublisher::Evidence::proves_rollback(const MapRecord& record) const {
   if (cluster == ClusterId{}) return false;
+  if (record.cause == RecoveryCause::kRestart && version > record.map.version) return true;
   const MapFence stored_fence = record.fence.value_or(MapFence{});
   const auto was_lost = [&](const MapFence& fence) {
     return fence != stored_fence && fence.min_version > record.map.version &&
@@ -103,13 +117,14 @@ void MapPublisher::read_map() {
 void MapPublisher::write_map(const ClusterMap& map, const std::optional<MapFence>& fence) {
   is_busy_ = true;
   read_timer_.cancel();
-  store_.compare_and_swap(kMapKey, stored_record_, encode_map_record(map, fence),
+  store_.compare_and_swap(kMapKey, stored_record_, encode_map_record({map, fence, get_recovery_cause()}),
                           std::bind_front(&MapPublisher::handle_result, this, get_evidence()));
 }
 
 void MapPublisher::write_successor(MapDecision decision, MapVersion version, const std::optional<MapFence>& fence) {
   ClusterMap& map = decision.map;
-  if (std::exchange(map.version, version) == 0) map.cluster_id = ClusterId{transport_.generate_random() | 1};
+  if (std::exchange(map.version, version) == kNoMapVersion)
+    map.cluster_id = ClusterId{transport_.generate_random() | 1};
   // The lineage is indexed by the distance between versions.
   if (version != map_.version + 1) map.lineage.clear();
   if (map.lineage.size() >= kLineageLength) map.lineage.erase(map.lineage.begin());
@@ -132,15 +147,16 @@ void MapPublisher::handle_result(const Evidence& evidence, const Status& status,
   MapRecord stored;
   Status outcome = decode_map_record(status, record, stored);
   if (outcome.is_ok()) {
-    stored_record_ = record;
+    if (std::exchange(stored_record_, record) != record) quorum_time_.reset();
+    stored_cause_ = stored.cause;
     stored_version_ = stored.map.version;
     // A cluster that has not started has no witness. A server that has one of its maps still reveals the rollback.
-    fence_ = stored_version_ > 0 ? stored.fence : std::nullopt;
+    fence_ = stored_version_ != kNoMapVersion ? stored.fence : std::nullopt;
     has_read_store_ = true;
     if (stored_version_ >= map_.version && stored.map != map_) outcome = adopt_map(stored.map);
     if (fence_) record_reported_version(stored.map.cluster_id, stored_version_, *fence_);
   }
-  if (outcome.is_ok() && map_.version == 0 && evidence.version > 0) {
+  if (outcome.is_ok() && map_.version == kNoMapVersion && evidence.version != kNoMapVersion) {
     outcome = make_status(StatusCode::kDataLoss, "etcd has lost the map; waiting for a server that has version {}",
                           evidence.version);
   }

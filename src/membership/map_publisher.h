@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "membership/config_store.h"
+#include "membership/failure_history.h"
 #include "membership/map_record.h"
 #include "membership/map_recovery.h"
 #include "wire/transport.h"
@@ -22,20 +23,24 @@ class MapPublisher {
   MapPublisher(Transport& transport, ConfigStore& store, std::function<void(bool)> on_new_map);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] const FailureHistory& get_failure_history() const { return failure_history_; }
   /// Returns the stored fence, which is present during a recovery.
   [[nodiscard]] const std::optional<MapFence>& get_fence() const { return fence_; }
   /// Returns the outcome of the latest access to the store.
   [[nodiscard]] const Status& get_store_status() const { return store_status_; }
   [[nodiscard]] bool can_propose() const { return can_write() && !fence_ && map_.version >= get_evidence().version; }
+  [[nodiscard]] bool has_lost_maps() const { return fence_ && stored_cause_ == RecoveryCause::kRollback; }
   [[nodiscard]] bool has_read_store() const { return has_read_store_; }
   /// Whether the store is new or was wiped. The restore of a checkpoint instead leaves a record of version 0.
-  [[nodiscard]] bool is_store_empty() const { return map_.version == 0 && stored_record_.empty(); }
+  [[nodiscard]] bool is_store_empty() const { return map_.version == kNoMapVersion && stored_record_.empty(); }
 
   /// Records that a server or a client has this map, and this fence. Both must have been in the store.
   void record_reported_version(ClusterId cluster, MapVersion version, const MapFence& fence = {});
   /// Tries to store a successor of get_map(). Requires can_propose().
   void propose_map(MapDecision decision);
-  /// Takes the next step of a recovery, if every missing witness is among `removed_servers`. Requires get_fence().
+  /// Returns what the recovery waits for. Requires get_fence().
+  [[nodiscard]] Status get_recovery_status(const ServerViews& servers) const;
+  /// Takes the next step of a recovery, if it can do without `removed_servers`. Requires get_fence().
   void advance_recovery(const ServerViews& servers, const std::vector<ServerId>& removed_servers = {});
   /// Adopts a map that has been stored, unless it is not a successor of get_map().
   Status adopt_map(ClusterMap map);
@@ -44,7 +49,7 @@ class MapPublisher {
   /// What the store is known to have held.
   struct Evidence {
     ClusterId cluster{};  // 0 while this manager has no map, and the reports of all clusters count.
-    MapVersion version = 0;
+    MapVersion version{};
     std::set<MapFence> fences{MapFence{}};
 
     /// Whether `record`, which was read later, can only be the result of a rollback.
@@ -53,6 +58,7 @@ class MapPublisher {
 
   [[nodiscard]] bool can_write() const { return !is_busy_ && store_status_.is_ok() && stored_version_ == map_.version; }
   [[nodiscard]] Evidence get_evidence() const;
+  [[nodiscard]] RecoveryCause get_recovery_cause() const;
   void read_map();
   void write_map(const ClusterMap& map, const std::optional<MapFence>& fence);
   void write_successor(MapDecision decision, MapVersion version, const std::optional<MapFence>& fence);
@@ -68,17 +74,20 @@ class MapPublisher {
   Timer read_timer_;
   TimePoint next_write_check_time_;
   ClusterMap map_;
+  FailureHistory failure_history_;
   std::map<ClusterId, Evidence> reports_;
-  // The latest record read, and its map version and fence.
+  // The latest record read, and its map version, fence and cause.
   std::string stored_record_;
-  MapVersion stored_version_ = 0;
+  MapVersion stored_version_{};
   std::optional<MapFence> fence_;
+  RecoveryCause stored_cause_ = RecoveryCause::kRollback;
+  std::optional<TimePoint> quorum_time_;  // Since when the recovery has had its quorum.
   bool has_read_store_ = false;
   Status store_status_{StatusCode::kUnavailable, "etcd has not answered yet"};
   bool is_busy_ = false;
   // The latest proposal. Its tag identifies it in a later map even if the swap timed out.
   std::optional<uint64_t> proposal_tag_;
-  MapVersion proposal_version_ = 0;
+  MapVersion proposal_version_{};
   std::vector<std::string> proposal_reasons_;
 };
 

@@ -3,38 +3,44 @@
 namespace chainps {
 namespace {
 
-constexpr std::string_view kFenceMagic = "FNCE";
-constexpr size_t kFencePrefixBytes = kFenceMagic.size() + sizeof(MapFence);
+constexpr std::string_view kRollbackMagic = "FNCE";
+constexpr std::string_view kRestartMagic = "RSTR";
+constexpr size_t kFenceMagicBytes = 4;
+constexpr size_t kFencePrefixBytes = kFenceMagicBytes + sizeof(MapFence);
 
-std::string encode_fence_prefix(const MapFence& fence) {
-  std::string prefix(kFenceMagic);
+std::string encode_fence_prefix(const MapFence& fence, RecoveryCause cause) {
+  std::string prefix(cause == RecoveryCause::kRollback ? kRollbackMagic : kRestartMagic);
   prefix.resize(kFencePrefixBytes);
-  encode_value(fence, reinterpret_cast<std::byte*>(&prefix[kFenceMagic.size()]));
+  encode_value(fence, reinterpret_cast<std::byte*>(&prefix[kFenceMagicBytes]));
   return prefix;
 }
 
-std::optional<MapFence> consume_fence_prefix(std::string_view& record) {
-  if (!record.starts_with(kFenceMagic) || record.size() < kFencePrefixBytes) return std::nullopt;
-  const auto bytes = std::as_bytes(std::span(record)).subspan(kFenceMagic.size(), sizeof(MapFence));
+/// Returns a MapRecord without the map.
+MapRecord consume_fence_prefix(std::string_view& record) {
+  const bool is_restart = record.starts_with(kRestartMagic);
+  if (!(is_restart || record.starts_with(kRollbackMagic)) || record.size() < kFencePrefixBytes) return {};
+  const auto bytes = std::as_bytes(std::span(record)).subspan(kFenceMagicBytes, sizeof(MapFence));
   record.remove_prefix(kFencePrefixBytes);
-  return decode_value<MapFence>(bytes);
+  return {.fence = decode_value<MapFence>(bytes),
+          .cause = is_restart ? RecoveryCause::kRestart : RecoveryCause::kRollback};
 }
 
 }  // namespace
 
-std::string encode_map_record(const ClusterMap& map, const std::optional<MapFence>& fence) {
-  return (fence ? encode_fence_prefix(*fence) : "") + encode_record(map);
+std::string encode_map_record(const MapRecord& record) {
+  return (record.fence ? encode_fence_prefix(*record.fence, record.cause) : "") + encode_record(record.map);
 }
 
 Status decode_map_record(const Status& status, std::string_view record, MapRecord& value) {
-  value.fence = consume_fence_prefix(record);
+  value = consume_fence_prefix(record);
   return decode_record(kMapKey, status, record, value.map);
 }
 
-std::string mark_map_record_as_restored(std::string_view record) {
-  consume_fence_prefix(record);
+std::string mark_map_record(std::string_view record, RecoveryCause cause) {
+  const MapRecord earlier = consume_fence_prefix(record);
+  if (earlier.fence && earlier.cause == RecoveryCause::kRollback) cause = RecoveryCause::kRollback;
   // An absent record stays absent: any server that has a map reveals that loss.
-  return record.empty() ? "" : encode_fence_prefix({}).append(record);
+  return record.empty() ? "" : encode_fence_prefix({}, cause).append(record);
 }
 
 }  // namespace chainps

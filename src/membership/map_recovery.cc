@@ -5,6 +5,7 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
+#include "membership/cluster_status.h"
 
 namespace chainps {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 std::set<ServerId> list_witnesses(const ClusterMap& map) {
   std::set<ServerId> witnesses;
   for (const RangeConfig& range : map.ranges) {
-    // While a range has members, a standby is useless without the log of a current joiner.
+    // While a range has members, a former member is useless without the log of a current joiner.
     const auto servers = range.members.empty() ? range.list_referenced_servers() : range.list_participants();
     witnesses.insert(servers.begin(), servers.end());
   }
@@ -22,20 +23,42 @@ std::set<ServerId> list_witnesses(const ClusterMap& map) {
   return witnesses;
 }
 
-/// A participant that has restarted may confirm the map from an old disk. A lost epoch of a degraded range probably had
-/// one of its returned standbys as the second participant, so their disks must confirm the map as well.
-void add_witnesses_for_old_disks(const ClusterMap& map, const ServerViews& servers, std::set<ServerId>& witnesses) {
-  const auto has_restarted = [&](ServerId participant) {
-    return std::ranges::any_of(servers, [&](const auto& entry) {
-      return !entry.second.state && entry.second.info.has_data_of(map.find_server(participant)->info);
-    });
-  };
-  for (const RangeConfig& range : map.ranges) {
-    if (range.standbys.empty() || std::ranges::none_of(range.list_participants(), has_restarted)) continue;
-    for (const Standby& standby : range.standbys) {
-      if (!map.is_removed(standby.server)) witnesses.insert(standby.server);
-    }
+/// If an old data directory confirms the map, only the other participants of a lost epoch know of that. They may be any
+/// servers that returned after an eviction, a crash or a stop.
+void add_witnesses_for_old_directories(const ClusterMap& map, std::set<ServerId>& witnesses) {
+  for (const ServerRecord& record : map.servers) {
+    if (record.may_have_data()) witnesses.insert(record.info.id);
   }
+}
+
+/// Whether the machine of `witness` has returned without its data, so that waiting for it would reveal nothing.
+bool has_returned_without_data(const ServerInfo& witness, const ServerViews& servers) {
+  const ServerView& view = servers.at(witness.id);
+  bool has_returned = false;
+  for (const auto& [id, server] : servers) {
+    // The manager also remembers the processes that had this name before the witness.
+    if (!server.has_reported() || server.is_presumed_dead()) continue;
+    if (server.threads.front().receive_time <= view.threads.front().receive_time) continue;
+    if (server.info.has_data_of(witness)) return false;
+    has_returned = has_returned || server.info.name == witness.name;
+  }
+  return has_returned;
+}
+
+/// A lost epoch has two participants, unless all others had crashed. So one machine cannot hide it. Some witness must
+/// have accepted the fence, though: a later recovery from the same map asks no other server, and would repeat its
+/// version.
+bool may_continue_without(const ClusterMap& map, const ServerViews& servers, const std::vector<ServerId>& witnesses,
+                          bool has_confirmed_witness) {
+  const auto get_info = [&](ServerId witness) -> const ServerInfo& { return map.find_server(witness)->info; };
+  const auto is_first_machine = [&](const ServerInfo& witness) {
+    const ServerInfo& first = get_info(witnesses.front());
+    return witness.has_data_of(first) || first.has_data_of(witness);
+  };
+  const auto is_empty = [&](const ServerInfo& witness) { return has_returned_without_data(witness, servers); };
+  return (map.replica_count > 1 && has_confirmed_witness &&
+          std::ranges::all_of(witnesses, is_first_machine, get_info)) ||
+         std::ranges::all_of(witnesses, is_empty, get_info);
 }
 
 bool has_confirmed_map(const ServerView& server, const ClusterMap& map, const MapFence& fence) {
@@ -50,8 +73,8 @@ bool has_confirmed_map(const ServerView& server, const ClusterMap& map, const Ma
   });
 }
 
-/// A lost map may have promoted these joiners, and told the standbys, which are no witnesses, to drop their replicas.
-/// Restarting the copies would then leave fewer replicas than either map lists.
+/// A lost map may have promoted these joiners, and told the former members, which are no witnesses, to drop their
+/// replicas. Restarting the copies would then leave fewer replicas than either map lists.
 void promote_caught_up_joiners(const ClusterMap& map, const ServerViews& servers, RangeConfig& range) {
   for (const ServerId joiner : std::vector(range.joiners)) {
     if (range.members.size() >= map.replica_count || !map.is_available(joiner)) continue;
@@ -61,7 +84,8 @@ void promote_caught_up_joiners(const ClusterMap& map, const ServerViews& servers
     range.members.push_back(joiner);
     range.is_lost = false;
     std::erase(range.joiners, joiner);
-    std::erase_if(range.standbys, [&](const Standby& standby) { return standby.server == joiner; });
+    std::erase_if(range.former_members,
+                  [&](const FormerMember& former_member) { return former_member.server == joiner; });
   }
 }
 
@@ -75,27 +99,49 @@ void advance_epoch(RangeConfig& range, Epoch epoch) {
 
 }  // namespace
 
-std::vector<ServerId> list_missing_witnesses(const ClusterMap& map, const MapFence& fence, const ServerViews& servers) {
+RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, RecoveryCause cause,
+                                 const ServerViews& servers, const std::vector<ServerId>& removed_servers) {
+  const bool is_recovered = map.version >= fence.min_version;
   std::set<ServerId> witnesses = list_witnesses(map);
-  if (map.version >= fence.min_version) {
+  std::map<ServerId, const ServerInfo*> confirmers;
+  for (const auto& [id, server] : servers) {
+    if (has_confirmed_map(server, map, fence)) confirmers[id] = &server.info;
+  }
+  const auto is_confirmed = [&](ServerId witness) {
+    const ServerInfo& info = map.find_server(witness)->info;
+    return std::ranges::any_of(confirmers, [&](const auto& entry) {
+      return entry.second->has_data_of(info) || is_bug_seeded("one_witness_confirms_map");
+    });
+  };
+  const bool relies_on_files = std::ranges::any_of(
+      witnesses, [&](ServerId witness) { return !confirmers.contains(witness) && is_confirmed(witness); });
+  if (is_recovered || cause == RecoveryCause::kRestart) {
     std::erase_if(witnesses, std::bind_front(&ClusterMap::is_removed, &map));
-  } else if (map.durability == Durability::kDisk) {
-    add_witnesses_for_old_disks(map, servers, witnesses);
+  } else if (relies_on_files) {
+    add_witnesses_for_old_directories(map, witnesses);
   }
-  for (const auto& entry : servers) {
-    const ServerView& server = entry.second;
-    if (!has_confirmed_map(server, map, fence)) continue;
-    if (is_bug_seeded("one_witness_confirms_map")) return {};
-    std::erase_if(witnesses, [&](ServerId witness) { return server.info.has_data_of(map.find_server(witness)->info); });
-  }
-  return {witnesses.begin(), witnesses.end()};
+  const bool has_confirmed_witness = std::erase_if(witnesses, is_confirmed) > 0;
+
+  RecoveryProgress progress{.missing_witnesses = {witnesses.begin(), witnesses.end()},
+                            .is_conclusive = is_recovered || (witnesses.empty() && !relies_on_files)};
+  std::vector<ServerId> awaited;
+  for (const ServerId witness : witnesses)
+    (contains_value(removed_servers, witness) ? progress.removed_witnesses : awaited).push_back(witness);
+  progress.has_quorum = awaited.empty() || (cause == RecoveryCause::kRestart && !confirmers.empty() &&
+                                            may_continue_without(map, servers, awaited, has_confirmed_witness));
+  return progress;
 }
 
-Status describe_recovery(const ClusterMap& map, const MapFence& fence, const ServerViews& servers) {
+Status describe_recovery(const ClusterMap& map, const RecoveryProgress& progress) {
+  if (progress.has_quorum) {
+    return make_status(StatusCode::kDataLoss, "etcd may have lost maps after version {}; the servers are confirming it",
+                       map.version);
+  }
   return make_status(StatusCode::kDataLoss,
                      "etcd may have lost maps after version {}; waiting for servers [{}] to confirm it. If they can "
-                     "never return, pass all of them to 'chainps remove --accept-data-loss'",
-                     map.version, map.format_names(list_missing_witnesses(map, fence, servers)));
+                     "never return: {}",
+                     map.version, map.format_names(progress.missing_witnesses),
+                     format_removal_command(progress.missing_witnesses));
 }
 
 MapDecision decide_recovered_map(const ClusterMap& map, const MapFence& fence, const ServerViews& servers,
@@ -108,7 +154,8 @@ MapDecision decide_recovered_map(const ClusterMap& map, const MapFence& fence, c
   }
   for (RangeConfig& range : decision.map.ranges) {
     promote_caught_up_joiners(decision.map, servers, range);
-    advance_epoch(range, std::max(range.epoch + 1, fence.min_version));
+    // No epoch exceeds the version of its map, so this one is above every lost epoch.
+    advance_epoch(range, std::max(range.epoch + 1, Epoch{to_underlying(fence.min_version)}));
   }
   return decision;
 }

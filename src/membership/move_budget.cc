@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "ring/placement.h"
-#include "store/memory_source.h"
+#include "rows/memory_source.h"
 
 namespace chainps {
 namespace {

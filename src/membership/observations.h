@@ -20,7 +20,7 @@ struct ServerFailure {
 
 struct PhaseReport {
   RangeId range{};
-  Epoch epoch = 0;
+  Epoch epoch{};
   ServerId server{};
   ReplicaPhase phase{};
 
@@ -32,7 +32,7 @@ using PhaseReports = std::set<PhaseReport>;
 /// The largest share of the ring that each server has memory for. Lacks the servers that have enough for any change.
 using ShareLimits = std::map<ServerId, double>;
 
-/// Standbys that can become members again with less traffic than a copy.
+/// Former members that can become members again with less traffic than a copy.
 using CatchUpCandidates = std::set<std::pair<RangeId, ServerId>>;
 
 /// What one manager has observed and the map does not reflect yet. Constant in a stable cluster.
@@ -45,6 +45,7 @@ struct Observations {
   std::vector<ServerId> false_crashes;   // Alive, although the map lists them as crashed.
   std::set<ServerId> recent_crashes;     // Their verdicts are too new to report a range lost.
   std::set<ServerId> full_log_servers;   // They cannot extend their joiner logs.
+  std::set<ServerId> slow_servers;       // They were replaced for that, so other spares are used first.
   StoredReplicas stored_replicas;
   CatchUpCandidates catch_up_candidates;
 

@@ -27,7 +27,8 @@ std::map<ServerId, uint64_t> compute_prefault_hints(const ClusterMap& map, const
       const ServerView& joiner = servers.at(id);
       const uint64_t total_bytes = estimate_replica_bytes(servers.at(range.members.back()), range);
       const uint64_t copied_bytes = std::min(total_bytes, estimate_replica_bytes(joiner, range));
-      if (copied_bytes == 0 && range.find_standby(id) != nullptr) continue;  // A catch-up needs no second replica.
+      if (copied_bytes == 0 && range.find_former_member(id) != nullptr)
+        continue;  // A catch-up needs no second replica.
       hints.try_emplace(id, get_allocated_bytes(joiner)).first->second += total_bytes - copied_bytes;
     }
   }

@@ -39,6 +39,7 @@ void ProgressMonitor::handle_tick(TimePoint now) {
   std::erase_if(eviction_times_, [&](TimePoint time) { return now - time > kEvictionRetention; });
   update_servers(now);
   update_ranges(now);
+  slow_servers_.handle_tick(now);
 }
 
 void ProgressMonitor::update_servers(TimePoint now) {
@@ -114,6 +115,7 @@ std::string ProgressMonitor::describe_disk_fault(const ServerProgress& progress)
 std::string ProgressMonitor::describe_fault(const ServerView& server) const {
   const auto progress = heard_servers_.find(server.info.id);
   if (progress == heard_servers_.end()) return {};
+  if (std::string reason = slow_servers_.describe_exclusion(server.info.id); !reason.empty()) return reason;
   const std::string map_fault = describe_map_fault(server, progress->second);
   return map_fault.empty() ? describe_disk_fault(progress->second) : map_fault;
 }
@@ -162,8 +164,9 @@ std::vector<ServerFailure> ProgressMonitor::list_failures() const {
     if (!fault.empty()) failures.push_back({id, ServerState::kEvicted, std::move(fault)});
   }
   if (!failures.empty()) return failures;
-  if (auto failure = find_unexplained_failure()) failures.push_back(*std::move(failure));
-  return failures;
+  if (auto failure = find_unexplained_failure()) return {*std::move(failure)};
+  if (auto failure = slow_servers_.find_failure()) return {*std::move(failure)};
+  return {};
 }
 
 void ProgressMonitor::remove_faulty_candidates(std::vector<ServerInfo>& candidates) const {

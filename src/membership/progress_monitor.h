@@ -7,6 +7,7 @@
 
 #include "membership/observations.h"
 #include "membership/server_view.h"
+#include "membership/slow_servers.h"
 
 namespace chainps {
 
@@ -17,6 +18,7 @@ namespace chainps {
 ///   its disk hangs or is slow              the other servers' disks are several times faster
 ///   a range stops at it for another cause  nothing is queued in the range's links or disks
 ///   its copy breaks again and again        overload closes no connection
+///   its network or its CPU is slow         see SlowServerDetector
 ///
 /// It counts time in ticks, so a pause of the manager is no evidence.
 class ProgressMonitor {
@@ -29,6 +31,7 @@ class ProgressMonitor {
   void handle_tick(TimePoint now);
   [[nodiscard]] std::vector<ServerFailure> list_failures() const;
   void remove_faulty_candidates(std::vector<ServerInfo>& candidates) const;
+  [[nodiscard]] std::set<ServerId> list_slow_servers() const { return slow_servers_.list_replaced_servers(); }
 
   /// Returns an empty string unless the configuration or the disk of `server` keeps it from taking part.
   [[nodiscard]] std::string describe_fault(const ServerView& server) const;
@@ -37,8 +40,8 @@ class ProgressMonitor {
 
  private:
   struct ServerProgress {
-    MapVersion map_version = 0;  // Of the thread that is furthest behind.
-    Duration map_lag{};          // How long that thread has kept an outdated map.
+    MapVersion map_version{};  // Of the thread that is furthest behind.
+    Duration map_lag{};        // How long that thread has kept an outdated map.
     Duration disk_delay{};
     Duration smoothed_disk_delay{};
     bool is_available = false;
@@ -46,8 +49,8 @@ class ProgressMonitor {
 
   struct RangeProgress {
     std::vector<ServerId> participants;
-    LogIndex applied_index = 0;  // Of the head.
-    Epoch epoch = 0;
+    LogIndex applied_index{};  // Of the head.
+    Epoch epoch{};
     uint32_t restart_count = 0;  // New epochs with these participants. Each restarts the copies.
     Duration stall{};
     Duration unexplained_stall{};  // The end of `stall` in which nothing was queued.
@@ -63,6 +66,7 @@ class ProgressMonitor {
   const ClusterMap& map_;
   const ServerViews& servers_;
   Duration failure_timeout_;
+  SlowServerDetector slow_servers_{map_, servers_, failure_timeout_ / 2};
   std::map<ServerId, ServerProgress> heard_servers_;
   std::map<RangeId, RangeProgress> busy_ranges_;  // Those with a joiner or with pending work.
   std::deque<TimePoint> eviction_times_;          // Recent ones, by any manager, of servers that were heard.

@@ -80,7 +80,7 @@ class RangePlanner {
     std::optional<EpochCause> cause = find_repair_cause(next);
     if (!cause && !is_copying) cause = find_convergence_cause(next);
     if (!cause) return std::nullopt;
-    record_standbys(next);
+    record_former_members(next);
     if (!next.joiner_history.empty() && next.joiner_history.back().joiners == next.joiners)
       next.joiner_history.pop_back();
     next.joiner_history.push_back({current_.epoch + 1, next.joiners});
@@ -91,7 +91,7 @@ class RangePlanner {
     if (next.list_participants().size() >= std::min(2U, map_.replica_count) || is_bug_seeded("sole_participant"))
       return true;
     // Serving would outdate the files of the stopped servers, and one crash would then lose the range.
-    if (current_.rebuild && map_.is_stopped(current_.rebuild->standby)) return false;
+    if (current_.rebuild && map_.is_stopped(current_.rebuild->former_member)) return false;
     return map_.durability == Durability::kMemory &&
            1 + current_.crash_count + count_crashed_servers(current_) >= map_.replica_count;
   }
@@ -109,9 +109,9 @@ class RangePlanner {
     if (!std::ranges::is_permutation(members, target_)) return;
     members = target_;
     if (members.size() < 3) return;
-    // The sole member of another range is the cluster's bottleneck, so here it gets the cheapest position.
+    // The sole member of another range is the cluster's bottleneck, so here it is the tail, which forwards nothing.
     const auto busiest = std::ranges::find_if(members, std::bind_front(&MoveBudget::is_sole_member, &budget_));
-    if (busiest != members.end()) std::swap(*busiest, members[1]);
+    if (busiest != members.end()) std::rotate(busiest, busiest + 1, members.end());
   }
 
   /// A range that lacks members gets only the joiners that replace them, so that a move does not slow its repair.
@@ -128,7 +128,7 @@ class RangePlanner {
   }
 
   /// A joiner that is replaced keeps its log for a rebuild, so each entry is still on replica_count servers.
-  void add_returned_standbys(RangeConfig& next) const {
+  void add_returned_former_members(RangeConfig& next) const {
     for (const ServerId server : target_) {
       if (!can_catch_up(server) || !is_independent_of_participants(map_, next, server)) continue;
       if (!budget_.has_memory_for_replica(server, next)) continue;
@@ -146,7 +146,7 @@ class RangePlanner {
   /// A server that a repair has filled would refuse new rows for all its ranges, so a range rather keeps two replicas.
   /// A second participant is needed whatever its memory: even without the rows it logs every entry.
   void add_repair_joiners(RangeConfig& next) const {
-    add_returned_standbys(next);
+    add_returned_former_members(next);
     while (next.list_participants().size() < map_.replica_count) {
       const std::optional<ServerId> joiner = choose_repair_joiner(map_, next, target_, budget_);
       if (!joiner) break;
@@ -172,7 +172,7 @@ class RangePlanner {
       return EpochCause::kServerAvailable;
     }
     const auto has_returned = [&](ServerId joiner) { return can_catch_up(joiner) && !current_.has_joiner(joiner); };
-    if (std::ranges::any_of(next.joiners, has_returned)) return EpochCause::kStandbyReturned;
+    if (std::ranges::any_of(next.joiners, has_returned)) return EpochCause::kFormerMemberReturned;
     return std::nullopt;
   }
 
@@ -182,10 +182,11 @@ class RangePlanner {
     return next.joiners.empty() && next.members != target_ ? EpochCause::kSoleMemberRelief : EpochCause::kRingOrder;
   }
 
-  void record_standbys(RangeConfig& next) const {
-    std::erase_if(next.standbys, [&](const Standby& standby) { return next.has_member(standby.server); });
+  void record_former_members(RangeConfig& next) const {
+    std::erase_if(next.former_members,
+                  [&](const FormerMember& former_member) { return next.has_member(former_member.server); });
     for (const ServerId member : current_.members) {
-      if (!next.has_member(member)) next.standbys.push_back({member, current_.epoch + 1});
+      if (!next.has_member(member)) next.former_members.push_back({member, current_.epoch + 1});
     }
   }
 
@@ -196,10 +197,14 @@ class RangePlanner {
     RangeConfig next = current_;
     next.members.clear();
     next.joiners.clear();
-    record_standbys(next);
+    record_former_members(next);
     prune_repair_state(next);  // The stop files of a removed server may still be readable.
-    next.rebuild = plan_rebuild(map_, next, observations_.stored_replicas).rebuild;
-    if (!next.rebuild) return std::nullopt;
+    const RebuildPlan plan = plan_rebuild(map_, next, observations_.stored_replicas);
+    if (!plan.rebuild) return std::nullopt;
+    // Two old disks are a quorum, so the machines that start together with them get time to report theirs.
+    if (plan.skips_absent_disk && observations_.recent_crashes.contains(plan.rebuild->former_member))
+      return std::nullopt;
+    next.rebuild = plan.rebuild;
     record_probe("manager_plans_rebuild");
     return RangeDecision{std::move(next), EpochCause::kNoReachableMember};
   }
@@ -208,32 +213,34 @@ class RangePlanner {
     return map_.is_removed(server) && map_.durability == Durability::kMemory;
   }
 
-  /// A crash verdict may be wrong, so a crashed standby is kept unless that would stall the range.
-  [[nodiscard]] bool may_forget_standby(const RangeConfig& next, const Standby& standby) const {
+  /// A crash verdict may be wrong, so a crashed former member is kept unless that would stall the range.
+  [[nodiscard]] bool may_forget_former_member(const RangeConfig& next, const FormerMember& former_member) const {
     const auto is_available = [&](ServerId server) { return map_.is_available(server); };
     const bool is_copying = !next.joiners.empty() && std::ranges::all_of(next.members, is_available);
     if (map_.durability == Durability::kDisk || !is_copying) return false;
     // It may be catching up.
-    if (next.has_joiner(standby.server) && (next.epoch == current_.epoch || can_catch_up(standby.server))) return false;
-    // No joiner has logged such an epoch, so the standby is useless, and its server may need the memory for the copy.
+    if (next.has_joiner(former_member.server) && (next.epoch == current_.epoch || can_catch_up(former_member.server)))
+      return false;
+    // No joiner has logged such an epoch, so the replica is useless, and its server may need the memory for the copy.
     const auto is_unlogged = [&](const EpochJoiners& entry) {
-      return entry.epoch >= standby.eviction_epoch && entry.joiners.empty();
+      return entry.epoch >= former_member.eviction_epoch && entry.joiners.empty();
     };
     if (std::ranges::any_of(next.joiner_history, is_unlogged)) return true;
     const auto has_full_log = [&](ServerId joiner) { return observations_.full_log_servers.contains(joiner); };
-    return map_.has_crashed(standby.server) && !map_.is_stopped(standby.server) &&
+    return map_.has_crashed(former_member.server) && !map_.is_stopped(former_member.server) &&
            (std::ranges::any_of(next.joiners, has_full_log) ||
-            next.joiner_history.size() > kMaxHistoryForCrashedStandby || is_bug_seeded("forget_crashed_standby"));
+            next.joiner_history.size() > kMaxHistoryForCrashedFormerMember || is_bug_seeded("forget_crashed_standby"));
   }
 
-  /// Drops the standbys and past joiners that no rebuild can use, and counts each crashed server as it is dropped.
+  /// Drops the former members and past joiners that no rebuild can use, and counts each crashed server as it is
+  /// dropped.
   void prune_repair_state(RangeConfig& next) const {
     const bool is_repaired = next.members.size() >= map_.replica_count;
-    std::erase_if(next.standbys, [&](const Standby& standby) {
-      return is_repaired || has_lost_data(standby.server) || may_forget_standby(next, standby);
+    std::erase_if(next.former_members, [&](const FormerMember& former_member) {
+      return is_repaired || has_lost_data(former_member.server) || may_forget_former_member(next, former_member);
     });
     std::erase_if(next.joiner_history, [&](const EpochJoiners& entry) {
-      return next.standbys.empty() || entry.epoch < next.standbys.front().eviction_epoch;
+      return next.former_members.empty() || entry.epoch < next.former_members.front().eviction_epoch;
     });
     for (EpochJoiners& entry : next.joiner_history) {
       std::erase_if(entry.joiners, [&](ServerId joiner) { return has_lost_data(joiner); });
@@ -286,8 +293,8 @@ std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previ
       return "a joiner ran out of memory";
     case EpochCause::kServerAvailable:
       return "a server became available";
-    case EpochCause::kStandbyReturned:
-      return "a standby has returned";
+    case EpochCause::kFormerMemberReturned:
+      return "a former member has returned";
     case EpochCause::kJoinersCaughtUp:
       return fmt::format("{} caught up", map.format_names(previous.joiners));
     case EpochCause::kSoleMemberRelief:

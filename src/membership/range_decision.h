@@ -8,8 +8,8 @@
 
 namespace chainps {
 
-/// Bounds the map while joiners keep failing: a longer joiner history makes a range forget its crashed standbys.
-inline constexpr size_t kMaxHistoryForCrashedStandby = 16;
+/// Bounds the map while joiners keep failing: a longer joiner history makes a range forget its crashed former members.
+inline constexpr size_t kMaxHistoryForCrashedFormerMember = 16;
 
 /// Why a range gets a new epoch.
 enum class EpochCause : uint8_t {
@@ -20,7 +20,7 @@ enum class EpochCause : uint8_t {
   kStreamBroken,
   kJoinerOutOfMemory,
   kServerAvailable,
-  kStandbyReturned,
+  kFormerMemberReturned,
   // Steps towards the target chain, which wait for the copies to end.
   kJoinersCaughtUp,
   kSoleMemberRelief,
@@ -37,11 +37,11 @@ struct RangeDecision {
 ///   Condition                                        New epoch
 ///   a participant is unavailable                     without it, and with joiners up to replica_count participants
 ///   every joiner has caught up                       with them as members, and without the surplus members
-///   a standby has returned, and can catch up         with it as a joiner, instead of one outside the target chain
+///   a former member has returned, and can catch up   with it as a joiner, instead of one outside the target chain
 ///   a copy stream broke                              with the same participants
 ///   a joiner has run out of memory                   with another joiner, or with none
 ///   no joiner, and the chain is not the target       with the missing servers as joiners, or else in target order
-///   no complete replica is available                 a rebuild, if a standby and enough joiner logs are available
+///   no complete replica is available                 a rebuild, given a former member and enough joiner logs
 ///   the rebuild target has caught up                 with it as the only member
 ///
 /// If no server with enough memory can replace a participant, two serve. One serves alone only with memory durability,

@@ -12,7 +12,7 @@ namespace chainps {
 namespace {
 
 std::vector<RebuildInput> list_inputs(const Rebuild& rebuild) {
-  std::vector<RebuildInput> inputs = {{rebuild.target, rebuild.standby}};
+  std::vector<RebuildInput> inputs = {{rebuild.target, rebuild.former_member}};
   for (const ServerId source : rebuild.sources) inputs.push_back({source});
   return inputs;
 }
@@ -80,16 +80,18 @@ class RebuildPlanner {
       : map_(map), range_(range), stored_replicas_(stored_replicas) {}
 
   [[nodiscard]] RebuildPlan make_plan() const {
-    const std::vector<Copy> replicas = list_replicas(0);
+    const std::vector<Copy> replicas = list_replicas(kNoEpoch);
     if (has_state(replicas, CopyState::kUnread)) return {.is_reading_files = true};
     const Copy* base = select_base(replicas);
     if (base == nullptr) return {};
 
-    // A standby in memory has every entry up to its eviction. Files may end anywhere within their epoch.
+    // A former member in memory has every entry up to its eviction. Files may end anywhere within their epoch.
     const Epoch first_epoch = base->position.epoch + (base->state == CopyState::kCurrent ? 1 : 0);
     // Before the first eviction, the range had all its members, and joiners kept no logs.
-    if (first_epoch < range_.standbys.front().eviction_epoch && !has_quorum(replicas)) return wait_for_quorum(replicas);
-    Rebuild rebuild{.target = base->holder, .standby = base->writer};
+    if (first_epoch < range_.former_members.front().eviction_epoch && !has_quorum(replicas))
+      return wait_for_quorum(replicas);
+    bool has_absent_copy = has_state(replicas, CopyState::kAbsent);
+    Rebuild rebuild{.target = base->holder, .former_member = base->writer};
     for (const auto& [epoch, joiners] : range_.joiner_history) {
       if (epoch < first_epoch) continue;
       std::vector<Copy> copies;
@@ -99,8 +101,9 @@ class RebuildPlanner {
       std::ranges::copy(list_replicas(epoch), std::back_inserter(copies));
       const bool is_waived = is_loss_accepted(map_, range_) && !has_state(copies, CopyState::kAbsent);
       if (!has_quorum(copies) && !is_waived) return wait_for_quorum(copies);
+      has_absent_copy = has_absent_copy || has_state(copies, CopyState::kAbsent);
     }
-    return {std::move(rebuild)};
+    return {.rebuild = std::move(rebuild), .skips_absent_disk = has_absent_copy && base->state == CopyState::kInFiles};
   }
 
  private:
@@ -137,36 +140,36 @@ class RebuildPlanner {
     return plan;
   }
 
-  /// Returns the replicas of the standbys that were members in `epoch` or later.
+  /// Returns the replicas of the former members that were members in `epoch` or later.
   [[nodiscard]] std::vector<Copy> list_replicas(Epoch epoch) const {
     std::vector<Copy> replicas;
-    for (const Standby& standby : range_.standbys) {
-      if (standby.eviction_epoch > epoch) replicas.push_back(find_replica(standby));
+    for (const FormerMember& former_member : range_.former_members) {
+      if (former_member.eviction_epoch > epoch) replicas.push_back(find_replica(former_member));
     }
     return replicas;
   }
 
-  [[nodiscard]] Copy find_replica(const Standby& standby) const {
-    Copy replica = find_copy(standby.server, standby.server);
-    replica.position = {standby.eviction_epoch - 1, UINT64_MAX};
+  [[nodiscard]] Copy find_replica(const FormerMember& former_member) const {
+    Copy replica = find_copy(former_member.server, former_member.server);
+    replica.position = {former_member.eviction_epoch - 1, kMaxLogIndex};
     if (replica.state != CopyState::kInFiles) return replica;
     const auto report = stored_replicas_->find({range_.id, replica.writer, replica.holder});
     if (report == stored_replicas_->end()) return {replica.writer, CopyState::kUnread};
     const std::optional<LogPosition>& position = report->second;
     if (!position) return {replica.writer, CopyState::kGone};
-    replica.position = {position->epoch != 0 ? position->epoch : replica.position.epoch, position->last_index};
+    replica.position = {position->epoch != kNoEpoch ? position->epoch : replica.position.epoch, position->last_index};
     return replica;
   }
 
-  /// Returns the replica of `standby` or, without one, the joiner log of `writer`.
-  [[nodiscard]] Copy find_copy(ServerId writer, std::optional<ServerId> standby) const {
+  /// Returns the replica of `former_member` or, without one, the joiner log of `writer`.
+  [[nodiscard]] Copy find_copy(ServerId writer, std::optional<ServerId> former_member) const {
     const ServerInfo& info = map_.find_server(writer)->info;
     const bool had_disk = info.disk_id != DiskId{};
     std::optional<CopyState> unusable_state;  // Several processes may have had the directory without a crash verdict.
     for (const ServerRecord& record : std::views::reverse(map_.servers)) {
       const ServerId holder = record.info.id;
       if (!map_.holds_data(holder, writer)) continue;
-      if (contains_value(range_.failed_inputs, RebuildInput{holder, standby})) {
+      if (contains_value(range_.failed_inputs, RebuildInput{holder, former_member})) {
         unusable_state = CopyState::kGone;
       } else if (stored_replicas_ == nullptr || record.is_available()) {
         const bool is_current = holder == writer || !had_disk || stored_replicas_ == nullptr;
@@ -191,8 +194,9 @@ class RebuildPlanner {
 }  // namespace
 
 RangeConfig record_rebuild_failures(const ClusterMap& map, RangeConfig range, const PhaseReports& reports) {
-  std::erase_if(range.failed_inputs,
-                [&](const RebuildInput& input) { return range.standbys.empty() || map.has_crashed(input.holder); });
+  std::erase_if(range.failed_inputs, [&](const RebuildInput& input) {
+    return range.former_members.empty() || map.has_crashed(input.holder);
+  });
   if (!range.rebuild) return range;
   for (const RebuildInput& input : list_inputs(*range.rebuild)) {
     const bool has_failed = reports.contains({range.id, range.epoch, input.holder, ReplicaPhase::kRebuildFailed});

@@ -4,15 +4,16 @@
 
 #include "membership/observations.h"
 
-// Which standby and joiner logs can rebuild a range that has no reachable member. With durability = "disk", the data
-// of a crashed server counts too, once another process has started on its data directory. But a disk does not prove
-// that it is current, so files are used only once enough others have been compared with them.
+// Which former member and joiner logs can rebuild a range that has no reachable member. With durability = "disk", the
+// data of a crashed server counts too, once another process has started on its data directory. But a disk does not
+// prove that it is current, so files are used only once enough others have been compared with them.
 namespace chainps {
 
 /// A rebuild, or what it waits for. It is empty while no replica is readable.
 struct RebuildPlan {
   std::optional<Rebuild> rebuild;
   bool is_reading_files = false;
+  bool skips_absent_disk = false;         // `rebuild` relies on files, and a further disk may return with newer ones.
   std::vector<ServerId> missing_servers;  // Their data must return, or an operator must remove them.
 };
 
@@ -22,7 +23,8 @@ RangeConfig record_rebuild_failures(const ClusterMap& map, RangeConfig range, co
 /// Whether `range` has a rebuild whose servers are all available and have reported no failure.
 bool is_rebuild_running(const ClusterMap& map, const RangeConfig& range);
 
-/// Plans a rebuild by available servers, on the most advanced replica. The last members of `range` are its standbys.
+/// Plans a rebuild by available servers, on the most advanced replica. The last members of `range` are its former
+/// members.
 RebuildPlan plan_rebuild(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas);
 
 /// Whether a rebuild would be possible if every unreachable server returned.

@@ -17,11 +17,13 @@ double get_memory_sufficiency(const ClusterMap& map, ServerId server, const Shar
   return std::min(1.0, limit->second * static_cast<double>(map.ring.size()) / map.replica_count);
 }
 
-/// Prefers enough memory, then the failure domain of `replaced`, in which case no other chain changes, and then its
-/// name.
-ServerRecord* select_spare(ClusterMap& map, const ServerInfo& replaced, const ShareLimits& limits) {
+/// Prefers enough memory, then a server that was not slow, then the failure domain of `replaced`, in which case no
+/// other chain changes, and then its name.
+ServerRecord* select_spare(ClusterMap& map, const ServerInfo& replaced, const Observations& observations) {
   const auto best = std::ranges::max_element(map.servers, {}, [&](const ServerRecord& record) {
-    return std::tuple(record.state == ServerState::kSpare, get_memory_sufficiency(map, record.info.id, limits),
+    return std::tuple(record.state == ServerState::kSpare,
+                      get_memory_sufficiency(map, record.info.id, observations.share_limits),
+                      !observations.slow_servers.contains(record.info.id),
                       record.info.failure_domain == replaced.failure_domain, record.info.name == replaced.name);
   });
   return best->state == ServerState::kSpare ? &*best : nullptr;
@@ -41,16 +43,18 @@ std::vector<ServerId> list_new_servers(const ClusterMap& map) {
 }
 
 /// A restarted server can register before the verdict on its earlier process, whose tokens it then takes over.
-bool has_address_of_ring_server(const ClusterMap& map, ServerId server) {
-  const std::string& address = map.find_server(server)->info.address;
+bool has_restarted_ring_server(const ClusterMap& map, ServerId server) {
+  const ServerInfo& info = map.find_server(server)->info;
   return std::ranges::any_of(map.servers, [&](const ServerRecord& record) {
-    return record.state == ServerState::kServing && record.info.address == address;
+    return record.state == ServerState::kServing &&
+           (record.info.address == info.address || info.has_data_of(record.info));
   });
 }
 
 }  // namespace
 
-void assign_spares(MapDecision& decision, const ShareLimits& limits) {
+void assign_spares(MapDecision& decision, const Observations& observations) {
+  const ShareLimits& limits = observations.share_limits;
   ClusterMap& map = decision.map;
   const bool lacks_participants = std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
     return range.members.size() + range.joiners.size() < map.replica_count;
@@ -61,7 +65,7 @@ void assign_spares(MapDecision& decision, const ShareLimits& limits) {
     if (replaced == nullptr) continue;
     const bool is_serving = replaced->state == ServerState::kServing;
     if (is_serving && !(lacks_participants && is_too_small(server))) continue;
-    ServerRecord* spare = select_spare(map, replaced->info, limits);
+    ServerRecord* spare = select_spare(map, replaced->info, observations);
     if (spare == nullptr || (is_serving && is_too_small(spare->info.id))) continue;
     if (is_serving) replaced->state = ServerState::kSpare;
     spare->state = ServerState::kServing;
@@ -75,7 +79,13 @@ void assign_spares(MapDecision& decision, const ShareLimits& limits) {
 void grow_ring(MapDecision& decision, const Observations& observations) {
   ClusterMap& map = decision.map;
   std::vector<ServerId> servers = list_new_servers(map);
-  std::erase_if(servers, [&](ServerId server) { return has_address_of_ring_server(map, server); });
+  // At a new address, nothing may link a restarted server to its earlier process, but that is evicted while the
+  // registration is recent.
+  const auto is_registering = [&](ServerId server) {
+    return find_element(observations.candidates, server, &ServerInfo::id) != nullptr;
+  };
+  if (std::ranges::any_of(servers, is_registering)) return;
+  std::erase_if(servers, [&](ServerId server) { return has_restarted_ring_server(map, server); });
   if ((servers.empty() && !map.is_balance_pending) || observations.has_recent_registration) return;
   if (!std::ranges::all_of(map.ranges, std::bind_front(&ClusterMap::is_stable, &map))) return;
 

@@ -7,7 +7,7 @@ namespace chainps {
 
 /// Gives the tokens of failed and restarting servers to spares. While a range lacks a participant, it does the
 /// same for a server that has too little memory for its share.
-void assign_spares(MapDecision& decision, const ShareLimits& limits);
+void assign_spares(MapDecision& decision, const Observations& observations);
 
 /// Adds the idle servers to the ring, except as many as were started as spares. Waits for running copies.
 void grow_ring(MapDecision& decision, const Observations& observations);

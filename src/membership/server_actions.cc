@@ -77,7 +77,7 @@ Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, 
   }
   if (std::ranges::none_of(servers, std::bind_front(is_in_use, std::cref(map)))) return {};
   if (!is_restart) return shrink_ring(decision, servers, limits);
-  assign_spares(decision, limits);
+  assign_spares(decision, {.share_limits = limits});
   if (Status status = check_serving_count(map); !status.is_ok()) return status;
   return check_target_memory(map, limits);
 }

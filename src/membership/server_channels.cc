@@ -11,7 +11,7 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
   Channel& channel = channels_[connection];
   channel.server_name = heartbeat.server.name;
   channel.is_first_thread = heartbeat.thread_index == 0;
-  if (map_version_ != 0 && heartbeat.map_version != 0 && heartbeat.cluster_id != cluster_id_) {
+  if (map_version_ != kNoMapVersion && heartbeat.map_version != kNoMapVersion && heartbeat.cluster_id != cluster_id_) {
     reject_connection(connection, "it belongs to another cluster");
   }
   if (channel.is_rejected || transport_.get_queued_bytes(connection) > 0) return;

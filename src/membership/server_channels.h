@@ -32,8 +32,8 @@ class ServerChannels {
  private:
   struct Channel {
     std::string server_name;
-    MapVersion map_version = 0;  // The newest that the server has or was sent.
-    MapVersion requested_version = 0;
+    MapVersion map_version{};  // The newest that the server has or was sent.
+    MapVersion requested_version{};
     std::optional<uint64_t> prefault_bytes;
     bool is_first_thread = false;
     bool is_rejected = false;
@@ -47,7 +47,7 @@ class ServerChannels {
   const Registry& registry_;
   std::map<ConnectionId, Channel> channels_;
   ClusterId cluster_id_{};
-  MapVersion map_version_ = 0;
+  MapVersion map_version_{};
   Buffer map_frame_;
   RegistryVersion broadcast_version_;
   TimePoint next_request_time_;

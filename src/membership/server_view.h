@@ -36,7 +36,8 @@ struct ThreadView {
 struct ServerView {
   ServerInfo info;
   std::vector<ThreadView> threads;
-  std::optional<ServerState> state;  // In the manager's map, if it is listed there.
+  std::optional<ServerState> state;   // In the manager's map, if it is listed there.
+  MapVersion first_listed_version{};  // While it has a state: the oldest of the manager's maps that lists it.
   ProbeState probe_state = ProbeState::kUnknown;
   std::optional<std::string> crash_reason;  // Set while this manager has a crash verdict that its map lacks.
   TimePoint crash_doubt_time;               // When the managers last did not agree that it has crashed.

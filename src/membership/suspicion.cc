@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/standby_return.h"
+#include "membership/former_member_return.h"
 
 namespace chainps {
 namespace {
@@ -22,16 +22,21 @@ void Suspicion::record_heartbeat_gap(ServerView& server, Duration gap, TimePoint
 }
 
 void Suspicion::record_eviction(ServerView& server, TimePoint now) const {
-  if (server.get_silence(now) >= min_timeout_) server.silent_eviction_time = now;
+  if (server.get_silence(now) >= min_timeout_ && !is_bug_seeded("evicted_server_stays_heard"))
+    server.silent_eviction_time = now;
 }
 
-void Suspicion::record_readmission(ServerView& server) const { server.backoff_timeout = 2 * get_timeout(server); }
+void Suspicion::record_readmission(ServerView& server) const {
+  if (!is_bug_seeded("no_timeout_backoff")) server.backoff_timeout = 2 * get_timeout(server);
+}
 
 void Suspicion::handle_tick(ServerViews& servers) {
   std::vector<Duration> jitters;
   for (auto& [id, server] : servers) {
-    server.peak_jitter -= server.peak_jitter / (kJitterTimeConstant / kHeartbeatInterval);
-    server.backoff_timeout -= server.backoff_timeout / (kBackoffTimeConstant / kHeartbeatInterval);
+    if (!is_bug_seeded("jitter_never_decays"))
+      server.peak_jitter -= server.peak_jitter / (kJitterTimeConstant / kHeartbeatInterval);
+    if (!is_bug_seeded("backoff_never_decays"))
+      server.backoff_timeout -= server.backoff_timeout / (kBackoffTimeConstant / kHeartbeatInterval);
     if (server.state == ServerState::kServing) jitters.push_back(server.peak_jitter);
   }
   std::ranges::sort(jitters);
@@ -39,7 +44,9 @@ void Suspicion::handle_tick(ServerViews& servers) {
 }
 
 Duration Suspicion::get_timeout(const ServerView& server) const {
-  const Duration timeout = kHeartbeatInterval + kJitterFactor * std::max(server.peak_jitter, median_jitter_);
+  const Duration jitter = std::max(is_bug_seeded("own_jitter_is_ignored") ? Duration{} : server.peak_jitter,
+                                   is_bug_seeded("median_jitter_is_ignored") ? Duration{} : median_jitter_);
+  const Duration timeout = kHeartbeatInterval + kJitterFactor * jitter;
   return std::min(std::max({timeout, server.backoff_timeout, min_timeout_}), max_timeout_);
 }
 
@@ -48,26 +55,50 @@ bool Suspicion::is_overdue(const ServerView& server, TimePoint now) const {
 }
 
 bool Suspicion::was_recently_silent(const ServerView& server, TimePoint now) const {
+  if (is_bug_seeded("silent_server_is_quarantined")) return false;
   return server.get_silence(now) >= min_timeout_ ||
          (server.long_gap_time && now - *server.long_gap_time < max_timeout_);
 }
 
-Duration Suspicion::get_eviction_timeout(const ClusterMap& map, const ServerViews& servers,
-                                         const ServerView& server) const {
+Duration Suspicion::get_eviction_timeout(const ClusterMap& map, const ServerViews& servers, const ServerView& server,
+                                         bool has_other_failure) const {
   bool is_costly = map.durability == Durability::kDisk;  // A catch-up rewrites the replica's file.
   for (const RangeConfig& range : map.ranges) {
-    if (range.members == std::vector{server.info.id}) return max_timeout_;  // It would take a rebuild.
+    if (range.members == std::vector{server.info.id} && !is_bug_seeded("sole_member_gets_short_timeout"))
+      return max_timeout_;  // It would take a rebuild.
     const bool is_participant = range.has_member(server.info.id) || range.has_joiner(server.info.id);
     is_costly = is_costly || (is_participant && count_copied_bytes(range, servers) > 0);
   }
-  return std::max(get_timeout(server), is_costly ? max_timeout_ / 2 : Duration{});
+  if (is_costly && !is_bug_seeded("costly_eviction_gets_short_timeout"))
+    return std::max(get_timeout(server), max_timeout_ / 2);
+  // Servers that fail together are due a few milliseconds apart. Two maps would make every client resend twice.
+  const Duration timeout = get_timeout(server);
+  const bool is_shortened = has_other_failure && timeout < max_timeout_ && !is_bug_seeded("one_eviction_per_map");
+  return is_shortened ? timeout - timeout / 4 : timeout;
+}
+
+std::vector<ServerFailure> Suspicion::list_failures(const ClusterMap& map, const ServerViews& servers,
+                                                    TimePoint now) const {
+  const auto has_failed = [&](const auto& entry) {
+    return find_failure(map, servers, entry.second, /*has_other_failure=*/false, now).has_value();
+  };
+  std::vector<ServerFailure> failures;
+  if (std::ranges::none_of(servers, has_failed)) return failures;
+  for (const auto& [id, server] : servers) {
+    if (auto failure = find_failure(map, servers, server, /*has_other_failure=*/true, now))
+      failures.push_back(*std::move(failure));
+  }
+  return failures;
 }
 
 std::optional<ServerFailure> Suspicion::find_failure(const ClusterMap& map, const ServerViews& servers,
-                                                     const ServerView& server, TimePoint now) const {
-  if (!is_overdue(server, now)) return std::nullopt;
+                                                     const ServerView& server, bool has_other_failure,
+                                                     TimePoint now) const {
   const Duration silence = server.get_silence_since_admission(now);
-  const Duration timeout = get_eviction_timeout(map, servers, server);
+  if (!server.is_available() || server.is_presumed_dead() || silence <= kHeartbeatInterval) return std::nullopt;
+  if (silence >= min_timeout_ && !is_overdue(server, now))
+    record_probe(server.backoff_timeout > silence ? "timeout_backed_off" : "timeout_follows_jitter");
+  const Duration timeout = get_eviction_timeout(map, servers, server, has_other_failure);
   if (silence < timeout) return std::nullopt;
   const auto is_witness = [&](const ThreadView& thread) {
     const auto is_silent = [&](const LinkReport& link) {
@@ -78,6 +109,7 @@ std::optional<ServerFailure> Suspicion::find_failure(const ClusterMap& map, cons
   for (const auto& [id, neighbour] : servers) {
     if (!neighbour.is_available() || std::ranges::none_of(neighbour.threads, is_witness)) continue;
     if (silence < max_timeout_) record_probe("early_suspicion");
+    if (!is_overdue(server, now)) record_probe("joint_eviction");
     return ServerFailure{server.info.id, ServerState::kEvicted,
                          fmt::format("silent for {} ms, also witnessed by {}", silence / 1ms, neighbour.info.name)};
   }

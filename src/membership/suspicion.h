@@ -27,13 +27,17 @@ class Suspicion {
   [[nodiscard]] bool was_recently_silent(const ServerView& server, TimePoint now) const;
   /// Requires a chain neighbour as a second witness. A neighbour does not count the time for which it was paused
   /// itself.
-  [[nodiscard]] std::optional<ServerFailure> find_failure(const ClusterMap& map, const ServerViews& servers,
-                                                          const ServerView& server, TimePoint now) const;
+  [[nodiscard]] std::vector<ServerFailure> list_failures(const ClusterMap& map, const ServerViews& servers,
+                                                         TimePoint now) const;
 
  private:
-  /// Returns a longer timeout if the eviction of `server` would cost more than a catch-up.
+  [[nodiscard]] std::optional<ServerFailure> find_failure(const ClusterMap& map, const ServerViews& servers,
+                                                          const ServerView& server, bool has_other_failure,
+                                                          TimePoint now) const;
+  /// Returns a longer timeout if the eviction of `server` would cost more than a catch-up, and a shorter one if the map
+  /// changes anyway.
   [[nodiscard]] Duration get_eviction_timeout(const ClusterMap& map, const ServerViews& servers,
-                                              const ServerView& server) const;
+                                              const ServerView& server, bool has_other_failure) const;
 
   Duration min_timeout_;
   Duration max_timeout_;

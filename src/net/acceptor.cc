@@ -1,5 +1,6 @@
 #include "net/acceptor.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -85,11 +86,11 @@ void Acceptor::pause_accepting(std::string_view cause) {
 
 void Acceptor::finish_handshake(Handshake& handshake, const ConnectionFailure* failure) {
   const std::string peer_address = handshake.get_peer_address().to_string();
-  if (failure != nullptr) return failure_log_.record_failure(peer_address, failure->what());
+  if (failure != nullptr) return failure_log_.record_failure(peer_address, *failure);
   try {
     options_.dispatch_connection(handshake);
   } catch (const ConnectionFailure& refusal) {
-    failure_log_.record_failure(peer_address, refusal.what());
+    failure_log_.record_failure(peer_address, refusal);
   }
 }
 

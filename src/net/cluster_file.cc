@@ -113,7 +113,8 @@ void ClusterFile::write(const Path& path) const {
   for (const auto& [key, member] : kCountKeys) table.insert(key, this->*member);
   if (!etcd_user.empty()) table.insert("etcd_user", etcd_user);
   if (shuffles_tokens) table.insert("shuffle_tokens", true);
-  if (min_failure_timeout_ms != kMinFailureTimeoutMs) table.insert("min_failure_timeout_ms", min_failure_timeout_ms);
+  if (min_failure_timeout_ms != kDefaultMinFailureTimeoutMs)
+    table.insert("min_failure_timeout_ms", min_failure_timeout_ms);
   create_secret_file(directory / secret_file);
   std::ostringstream text;
   text << table << '\n';

@@ -18,8 +18,11 @@ enum class CheckpointStorage : uint8_t {
 };
 
 /// The limits of min_failure_timeout_ms. The upper one is the failure timeout, which is then fixed.
-inline constexpr uint32_t kMinFailureTimeoutMs = 100;
+inline constexpr uint32_t kMinFailureTimeoutMs = 60;
 inline constexpr uint32_t kMaxFailureTimeoutMs = 500;
+/// 65 shortens a failover by about 35 ms. It is not the default, because a pause of 15 ms can then evict an idle
+/// server. Use it on dedicated machines that never pause. See journal/failover-timeline.md.
+inline constexpr uint32_t kDefaultMinFailureTimeoutMs = 100;
 
 /// The content of cluster.toml. A relative path in the file is relative to the file's directory.
 struct ClusterFile {
@@ -41,9 +44,9 @@ struct ClusterFile {
   uint32_t server_count = 3;
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
-  bool shuffles_tokens = false;                                // See ManagerSettings.
-  uint32_t min_failure_timeout_ms = kMinFailureTimeoutMs;      // See ManagerSettings.
-  std::filesystem::path checkpoint_directory = "checkpoints";  // Of periodic checkpoints.
+  bool shuffles_tokens = false;                                   // See ManagerSettings.
+  uint32_t min_failure_timeout_ms = kDefaultMinFailureTimeoutMs;  // See ManagerSettings.
+  std::filesystem::path checkpoint_directory = "checkpoints";     // Of periodic checkpoints.
   CheckpointStorage checkpoint_storage = CheckpointStorage::kLocal;
   uint32_t checkpoint_interval_s = 600;  // 0: no periodic checkpoints.
 

@@ -36,6 +36,7 @@ class Connection {
   [[nodiscard]] bool is_chain_link() const { return send_mode_ == SendMode::kChainLink; }
   [[nodiscard]] bool is_open() const { return channel_.socket.is_open(); }
   [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_byte_count() + channel_.get_unsent_bytes(); }
+  [[nodiscard]] PathStatistics get_path_statistics() const { return channel_.socket.get_path_statistics(); }
   [[nodiscard]] ConnectionHandler& get_handler() const { return handler_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/containers.h"
+#include "os/random_id.h"
 
 namespace chainps {
 namespace {
@@ -26,7 +27,8 @@ Connector::Connector(const Credentials& credentials, Poller& poller, std::shared
     : credentials_(credentials),
       callbacks_(std::move(callbacks)),
       names_(std::move(tasks), std::bind_front(&Connector::handle_resolution, this)),
-      handshakes_(poller) {}
+      handshakes_(poller),
+      window_(generate_random_id()) {}
 
 void Connector::add_attempt(ConnectionId connection, const Endpoint& endpoint) {
   attempts_.emplace(connection, Attempt{endpoint});
@@ -37,22 +39,28 @@ void Connector::cancel_attempt(ConnectionId connection) {
   const auto node = attempts_.extract(connection);
   if (node.empty()) return;
   schedule_.erase({node.mapped().due_time, connection});
+  window_.remove_connection(connection);
   for (const Candidate& candidate : node.mapped().candidates) cancel_handshakes(candidate);
 }
 
 TimePoint Connector::get_next_deadline() const {
-  return std::min(names_.get_next_deadline(), schedule_.empty() ? TimePoint::max() : schedule_.begin()->first);
+  return std::min({names_.get_next_deadline(), window_.get_next_deadline(),
+                   schedule_.empty() ? TimePoint::max() : schedule_.begin()->first});
 }
 
 void Connector::run_due_attempts(TimePoint now) {
   names_.run_due_prefetch(now);
+  while (const std::optional<ConnectionId> connection = window_.grant_slot(now)) {
+    attempts_.at(*connection).has_unused_slot = true;
+    schedule_attempt(*connection, {});
+  }
   for (size_t count = std::min(schedule_.size(), kMaxAttemptsPerIteration); count > 0 && !schedule_.empty(); --count) {
     const auto [due_time, connection] = *schedule_.begin();
     if (due_time > now) return;
     try {
       advance_attempt(connection, now);
     } catch (const ConnectionFailure& failure) {
-      failure_log_.record_failure(attempts_.at(connection).endpoint.address, failure.what());
+      failure_log_.record_failure(attempts_.at(connection).endpoint.address, failure);
       cancel_attempt(connection);
       callbacks_.handle_failure(connection, failure.get_reason());
     }
@@ -77,6 +85,8 @@ void Connector::advance_attempt(ConnectionId connection, TimePoint now) {
   Attempt& attempt = attempts_.at(connection);
   if (now >= attempt.deadline) throw ConnectionFailure(CloseReason::kBroken, "the handshake timed out");
   for (const SocketAddress& address : list_addresses(attempt)) {
+    if (attempt.candidates.empty() && !try_use_slot(connection, HandshakeWindow::SocketKind::kFirst))
+      return schedule_attempt(connection, TimePoint::max());
     if (find_element(attempt.candidates, address, &Candidate::address) == nullptr)
       attempt.candidates.push_back({address, now});
   }
@@ -105,10 +115,18 @@ std::vector<SocketAddress> Connector::list_addresses(const Attempt& attempt) try
   throw ConnectionFailure(CloseReason::kBroken, error.what());
 }
 
+bool Connector::try_use_slot(ConnectionId connection, HandshakeWindow::SocketKind kind) {
+  // Servers and managers are few, and a delay of their connections could cause an eviction.
+  if (!credentials_.is_worker || std::exchange(attempts_.at(connection).has_unused_slot, false)) return true;
+  window_.request_slot(connection, kind);
+  return false;
+}
+
 void Connector::advance_candidate(ConnectionId connection, size_t candidate_index) try {
   Attempt& attempt = attempts_.at(connection);
   Candidate& candidate = attempt.candidates[candidate_index];
   if (candidate.has_failed || is_connected(candidate)) return;
+  if (candidate.first_token != 0 && !try_use_slot(connection, HandshakeWindow::SocketKind::kRepeated)) return;
   uint64_t& token = candidate.first_token == 0 ? candidate.first_token : candidate.repeated_token;
   handshakes_.cancel_handshake(token);
   const Endpoint& endpoint = attempt.endpoint;
@@ -126,7 +144,9 @@ void Connector::advance_candidate(ConnectionId connection, size_t candidate_inde
 
 void Connector::handle_success(ConnectionId connection, size_t candidate_index, Channel channel) {
   const Attempt& attempt = attempts_.at(connection);
-  names_.get_name(attempt.endpoint.address).prefer_address(attempt.candidates[candidate_index].address);
+  const Candidate& candidate = attempt.candidates[candidate_index];
+  names_.get_name(attempt.endpoint.address).prefer_address(candidate.address);
+  window_.record_handshake(TimePoint::clock::now() - candidate.start_time);
   cancel_attempt(connection);
   callbacks_.handle_success(connection, std::move(channel));
 }

@@ -10,6 +10,7 @@
 
 #include "net/failure_log.h"
 #include "net/handshake_pool.h"
+#include "net/handshake_window.h"
 #include "net/name_cache.h"
 
 namespace chainps {
@@ -18,6 +19,7 @@ namespace chainps {
 ///
 /// An attempt starts with the cached address that worked last. Once that has failed or is overdue, the attempt
 /// refreshes the name and runs handshakes with all addresses at once. The first to complete wins.
+/// In a worker, an attempt's first socket and each repeated one wait for a slot of the HandshakeWindow.
 class Connector {
  public:
   struct Callbacks {
@@ -52,6 +54,7 @@ class Connector {
     TimePoint deadline = TimePoint::max();
     std::vector<Candidate> candidates;
     std::optional<ConnectionFailure> failure;  // The most informative one.
+    bool has_unused_slot = false;
   };
 
   void schedule_attempt(ConnectionId connection, TimePoint due_time);
@@ -59,6 +62,8 @@ class Connector {
   /// Throws a ConnectionFailure if the attempt has failed.
   void advance_attempt(ConnectionId connection, TimePoint now);
   std::vector<SocketAddress> list_addresses(const Attempt& attempt);
+  /// Returns whether the attempt may open a socket. If not, it is advanced again as soon as it may.
+  bool try_use_slot(ConnectionId connection, HandshakeWindow::SocketKind kind);
   void advance_candidate(ConnectionId connection, size_t candidate_index);
   void handle_success(ConnectionId connection, size_t candidate_index, Channel channel);
   void handle_failure(ConnectionId connection, size_t candidate_index, const ConnectionFailure& failure);
@@ -69,6 +74,7 @@ class Connector {
   Callbacks callbacks_;
   NameCache names_;
   HandshakePool handshakes_;
+  HandshakeWindow window_;
   std::map<ConnectionId, Attempt> attempts_;
   std::set<std::pair<TimePoint, ConnectionId>> schedule_;  // One entry per attempt.
   FailureLog failure_log_;

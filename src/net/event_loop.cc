@@ -1,6 +1,7 @@
 #include "net/event_loop.h"
 
 #include <algorithm>
+#include <ctime>
 
 namespace chainps {
 namespace {
@@ -44,8 +45,9 @@ void EventLoop::run() {
 }
 
 void EventLoop::run_iteration(Duration max_wait) {
-  wait_for_events(max_wait);
+  const auto [wait_start_time, wait_deadline] = wait_for_events(max_wait);
   const TimePoint now = iteration_time_.emplace(TimePoint::clock::now());
+  idle_time_ += std::max(std::min(now, wait_deadline) - wait_start_time, Duration{});
   handle_events();
   tasks_->run_tasks();
   connector_.run_due_attempts(now);
@@ -55,9 +57,9 @@ void EventLoop::run_iteration(Duration max_wait) {
   iteration_time_.reset();
 }
 
-void EventLoop::wait_for_events(Duration max_wait) {
+std::pair<TimePoint, TimePoint> EventLoop::wait_for_events(Duration max_wait) {
   has_all_ready_events_ = false;
-  if (!unhandled_events_.empty()) return;
+  if (!unhandled_events_.empty()) return {};
   flush_connections();  // Frames may have been sent between iterations.
   const TimePoint now = TimePoint::clock::now();
   // No request waits for the stall check of an idle worker, so the check may share the wake-up of the next call.
@@ -75,6 +77,7 @@ void EventLoop::wait_for_events(Duration max_wait) {
     unhandled_events_ = poller_.wait_until(deadline);
   }
   has_all_ready_events_ = unhandled_events_.size() < Poller::kMaxEvents;
+  return {now, deadline};
 }
 
 bool EventLoop::is_idle_worker() const { return is_worker_ && !reply_polls_.has_requests(); }
@@ -191,6 +194,17 @@ size_t EventLoop::get_queued_bytes(ConnectionId id) const {
   return connection != nullptr ? connection->get_queued_bytes() : 0;
 }
 
+PathStatistics EventLoop::get_path_statistics(ConnectionId id) const {
+  const Connection* connection = find_connection(id);
+  return connection != nullptr && connection->is_open() ? connection->get_path_statistics() : PathStatistics{};
+}
+
+ThreadTimes EventLoop::get_thread_times() const {
+  timespec cpu_time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+  return {TimePoint::clock::now() - start_time_ - idle_time_, cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns};
+}
+
 Connection* EventLoop::find_connection(ConnectionId id) const {
   const auto entry = connections_.find(id);
   return entry != connections_.end() ? entry->second.get() : nullptr;
@@ -224,7 +238,7 @@ void EventLoop::fail_connection(ConnectionId id, const ConnectionFailure& failur
   const Connection* connection = find_connection(id);
   if (connection == nullptr) return;
   ConnectionHandler& handler = connection->get_handler();
-  failure_log_.record_failure(remove_connection(id).get_peer_address().to_string(), failure.what());
+  failure_log_.record_failure(remove_connection(id).get_peer_address().to_string(), failure);
   handler.handle_close(id, failure.get_reason());
 }
 

@@ -53,6 +53,8 @@ class EventLoop final : public Transport {
   void add_pending_request(size_t row_bytes) override { reply_polls_.add_request(get_time(), row_bytes); }
   void remove_pending_request() override { reply_polls_.remove_request(get_time()); }
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override;
+  [[nodiscard]] PathStatistics get_path_statistics(ConnectionId id) const override;
+  [[nodiscard]] ThreadTimes get_thread_times() const override;
   [[nodiscard]] TimePoint get_time() const override;
   uint64_t generate_random() override;
   TimerId create_timer(std::function<void()> callback) override;
@@ -67,7 +69,8 @@ class EventLoop final : public Transport {
   void attach_channel(ConnectionId id, Channel channel);
   void fail_connection(ConnectionId id, const ConnectionFailure& failure);
 
-  void wait_for_events(Duration max_wait);
+  /// Returns when the wait began and when it was due to end.
+  std::pair<TimePoint, TimePoint> wait_for_events(Duration max_wait);
   void handle_events();
   size_t serve_connection(ConnectionId id, uint32_t events);
   void flush_connections();
@@ -82,6 +85,8 @@ class EventLoop final : public Transport {
   FailureLog failure_log_;
   std::mt19937_64 random_engine_;
   std::optional<TimePoint> iteration_time_;
+  TimePoint start_time_ = TimePoint::clock::now();
+  Duration idle_time_{};
   bool is_worker_;
   bool is_stopping_ = false;
   ReplyPollSchedule reply_polls_;

@@ -24,7 +24,7 @@ ReceiveRegions FrameReader::prepare_read() {
   return {partial_frame_.get_bytes().last(missing_bytes_), space.subspan(unparsed_bytes_)};
 }
 
-void FrameReader::commit_read(size_t size) {
+void FrameReader::finish_read(size_t size) {
   const size_t partial_frame_bytes = std::min(size, missing_bytes_);
   missing_bytes_ -= partial_frame_bytes;
   unparsed_bytes_ += size - partial_frame_bytes;

@@ -24,13 +24,13 @@ class ReceiveArena {
 /// Splits one connection's byte stream into frames. It copies only a partial frame that would overrun the arena's
 /// block, and holds no memory between frames.
 ///
-/// For each read: prepare_read(), commit_read(), then take_frame() until it returns an empty buffer.
+/// For each read: prepare_read(), finish_read(), then take_frame() until it returns an empty buffer.
 class FrameReader {
  public:
   explicit FrameReader(ReceiveArena& arena) : arena_(arena) {}
 
   ReceiveRegions prepare_read();
-  void commit_read(size_t size);
+  void finish_read(size_t size);
   /// Throws a ConnectionFailure if the next frame has an invalid size. The reader must not be used afterwards.
   Buffer take_frame(size_t max_frame_bytes = kMaxFrameBytes);
 

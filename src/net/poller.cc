@@ -10,11 +10,12 @@
 namespace chainps {
 namespace {
 
-// Waking a thread that blocks in epoll costs an inter-processor interrupt per message. A busy loop therefore polls at a
-// fixed interval instead, which also batches its writes. A lightly loaded one blocks, and adds no latency.
-constexpr size_t kBusyEventCount = 4;
-// A few clients that wait for each reply send nothing during a sleep, so it would only delay them.
-constexpr size_t kBusyDescriptorCount = 40;
+// Waking a thread that blocks in epoll costs an inter-processor interrupt per message. It also moves the thread toward
+// the sender's core, so that on a machine without idle cores, several loops end up sharing one. A busy loop therefore
+// polls at a fixed interval instead, which also batches its writes. A lightly loaded one blocks, and adds no latency.
+//
+// So does a loop with few sockets: clients that wait for each reply send nothing during a sleep.
+constexpr size_t kMinBusyDescriptorCount = 160;
 constexpr int kSleepCountAfterBusyPoll = 8;
 constexpr Duration kPollingInterval = 250us;
 
@@ -57,8 +58,10 @@ std::span<const epoll_event> Poller::wait_until(TimePoint deadline) {
     std::this_thread::sleep_for(std::min(deadline - now, kPollingInterval));
     events = poll_events(TimePoint::min());
   }
-  if (events.size() >= kBusyEventCount && descriptor_count_ >= kBusyDescriptorCount) {
-    remaining_sleep_count_ = kSleepCountAfterBusyPoll;
+  if (!events.empty() && descriptor_count_ >= kMinBusyDescriptorCount) {
+    const TimePoint now = TimePoint::clock::now();
+    const bool is_busy = now - std::exchange(event_time_, now) < kSleepCountAfterBusyPoll * kPollingInterval;
+    if (is_busy) remaining_sleep_count_ = kSleepCountAfterBusyPoll;
   }
   return events;
 }

@@ -44,6 +44,7 @@ class Poller {
   FileDescriptor epoll_;
   FileDescriptor timer_;
   TimePoint timer_deadline_;
+  TimePoint event_time_;
   std::array<epoll_event, kMaxEvents> events_{};
 };
 

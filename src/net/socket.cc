@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/sockios.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>  // The tcp_info of <netinet/tcp.h> lacks the segment counts.
 #include <sys/ioctl.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -26,7 +26,24 @@ constexpr int kUserTimeoutMilliseconds = 60'000;
 constexpr int kTcpRtoMinUsOption = 45;                         // TCP_RTO_MIN_US. Kernels before 6.15 refuse it.
 constexpr int kMinRetransmissionTimeoutMicroseconds = 40'000;  // A peer may delay its ACK for this long.
 
+tcp_info read_tcp_info(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
+
+void enable_keepalive(int descriptor) {
+  const auto set_option = [&](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
+}
 
 template <class Value>
 bool Socket::set_option(int level, int name, const Value& value) {
@@ -39,10 +56,7 @@ Socket Socket::create_for(const SocketAddress& address) {
   if (!result.is_open()) return result;
   // Accepted sockets inherit these options from the listening socket.
   result.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  result.set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  result.set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  result.set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-  result.set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
+  enable_keepalive(result.descriptor_);
   // With few packets in flight only a timeout recovers a loss. By default, that starts at 200 ms and doubles.
   result.set_option(IPPROTO_TCP, kTcpRtoMinUsOption, kMinRetransmissionTimeoutMicroseconds);
   result.set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
@@ -149,14 +163,18 @@ DeliveryState Socket::get_delivery_state() const {
   int output_bytes = 0;
   ioctl(descriptor_, SIOCOUTQ, &output_bytes);
   if (output_bytes == 0) return {};
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = read_tcp_info(descriptor_);
   // A peer that merely does not read answers the probes of its full window, though at a limited rate.
   return {.unacknowledged_bytes = static_cast<size_t>(output_bytes),
           .is_retransmitting = info.tcpi_retransmits > 0 || info.tcpi_probes > 1,
           .acknowledgement_age = info.tcpi_last_ack_recv * 1ms,
           .round_trip = info.tcpi_rtt * 1us};
+}
+
+PathStatistics Socket::get_path_statistics() const {
+  const tcp_info info = read_tcp_info(descriptor_);
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups, info.tcpi_rtt * 1us,
+          info.tcpi_notsent_bytes};
 }
 
 HostPort Socket::get_local_address() const {

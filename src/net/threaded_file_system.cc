@@ -25,13 +25,13 @@ Status catch_file_error(const std::function<void()>& operation) {
 
 class ThreadedFileSystem::Output final : public OutputFile {
  public:
-  Output(ThreadedFileSystem& owner, const std::string& path) : owner_(owner), path_(path) {
-    owner_.submit_job(path_, [state = state_, path] { state->run_unless_failed([&] { state->file.emplace(path); }); });
+  Output(ThreadedFileSystem& parent, const std::string& path) : parent_(parent), path_(path) {
+    parent_.submit_job(path_, [state = state_, path] { state->run_unless_failed([&] { state->file.emplace(path); }); });
   }
 
   ~Output() override {
     state_->is_closed = true;
-    owner_.submit_job(path_, [state = state_] { state->file.reset(); });
+    parent_.submit_job(path_, [state = state_] { state->file.reset(); });
   }
 
   void append_bytes(Buffer bytes) override {
@@ -43,7 +43,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
   void sync_bytes(std::function<void(const Status&)> callback) override {
     submit_batch();
-    owner_.submit_job(
+    parent_.submit_job(
         path_,
         [state = state_] {
           state->run_unless_failed([&] { state->file->sync_file(); });
@@ -84,13 +84,13 @@ class ThreadedFileSystem::Output final : public OutputFile {
     if (batch_.empty()) return;
     const size_t byte_count = std::exchange(batch_bytes_, 0);
     state_->queued_bytes += byte_count;
-    owner_.submit_job(path_, [state = state_, batch = std::exchange(batch_, {}), byte_count] {
+    parent_.submit_job(path_, [state = state_, batch = std::exchange(batch_, {}), byte_count] {
       state->run_unless_failed([&] { state->file->append_buffers(batch); });
       state->queued_bytes -= byte_count;
     });
   }
 
-  ThreadedFileSystem& owner_;
+  ThreadedFileSystem& parent_;
   std::string path_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
   std::vector<Buffer> batch_;
@@ -100,16 +100,16 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
 class ThreadedFileSystem::Input final : public InputFile {
  public:
-  Input(ThreadedFileSystem& owner, std::string path) : owner_(owner), path_(std::move(path)) {}
+  Input(ThreadedFileSystem& parent, std::string path) : parent_(parent), path_(std::move(path)) {}
 
   ~Input() override {
     state_->is_closed = true;
-    owner_.submit_job(path_, [state = state_] { state->file = {}; });
+    parent_.submit_job(path_, [state = state_] { state->file = {}; });
   }
 
   void read_bytes(std::function<void(const Status&, Buffer)> callback) override {
     const auto bytes = std::make_shared<Buffer>();
-    owner_.submit_job(
+    parent_.submit_job(
         path_,
         [state = state_, path = path_, bytes] {
           if (!state->file) state->file = chainps::open_file(path, O_RDONLY);
@@ -129,7 +129,7 @@ class ThreadedFileSystem::Input final : public InputFile {
     uint64_t offset = 0;
   };
 
-  ThreadedFileSystem& owner_;
+  ThreadedFileSystem& parent_;
   std::string path_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };

@@ -88,7 +88,7 @@ void create_output_directory(const std::filesystem::path& path) {
 }
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  StagedFile(path, content, mode).commit_content();
+  StagedFile(path, content, mode).publish_content();
 }
 
 StagedFile::StagedFile(std::filesystem::path path, std::string_view content, mode_t mode)
@@ -105,7 +105,7 @@ StagedFile::StagedFile(std::filesystem::path path, std::string_view content, mod
 
 StagedFile::~StagedFile() { unlink(temporary_path_.c_str()); }
 
-void StagedFile::commit_content() const {
+void StagedFile::publish_content() const {
   if (rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_errno("cannot write {}", path_.native());
   const FileDescriptor directory = open_file(std::filesystem::absolute(path_).parent_path(), O_RDONLY);
   if (fsync(directory.get()) != 0) throw_errno("cannot sync the directory of {}", path_.native());

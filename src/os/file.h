@@ -74,7 +74,7 @@ class StagedFile {
   StagedFile& operator=(const StagedFile&) = delete;
 
   /// Durably renames the temporary file to `path`.
-  void commit_content() const;
+  void publish_content() const;
 
  private:
   std::filesystem::path path_;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/test_hooks.h"
-#include "store/optimizer_step.h"
+#include "rows/optimizer_step.h"
 #include "wire/sections.h"
 
 namespace chainps {

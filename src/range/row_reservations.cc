@@ -13,19 +13,19 @@ constexpr double kMaxTrackedIdCount = 1 << 20;
 }  // namespace
 
 RowReservation& RowReservation::operator=(Reservation&& other) noexcept {
-  std::swap(owner_, other.owner_);
+  std::swap(parent_, other.parent_);
   std::swap(estimated_bytes_, other.estimated_bytes_);
   std::swap(missing_ids_, other.missing_ids_);
   return *this;
 }
 
 void RowReservation::release_rows(bool are_created) {
-  RowReservations* owner = std::exchange(owner_, nullptr);
-  if (owner == nullptr) return;
+  RowReservations* parent = std::exchange(parent_, nullptr);
+  if (parent == nullptr) return;
   if (missing_ids_) {
-    owner->release_ids(*missing_ids_, are_created);
+    parent->release_ids(*missing_ids_, are_created);
   } else {
-    owner->memory_.resize_reservation(estimated_bytes_, 0);
+    parent->memory_.resize_reservation(estimated_bytes_, 0);
   }
 }
 
@@ -43,7 +43,7 @@ RowReservation RowReservations::reserve_rows(const Buffer& entry) {
   if (get_header<RequestHeader>(entry).operation != Operation::kStage || is_bug_seeded("no_row_reservation")) {
     return reservation;
   }
-  reservation.owner_ = this;
+  reservation.parent_ = this;
   if (!is_memory_ample(entry)) reservation.missing_ids_ = find_missing_ids(entry);
   if (!reservation.missing_ids_) {
     reservation.estimated_bytes_ = estimate_growth_bytes(entry);

@@ -45,7 +45,7 @@ class RowReservations {
    private:
     friend class RowReservations;
 
-    RowReservations* owner_ = nullptr;
+    RowReservations* parent_ = nullptr;
     size_t estimated_bytes_ = 0;
     std::unique_ptr<IdsByTable> missing_ids_;
   };

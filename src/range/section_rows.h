@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "range/table_set.h"
-#include "store/row_lookup.h"
+#include "rows/row_lookup.h"
 #include "wire/sections.h"
 
 namespace chainps {

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
-#include "store/prefetch.h"
+#include "rows/prefetch.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -19,7 +19,7 @@ bool is_applied_on_arrival(const Buffer& fragment) {
 /// An extra fragment is kept even if a split has left it no rows. Each part then applies the same fragments per entry
 /// as the whole range would, so members that split at different indexes stay identical.
 bool needs_staging(const Buffer& fragment) {
-  return get_header<RequestHeader>(fragment).fragment_index > 0 || count_rows(fragment) > 0;
+  return get_header<RequestHeader>(fragment).is_extra_fragment() || count_rows(fragment) > 0;
 }
 
 }  // namespace
@@ -118,7 +118,7 @@ Outcome SessionTable::apply_merged_fragments(const Buffer& entry) {
 
 Outcome SessionTable::stage_fragment(const Buffer& fragment, RowReservation reservation) {
   const auto& request = get_header<RequestHeader>(fragment);
-  if (request.get_merged_count() > 0) return apply_merged_fragments(fragment);
+  if (request.is_merged()) return apply_merged_fragments(fragment);
   Session* session = find_session(request.worker);
   if (std::optional<Outcome> outcome = check_fragment(session, request)) return *std::move(outcome);
   if (Outcome outcome = tables_.check_sections(fragment); !outcome.is_ok()) return outcome;
@@ -136,7 +136,7 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment, RowReservation rese
 std::optional<Outcome> SessionTable::check_new_session(const RequestHeader& request, OwnerNumber owner) {
   if (is_anonymous(request.worker)) {
     // The manager deletes the worker's other records, so the worker must not finish opening its session.
-    if (owner == 0) owner_floor_ = std::max(owner_floor_, get_anonymous_owner(request.worker));
+    if (owner == kNoOwner) owner_floor_ = std::max(owner_floor_, get_anonymous_owner(request.worker));
     if (owner <= owner_floor_) return Outcome{ReplyCode::kNoSession};
   } else if (request.ballot.round <= deleted_bounds_.highest_round) {
     return Outcome{ReplyCode::kStaleBallot, Ballot{deleted_bounds_.highest_round}};
@@ -152,7 +152,7 @@ Outcome SessionTable::fence_session(const RequestHeader& request, OwnerNumber ow
     session->record.worker = request.worker;
   }
   SessionRecord& record = session->record;
-  if (owner != 0 && owner < record.owner) return {ReplyCode::kSuperseded};
+  if (owner != kNoOwner && owner < record.owner) return {ReplyCode::kSuperseded};
   if (request.ballot < record.ballot) return {ReplyCode::kStaleBallot, record.ballot};
   if (request.ballot > record.ballot) {
     record.ballot = request.ballot;
@@ -163,9 +163,11 @@ Outcome SessionTable::fence_session(const RequestHeader& request, OwnerNumber ow
   if (!is_anonymous(request.worker)) reply.initial_sequence = deleted_bounds_.initial_sequence;
   for (const StagedFragment& fragment : session->staged) {
     const auto& header = get_header<RequestHeader>(fragment.frame);
-    // A push that any range applied on arrival counts as complete: repeating it would apply that part twice.
-    const uint64_t total_row_count = fragment.awaits_commit() ? header.total_row_count : 0;
-    reply.staged.push_back({header.sequence, header.step, count_rows(fragment.frame), total_row_count});
+    reply.staged.push_back({.sequence = header.sequence,
+                            .step = header.step,
+                            .row_count = count_rows(fragment.frame),
+                            .total_row_count = header.total_row_count,
+                            .is_applied = !fragment.awaits_commit()});
   }
   return {ReplyCode::kOk, std::move(reply)};
 }
@@ -205,7 +207,7 @@ Outcome SessionTable::close_session(const RequestHeader& request) {
 }
 
 LogIndex SessionTable::find_oldest_staged_index() const {
-  LogIndex oldest = UINT64_MAX;
+  LogIndex oldest = kMaxLogIndex;
   for (const auto& [worker, session] : sessions_) {
     for (const StagedFragment& fragment : session.staged) {
       if (fragment.awaits_commit()) oldest = std::min(oldest, get_header<RequestHeader>(fragment.frame).index);

@@ -53,7 +53,7 @@ class SessionTable {
   /// Starts to load the record of `worker`, and the first ids of its oldest staged fragment.
   void prefetch_session(WorkerId worker) const;
 
-  /// Returns UINT64_MAX if no fragment awaits its commit.
+  /// Returns kMaxLogIndex if no fragment awaits its commit.
   [[nodiscard]] LogIndex find_oldest_staged_index() const;
   /// Returns the sessions with a fragment that already awaited its commit at the previous call. Moves fragments that
   /// have waited for several calls out of their shared receive blocks. Changes no replicated state.

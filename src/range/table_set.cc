@@ -8,8 +8,8 @@
 #include "base/test_hooks.h"
 #include "range/row_separation.h"
 #include "range/section_rows.h"
-#include "store/optimizer_step.h"
-#include "store/prefetch.h"
+#include "rows/optimizer_step.h"
+#include "rows/prefetch.h"
 #include "wire/row_records.h"
 #include "wire/sections.h"
 
@@ -174,7 +174,8 @@ void TableSet::apply_fragment(const Buffer& fragment) {
 }
 
 Buffer TableSet::answer_pull(const Buffer& request) const {
-  if (const Outcome outcome = check_sections(request, true); !outcome.is_ok()) return encode_reply(request, outcome);
+  if (const Outcome outcome = check_sections(request, /*is_read=*/true); !outcome.is_ok())
+    return encode_reply(request, outcome);
 
   const ReplyHeader header = make_reply_header(get_header<RequestHeader>(request), ReplyCode::kOk);
   Buffer reply = allocate_frame(header, count_read_bytes(request));

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "range/outcome.h"
-#include "store/row_table.h"
+#include "rows/row_table.h"
 
 namespace chainps {
 

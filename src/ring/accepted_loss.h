@@ -10,10 +10,11 @@ namespace chainps {
 /// operator has removed every member of its last serving epoch, which needs --accept-data-loss. Only a range that was
 /// kept in files is rolled back like this; another is reported lost.
 inline bool is_loss_accepted(const ClusterMap& map, const RangeConfig& range) {
-  return !range.standbys.empty() && std::ranges::all_of(range.standbys, [&](const Standby& standby) {
-    return standby.eviction_epoch < range.standbys.back().eviction_epoch ||
-           (map.is_removed(standby.server) && map.durability == Durability::kDisk);
-  });
+  return !range.former_members.empty() &&
+         std::ranges::all_of(range.former_members, [&](const FormerMember& former_member) {
+           return former_member.eviction_epoch < range.former_members.back().eviction_epoch ||
+                  (map.is_removed(former_member.server) && map.durability == Durability::kDisk);
+         });
 }
 
 }  // namespace chainps

@@ -35,20 +35,21 @@ class RingShares {
   explicit RingShares(const ClusterMap& map) : replica_shares_(map.ring.size()), token_shares_(map.ring.size()) {
     ClusterMap nominal{.replica_count = map.replica_count, .servers = map.servers, .ring = map.ring};
     for (ServerRecord& record : nominal.servers) record.state = ServerState::kServing;
-    for (const ServerId owner : map.ring) {
+    for (const ServerId token_holder : map.ring) {
       std::vector<size_t>& chain = chains_.emplace_back();
-      for (const ServerId server : get_target_chain(nominal, {.owner = owner}))
+      for (const ServerId server : get_target_chain(nominal, {.token_holder = token_holder}))
         chain.push_back(get_ring_index(map, server));
     }
-    for (const RangeConfig& range : map.ranges) add_share(get_ring_index(map, range.owner), range.arc.get_share());
+    for (const RangeConfig& range : map.ranges)
+      add_share(get_ring_index(map, range.token_holder), range.arc.get_share());
   }
 
-  void add_share(size_t owner, double share) {
-    token_shares_[owner] += share;
-    for (const size_t server : chains_[owner]) replica_shares_[server] += share;
+  void add_share(size_t token_holder, double share) {
+    token_shares_[token_holder] += share;
+    for (const size_t server : chains_[token_holder]) replica_shares_[server] += share;
   }
 
-  [[nodiscard]] const std::vector<size_t>& get_chain(size_t owner) const { return chains_[owner]; }
+  [[nodiscard]] const std::vector<size_t>& get_chain(size_t token_holder) const { return chains_[token_holder]; }
   [[nodiscard]] double get_replica_share(size_t server) const { return replica_shares_[server]; }
   [[nodiscard]] double get_mean_share() const {
     return static_cast<double>(chains_.front().size()) / static_cast<double>(chains_.size());
@@ -60,10 +61,10 @@ class RingShares {
            fullest - kRoundingError <= tolerance.maximum * get_mean_share();
   }
 
-  /// Returns half the derivative of the imbalance with respect to the token share of `owner`.
-  [[nodiscard]] double get_gradient(size_t owner) const {
-    double gradient = kTokenWeight * token_shares_[owner];
-    for (const size_t server : chains_[owner]) gradient += replica_shares_[server];
+  /// Returns half the derivative of the imbalance with respect to the token share of `token_holder`.
+  [[nodiscard]] double get_gradient(size_t token_holder) const {
+    double gradient = kTokenWeight * token_shares_[token_holder];
+    for (const size_t server : chains_[token_holder]) gradient += replica_shares_[server];
     return gradient;
   }
 
@@ -74,7 +75,7 @@ class RingShares {
   }
 
  private:
-  std::vector<std::vector<size_t>> chains_;  // By owner.
+  std::vector<std::vector<size_t>> chains_;  // By token holder.
   std::vector<double> replica_shares_;
   std::vector<double> token_shares_;
 };
@@ -86,9 +87,9 @@ class TokenBalancer {
 
   bool balance_tokens(const std::function<bool(const RangeConfig&)>& can_split) {
     while (true) {
-      while (const auto transfer = find_transfer(false)) apply_transfer(*transfer);
+      while (const auto transfer = find_transfer(/*is_split=*/false)) apply_transfer(*transfer);
       if (shares_.is_within(kSplitTolerance) || map_.ranges.size() >= kMaxRangeCount) return true;
-      const auto transfer = find_transfer(true);
+      const auto transfer = find_transfer(/*is_split=*/true);
       if (!transfer) return true;
       const RangeConfig& range = map_.ranges[transfer->range_index];
       if (!can_split(range)) return false;
@@ -109,16 +110,16 @@ class TokenBalancer {
 
   /// Returns the best transfer to the emptiest chain that has a worthwhile one.
   [[nodiscard]] std::optional<Transfer> find_transfer(bool is_split) const {
-    std::vector<size_t> owners(map_.ranges.size());
-    std::ranges::transform(map_.ranges, owners.begin(), std::bind_front(get_ring_index, std::cref(map_)),
-                           &RangeConfig::owner);
+    std::vector<size_t> token_holders(map_.ranges.size());
+    std::ranges::transform(map_.ranges, token_holders.begin(), std::bind_front(get_ring_index, std::cref(map_)),
+                           &RangeConfig::token_holder);
     std::vector<size_t> destinations(map_.ring.size());
     std::iota(destinations.begin(), destinations.end(), 0);
-    std::ranges::stable_sort(destinations, {}, [&](size_t owner) { return shares_.get_gradient(owner); });
+    std::ranges::stable_sort(destinations, {}, [&](size_t token_holder) { return shares_.get_gradient(token_holder); });
     for (const size_t destination : destinations) {
       Transfer best;
-      for (size_t index = 0; index < owners.size(); ++index) {
-        const Transfer whole{index, owners[index], destination, map_.ranges[index].arc.get_share()};
+      for (size_t index = 0; index < token_holders.size(); ++index) {
+        const Transfer whole{index, token_holders[index], destination, map_.ranges[index].arc.get_share()};
         const Transfer transfer = is_split ? score_split(whole) : score_move(whole);
         if (transfer.score > best.score) best = transfer;
       }
@@ -153,15 +154,15 @@ class TokenBalancer {
     return shares_.get_gradient(transfer.source) - shares_.get_gradient(transfer.destination);
   }
 
-  [[nodiscard]] int count_copies(const RangeConfig& range, size_t owner) const {
+  [[nodiscard]] int count_copies(const RangeConfig& range, size_t token_holder) const {
     const auto needs_copy = [&](size_t server) { return !range.has_member(map_.ring[server]); };
-    return static_cast<int>(std::ranges::count_if(shares_.get_chain(owner), needs_copy));
+    return static_cast<int>(std::ranges::count_if(shares_.get_chain(token_holder), needs_copy));
   }
 
   void apply_transfer(const Transfer& transfer) {
     shares_.add_share(transfer.source, -transfer.share);
     shares_.add_share(transfer.destination, transfer.share);
-    map_.ranges[transfer.range_index].owner = map_.ring[transfer.destination];
+    map_.ranges[transfer.range_index].token_holder = map_.ring[transfer.destination];
     is_even_ = shares_.is_within(kMoveTolerance);
   }
 

@@ -4,7 +4,7 @@
 
 #include "ring/cluster_map.h"
 
-// Changes of the ring's size. They assign owners and split ranges, but move no replica.
+// Changes of the ring's size. They assign token holders and split ranges, but move no replica.
 namespace chainps {
 
 /// Inserts `server`, without tokens, before the fullest servers whose neighbours are in other failure domains.

@@ -22,8 +22,9 @@ Status validate_range(const ClusterMap& map, const RangeConfig& range) {
     return make_status(StatusCode::kInvalidArgument, "range {} has a duplicate participant", to_underlying(range.id));
   }
   if (range.rebuild && !map.has_crashed(range.rebuild->target) &&
-      range.find_standby(range.rebuild->standby) == nullptr) {
-    return make_status(StatusCode::kInvalidArgument, "range {} rebuilds an unknown standby", to_underlying(range.id));
+      range.find_former_member(range.rebuild->former_member) == nullptr) {
+    return make_status(StatusCode::kInvalidArgument, "range {} rebuilds an unknown former member",
+                       to_underlying(range.id));
   }
   if (range.members.empty() && !range.joiners.empty()) {
     return make_status(StatusCode::kInvalidArgument, "range {} has joiners but no member", to_underlying(range.id));
@@ -74,8 +75,8 @@ bool RangeConfig::has_member(ServerId server) const { return contains_value(memb
 
 bool RangeConfig::has_joiner(ServerId server) const { return contains_value(joiners, server); }
 
-const Standby* RangeConfig::find_standby(ServerId server) const {
-  return find_element(standbys, server, &Standby::server);
+const FormerMember* RangeConfig::find_former_member(ServerId server) const {
+  return find_element(former_members, server, &FormerMember::server);
 }
 
 std::vector<ServerId> RangeConfig::list_participants() const {
@@ -86,7 +87,7 @@ std::vector<ServerId> RangeConfig::list_participants() const {
 
 std::vector<ServerId> RangeConfig::list_referenced_servers() const {
   std::vector<ServerId> servers = list_participants();
-  for (const Standby& standby : standbys) servers.push_back(standby.server);
+  for (const FormerMember& former_member : former_members) servers.push_back(former_member.server);
   if (rebuild) {
     servers.push_back(rebuild->target);
     servers.insert(servers.end(), rebuild->sources.begin(), rebuild->sources.end());
@@ -138,7 +139,7 @@ size_t ClusterMap::count_held_ranges(ServerId server) const {
 }
 
 bool ClusterMap::is_stable(const RangeConfig& range) const {
-  return range.members.size() == replica_count && range.joiners.empty() && range.standbys.empty() &&
+  return range.members.size() == replica_count && range.joiners.empty() && range.former_members.empty() &&
          std::ranges::all_of(range.members, [this](ServerId member) { return is_available(member); });
 }
 
@@ -171,7 +172,7 @@ size_t ClusterMap::find_range_index(RingPosition position) const {
 }
 
 Status validate_successor_map(const ClusterMap& current, const ClusterMap& next) {
-  if (current.version != 0 && next.cluster_id != current.cluster_id) {
+  if (current.version != kNoMapVersion && next.cluster_id != current.cluster_id) {
     return make_status(StatusCode::kWrongCluster, "the map has cluster_id {:x}, expected {:x}",
                        to_underlying(next.cluster_id), to_underlying(current.cluster_id));
   }

@@ -74,57 +74,64 @@ struct ServerRecord {
   ServerInfo info;
   ServerState state = ServerState::kServing;
   bool is_drain_requested = false;  // Unlike kDraining, it outlasts an eviction.
+  std::string failure_reason;       // For operators: the evidence for kEvicted, kCrashed or kStopped.
+
+  static constexpr std::array kEarlierFieldCounts = {3};
 
   [[nodiscard]] bool is_available() const { return chainps::is_available(state); }
+  /// False if an operator has removed the server, or if it is presumed to have crashed without leaving files.
+  [[nodiscard]] bool may_have_data() const {
+    return state != ServerState::kRemoved && (state != ServerState::kCrashed || info.disk_id != DiskId{});
+  }
 
   bool operator==(const ServerRecord&) const = default;
 };
 
 /// An evicted or crashed member that may still hold a complete replica.
-struct Standby {
+struct FormerMember {
   ServerId server{};
-  Epoch eviction_epoch = 0;  // The first epoch in which it was not a member.
+  Epoch eviction_epoch{};  // The first epoch in which it was not a member.
 
-  bool operator==(const Standby&) const = default;
+  bool operator==(const FormerMember&) const = default;
 };
 
 /// The joiners of consecutive serving epochs, of which `epoch` is the last.
 struct EpochJoiners {
-  Epoch epoch = 0;
+  Epoch epoch{};
   std::vector<ServerId> joiners;
 
   bool operator==(const EpochJoiners&) const = default;
 };
 
-/// In a rebuild epoch, `target` merges the joiner logs that `sources` hold into the replica of `standby`.
+/// In a rebuild epoch, `target` merges the joiner logs that `sources` hold into the replica of `former_member`.
 struct Rebuild {
   ServerId target{};
   std::vector<ServerId> sources;
-  ServerId standby{};  // `target`, or a crashed server whose files it has inherited.
+  ServerId former_member{};  // `target`, or a crashed server whose files it has inherited.
 
   bool operator==(const Rebuild&) const = default;
 };
 
-/// What one server contributes to a rebuild: the replica of `standby` or, without one, its joiner logs.
+/// What one server contributes to a rebuild: the replica of `former_member` or, without one, its joiner logs.
 struct RebuildInput {
   ServerId holder{};
-  std::optional<ServerId> standby;
+  std::optional<ServerId> former_member;
 
   bool operator==(const RebuildInput&) const = default;
 };
 
-/// One range in one epoch. A change of arc, members, joiners or rebuild, or a new standby, needs a new epoch.
+/// One range in one epoch. A change of arc, members, joiners or rebuild, or a new former member, needs a new epoch.
 struct RangeConfig {
   RangeId id{};
   Arc arc;
-  Epoch epoch = 0;
-  ServerId owner{};               // Owns the token at arc.last.
+  Epoch epoch{};
+  ServerId token_holder{};        // Holds the token at arc.last.
   uint32_t thread_key = 0;        // Selects the server thread. Both halves of a split inherit it.
-  bool is_reversed = false;       // The target chain runs counterclockwise, and ends at the owner.
+  bool is_reversed = false;       // The target chain runs counterclockwise, and ends at the token holder.
   std::vector<ServerId> members;  // Head first. Empty in a rebuild epoch.
   std::vector<ServerId> joiners;
-  std::vector<Standby> standbys;             // Joiners keep their logs while this is not empty.
-  std::vector<EpochJoiners> joiner_history;  // Each serving epoch since the oldest standby's eviction.
+  std::vector<FormerMember> former_members;  // Joiners keep their logs while this is not empty.
+  std::vector<EpochJoiners> joiner_history;  // Each serving epoch since the oldest former member's eviction.
   std::optional<Rebuild> rebuild;
   bool is_lost = false;      // It cannot serve again unless a crash verdict is withdrawn.
   uint32_t crash_count = 0;  // Confirmed crashes among its participants since it last had replica_count members.
@@ -132,10 +139,10 @@ struct RangeConfig {
 
   [[nodiscard]] bool has_member(ServerId server) const;
   [[nodiscard]] bool has_joiner(ServerId server) const;
-  [[nodiscard]] const Standby* find_standby(ServerId server) const;
+  [[nodiscard]] const FormerMember* find_former_member(ServerId server) const;
   /// Returns the members, then the joiners.
   [[nodiscard]] std::vector<ServerId> list_participants() const;
-  /// Returns the participants, standbys, past joiners and servers of the rebuild, sorted and without duplicates.
+  /// Returns the participants, former members, past joiners and servers of the rebuild, sorted and without duplicates.
   [[nodiscard]] std::vector<ServerId> list_referenced_servers() const;
   [[nodiscard]] uint32_t get_thread_index(const ServerInfo& server) const { return thread_key % server.thread_count; }
 
@@ -145,10 +152,10 @@ struct RangeConfig {
 /// The configuration that the managers decide and that servers and clients follow.
 struct ClusterMap {
   ClusterId cluster_id{};
-  MapVersion version = 0;         // 0: no map yet.
+  MapVersion version{};           // 0: no map yet.
   std::vector<uint64_t> lineage;  // The random proposal tags of the latest versions, this one last.
   uint32_t replica_count = 3;
-  std::vector<ServerRecord> servers;  // Includes every member, joiner, standby and rebuild source.
+  std::vector<ServerRecord> servers;  // Includes every member, joiner, former member and rebuild source.
   std::vector<RangeConfig> ranges;    // In ring order, covering the ring. Empty until enough servers have started.
   /// The servers in clockwise order. A dead one keeps its position and its tokens until another takes them over.
   std::vector<ServerId> ring;
@@ -167,7 +174,7 @@ struct ClusterMap {
   [[nodiscard]] bool share_failure_domain(ServerId first, ServerId second) const;
   /// Returns the number of ranges of which `server` may hold a replica or a joiner log.
   [[nodiscard]] size_t count_held_ranges(ServerId server) const;
-  /// Returns whether `range` has replica_count available members, and no joiner or standby.
+  /// Returns whether `range` has replica_count available members, and no joiner or former member.
   [[nodiscard]] bool is_stable(const RangeConfig& range) const;
   /// Whether every range has replica_count members, and another server is available to replace any of them.
   [[nodiscard]] bool has_redundant_server() const;

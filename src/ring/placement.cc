@@ -34,7 +34,7 @@ std::vector<ServerId> interleave_domains(const std::vector<ServerInfo>& servers)
 }
 
 /// Assigns tokens round-robin. The last, partial round is spaced out, so that its chains overlap as little as possible.
-size_t get_owner_index(size_t range_index, size_t range_count, size_t server_count) {
+size_t get_token_holder_index(size_t range_index, size_t range_count, size_t server_count) {
   const size_t remainder = range_count % server_count;
   const size_t index = range_index % server_count;
   return range_index < range_count - remainder ? index : index * server_count / remainder;
@@ -45,11 +45,11 @@ Arc get_even_arc(uint32_t index, uint32_t count) {
   return {get_boundary(index), get_boundary(index + 1) - 1};
 }
 
-/// Returns the indexes into `map.ring` of the owner of `range`, and of the servers that follow its token.
+/// Returns the indexes into `map.ring` of the token holder of `range`, and of the servers that follow its token.
 std::vector<size_t> list_clockwise_indexes(const ClusterMap& map, const RangeConfig& range) {
   std::vector<size_t> indexes(map.ring.size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::rotate(indexes, indexes.begin() + (std::ranges::find(map.ring, range.owner) - map.ring.begin()));
+  std::ranges::rotate(indexes, indexes.begin() + (std::ranges::find(map.ring, range.token_holder) - map.ring.begin()));
   if (map.shuffles_tokens) {
     std::ranges::sort(indexes.begin() + 1, indexes.end(), {},
                       [&](size_t index) { return mix_bits((uint64_t{range.thread_key} << 32) + index); });
@@ -67,11 +67,12 @@ void assign_thread_keys(ClusterMap& map, uint32_t thread_count) {
     for (RangeConfig& range : map.ranges) range.thread_key = to_underlying(range.id) / map.ring.size();
     return;
   }
-  // A server holds the ranges of consecutive owners, so its thread keys are consecutive and fill its threads evenly.
+  // A server holds the ranges of consecutive token holders, so its thread keys are consecutive and fill its threads
+  // evenly.
   uint32_t thread_key = 0;
-  for (const ServerId owner : map.ring) {
+  for (const ServerId token_holder : map.ring) {
     for (RangeConfig& range : map.ranges) {
-      if (range.owner == owner) range.thread_key = thread_key++;
+      if (range.token_holder == token_holder) range.thread_key = thread_key++;
     }
   }
 }
@@ -89,14 +90,14 @@ ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_co
     map.servers.push_back({server, server.starts_as_spare ? ServerState::kSpare : ServerState::kServing});
   }
   for (uint32_t index = 0; index < range_count; ++index) {
-    const size_t owner_index = get_owner_index(index, range_count, map.ring.size());
-    const ServerId owner = map.ring[owner_index];
+    const size_t token_holder_index = get_token_holder_index(index, range_count, map.ring.size());
+    const ServerId token_holder = map.ring[token_holder_index];
     // The path between two machines may carry less than either machine can, so a server uses both of its neighbours.
     const bool is_reversed = index / map.ring.size() % 2 == 1;
     map.ranges.push_back({.id = RangeId{index},
                           .arc = get_even_arc(index, range_count),
-                          .epoch = 1,
-                          .owner = owner,
+                          .epoch = kFirstEpoch,
+                          .token_holder = token_holder,
                           .is_reversed = is_reversed});
   }
   assign_thread_keys(map, std::ranges::max(servers, {}, &ServerInfo::thread_count).thread_count);
@@ -129,7 +130,7 @@ std::vector<ServerId> get_target_chain(const ClusterMap& map, const RangeConfig&
 
 void transfer_tokens(ClusterMap& map, ServerId source, ServerId destination) {
   for (RangeConfig& range : map.ranges) {
-    if (range.owner == source) range.owner = destination;
+    if (range.token_holder == source) range.token_holder = destination;
   }
 }
 

@@ -15,7 +15,7 @@ ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_co
                               bool shuffles_tokens = false);
 
 /// Returns the chain that `range` converges to: up to replica_count serving servers, clockwise from
-/// its owner, in distinct failure domains where there are enough. Draining servers fill in if there are too few.
+/// its token holder, in distinct failure domains where there are enough. Draining servers fill in if there are too few.
 /// A reversed range has the same servers in the opposite order.
 std::vector<ServerId> get_target_chain(const ClusterMap& map, const RangeConfig& range);
 

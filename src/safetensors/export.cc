@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "rows/row_initializer.h"
 #include "safetensors/header.h"
-#include "store/row_initializer.h"
 #include "wire/row_records.h"
 
 namespace chainps {

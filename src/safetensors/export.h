@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checkpoint/directory.h"
+#include "checkpoint_tools/directory.h"
 
 namespace chainps {
 

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/value_check.h"
-#include "wire/row_records.h"
+#include "safetensors/import_memory.h"
 
 namespace chainps {
 namespace {
@@ -24,9 +23,7 @@ void for_each_batch(const TensorReader& reader, const TableImport& table_import,
   const uint64_t dim = table_import.spec.dim;
   const uint64_t row_count = table_import.get_row_count();
   for (ImportBatch batch; batch.first_row_index < row_count; batch.first_row_index += batch.ids.size()) {
-    batch.ids.resize(std::min(kImportBatchElements / dim, row_count - batch.first_row_index));
-    std::iota(batch.ids.begin(), batch.ids.end(), batch.first_row_index);
-    if (source.ids_key) reader.read_ids(*source.ids_key, batch.first_row_index, batch.ids);
+    batch.ids = table_import.read_ids(reader, batch.first_row_index, kImportBatchElements / dim);
     batch.values.assign(batch.ids.size() * dim, 0);
     const uint64_t first_element_index = batch.first_row_index * dim;
     const uint64_t element_count = std::min(batch.values.size(), table_import.element_count - first_element_index);
@@ -57,22 +54,10 @@ void check_distinct_ids(const TensorReader& reader, const TableImport& table_imp
   }
 }
 
-void check_capacity(const TensorReader& reader, const ImportPlan& plan, uint64_t capacity_bytes) {
-  uint64_t byte_count = 0;
-  for (const TableImport& table_import : plan.imports) {
-    byte_count += table_import.get_row_count() * get_record_bytes(table_import.spec);
-  }
-  if (byte_count <= capacity_bytes) return;
-  throw_error(
-      StatusCode::kResourceExhausted,
-      "the rows of {} need {} bytes with their optimizer state, but the servers' --memory-limit allows at most {}",
-      reader.get_path().native(), byte_count, capacity_bytes);
-}
-
 /// Returns the line to report.
-std::string assign_table(Client& client, const TensorReader& reader, const TableImport& table_import) {
+std::string assign_table(Client& client, const TensorReader& reader, const TableImport& table_import,
+                         const Table& table) {
   const TableSpec& spec = table_import.spec;
-  const Table table = client.create_table(spec);
   for_each_batch(reader, table_import,
                  [&](const ImportBatch& batch) { client.assign({{table, batch.ids, batch.values}}); });
   return fmt::format("Imported {} {} into {:?}.", table_import.get_row_count(),
@@ -81,32 +66,40 @@ std::string assign_table(Client& client, const TensorReader& reader, const Table
 
 }  // namespace
 
-void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options, uint64_t capacity_bytes,
+void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options,
+                    const std::function<StatusResponse()>& fetch_memory_status,
                     const std::function<void(const std::string&)>& report) {
   std::vector<TableSpec> existing_tables;
   for (const Table& table : client.list_tables()) existing_tables.push_back(table.get_spec());
   ImportPlan plan = plan_import(reader, existing_tables, options);
-  check_capacity(reader, plan, capacity_bytes);
+  check_cluster_capacity(reader, plan, fetch_memory_status());
   for (const TableImport& table_import : plan.imports) {
     check_finite_values(reader, table_import);
     check_distinct_ids(reader, table_import);
   }
   for (const auto& [key, reason] : plan.skipped_tensors) report(fmt::format("Skipped {:?}, because {}.", key, reason));
 
-  // New tables come first: they need the most memory, and only their import can be undone.
+  // New tables come first, because only their import can be undone.
   std::ranges::stable_partition(plan.imports, &TableImport::is_new_table);
-  for (size_t index = 0; index < plan.imports.size(); ++index) {
-    const TableImport& table_import = plan.imports[index];
-    try {
-      report(assign_table(client, reader, table_import));
-    } catch (const Error& error) {
-      if (!table_import.is_new_table || error.get_code() != StatusCode::kResourceExhausted) {
-        throw_error(error.get_code(), "the import stopped in table {:?} and must be repeated: {}",
-                    table_import.spec.name, error.get_status().message);
-      }
-      for (const TableImport& started : std::span(plan.imports).first(index + 1)) client.drop_table(started.spec.name);
-      throw_error(error.get_code(), "the import was undone: {}", error.get_status().message);
+  std::vector<Table> tables;
+  bool has_changed_existing_table = false;
+  try {
+    // The range of a row depends on the id of its table, so the memory check needs the new tables.
+    for (const TableImport& table_import : plan.imports) tables.push_back(client.create_table(table_import.spec));
+    client.sync();
+    check_free_memory(client, reader, plan, tables, fetch_memory_status());
+    for (size_t index = 0; index < tables.size(); ++index) {
+      has_changed_existing_table = !plan.imports[index].is_new_table;
+      report(assign_table(client, reader, plan.imports[index], tables[index]));
     }
+  } catch (const Error& error) {
+    if (has_changed_existing_table || error.get_code() != StatusCode::kResourceExhausted) {
+      throw_error(error.get_code(), "the import stopped and must be repeated: {}", error.get_status().message);
+    }
+    for (const TableImport& table_import : std::span(plan.imports).first(tables.size())) {
+      if (table_import.is_new_table) client.drop_table(table_import.spec.name);
+    }
+    throw_error(error.get_code(), "the import was undone: {}", error.get_status().message);
   }
   client.flush();
 }

@@ -4,15 +4,17 @@
 
 #include "chainps/client.h"
 #include "safetensors/import_plan.h"
+#include "wire/admin_messages.h"
 
 namespace chainps {
 
 /// Assigns the tensors of `reader` to tables, and passes a line to `report` for each one that it imports or skips.
-/// `capacity_bytes` is the size of the largest model that the servers could hold. Throws Error.
+/// `fetch_memory_status` returns the current memory usage of every member. Throws Error.
 ///
-/// It checks every header, id and value before it creates a table or assigns a row, so bad input changes nothing.
-/// If the servers run out of memory, it drops the tables that it has created.
-void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options, uint64_t capacity_bytes,
+/// It checks every header, id and value, and each server's free memory, before it assigns a row, so a refused input
+/// changes nothing. If other workers use up the memory while it fills new tables, it drops those again.
+void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options,
+                    const std::function<StatusResponse()>& fetch_memory_status,
                     const std::function<void(const std::string&)>& report);
 
 }  // namespace chainps

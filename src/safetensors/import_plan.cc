@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <numeric>
+
 #include "base/containers.h"
 #include "client/arguments.h"
 
@@ -156,6 +158,14 @@ class ImportPlanner {
 };
 
 }  // namespace
+
+std::vector<uint64_t> TableImport::read_ids(const TensorReader& reader, uint64_t first_row_index,
+                                            uint64_t max_row_count) const {
+  std::vector<uint64_t> ids(std::min(max_row_count, get_row_count() - first_row_index));
+  std::iota(ids.begin(), ids.end(), first_row_index);
+  if (source.ids_key) reader.read_ids(*source.ids_key, first_row_index, ids);
+  return ids;
+}
 
 ImportPlan plan_import(const TensorReader& reader, const std::vector<TableSpec>& existing_tables,
                        const ImportOptions& options) {

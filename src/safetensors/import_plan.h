@@ -29,6 +29,9 @@ struct TableImport {
   uint64_t element_count = 0;
 
   [[nodiscard]] uint64_t get_row_count() const { return (element_count + spec.dim - 1) / spec.dim; }
+  /// Returns the ids of at most `max_row_count` consecutive rows.
+  [[nodiscard]] std::vector<uint64_t> read_ids(const TensorReader& reader, uint64_t first_row_index,
+                                               uint64_t max_row_count) const;
 };
 
 struct SkippedTensor {

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "chain/configuration_file.h"
+#include "disk/configuration_file.h"
 #include "os/file.h"
 
 namespace chainps {

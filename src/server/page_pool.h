@@ -7,8 +7,8 @@
 #include <span>
 #include <thread>
 
+#include "rows/memory_source.h"
 #include "server/extent_set.h"
-#include "store/memory_source.h"
 
 namespace chainps {
 

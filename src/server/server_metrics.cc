@@ -5,21 +5,29 @@
 namespace chainps {
 namespace {
 
+/// Bounds the series of one page. A worker reports to only one server, so a cluster of 64 lists 64,000 workers.
+constexpr size_t kMaxListedWorkerCount = 1000;
+
+template <class Value>
+Value sum_threads(const std::vector<ServerThreadSample>& threads, Value ServerThreadSample::* field) {
+  Value total{};
+  for (const ServerThreadSample& thread : threads) total += thread.*field;
+  return total;
+}
+
 void add_table_metric(MetricWriter& writer, const std::vector<ServerThreadSample>& threads, std::string_view name,
                       std::string_view help, uint64_t TableSample::* field) {
-  std::map<std::string_view, uint64_t> totals;
+  std::map<std::string, uint64_t> totals;
   for (const ServerThreadSample& thread : threads) {
-    for (const auto& [table_name, table] : thread.tables) totals[table_name] += table.*field;
+    for (const auto& [table_name, table] : thread.tables) totals[make_label_value(table_name)] += table.*field;
   }
   writer.start_metric(name, help);
-  for (const auto& [table_name, total] : totals) writer.add_sample({{"table", std::string(table_name)}}, total);
+  for (const auto& [table_name, total] : totals) writer.add_sample({{"table", table_name}}, total);
 }
 
 void add_content_metrics(MetricWriter& writer, const std::vector<ServerThreadSample>& threads) {
   const auto add_total = [&](std::string_view name, std::string_view help, uint64_t ServerThreadSample::* field) {
-    uint64_t total = 0;
-    for (const ServerThreadSample& thread : threads) total += thread.*field;
-    writer.add_metric(name, help, total);
+    writer.add_metric(name, help, sum_threads(threads, field));
   };
   add_total("chainps_server_retained_bytes", "Log entries that await the tail.", &ServerThreadSample::retained_bytes);
   add_total("chainps_server_staged_bytes", "Pushes that await their commit.", &ServerThreadSample::staged_bytes);
@@ -30,10 +38,42 @@ void add_content_metrics(MetricWriter& writer, const std::vector<ServerThreadSam
                    &TableSample::allocated_bytes);
 }
 
+void add_latency_metrics(MetricWriter& writer, const std::vector<ServerThreadSample>& threads) {
+  const CallLatencies calls = sum_threads(threads, &ServerThreadSample::call_latencies);
+  writer.add_histogram("chainps_worker_push_seconds", "Pushes of the workers that report here.", calls.pushes);
+  writer.add_histogram("chainps_worker_pull_seconds", "Pulls of the workers that report here.", calls.pulls);
+  writer.add_histogram("chainps_server_loop_delay_seconds", "Lateness of the threads' heartbeat timers.",
+                       sum_threads(threads, &ServerThreadSample::loop_delays));
+  writer.add_histogram("chainps_server_disk_operation_seconds", "Syncs and reads in the data directory.",
+                       sum_threads(threads, &ServerThreadSample::disk_latencies));
+}
+
+void add_worker_steps(MetricWriter& writer, const std::vector<ServerThreadSample>& threads) {
+  std::map<std::string, uint64_t> steps_by_name;  // A superseded process may still be connected under the same name.
+  for (const ServerThreadSample& thread : threads) {
+    for (const ReportedProgress& worker : thread.workers) {
+      uint64_t& step = steps_by_name[make_label_value(worker.name)];
+      step = std::max(step, worker.last_step);
+    }
+  }
+  std::multimap<uint64_t, std::string_view> slowest_workers;
+  for (const auto& [name, step] : steps_by_name) {
+    slowest_workers.emplace(step, name);
+    if (slowest_workers.size() > kMaxListedWorkerCount) slowest_workers.erase(std::prev(slowest_workers.end()));
+  }
+  writer.start_metric("chainps_worker_last_step", "Of each connected, named worker that reports here.");
+  for (const auto& [step, name] : slowest_workers) writer.add_sample({{"worker", name}}, step);
+}
+
 }  // namespace
 
 ServerThreadSample sample_server_thread(const ServerNode& node) {
-  ServerThreadSample sample{node.build_heartbeat(), node.get_clients().get_counters()};
+  ServerThreadSample sample{.heartbeat = node.build_heartbeat(),
+                            .clients = node.get_clients().get_counters(),
+                            .call_latencies = node.get_clients().get_reported_latencies(),
+                            .workers = node.get_clients().list_worker_progress(),
+                            .loop_delays = node.get_loop_delays(),
+                            .disk_latencies = node.get_disk_latencies()};
   boost::unordered_flat_map<TableId, TableSample*> tables_by_id;  // Saves a search by name for each range.
   for (const ReplicaReport& report : sample.heartbeat.replicas) {
     const Role* role = node.get_replicas().find_replica(report.range)->get_role();
@@ -63,6 +103,8 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   writer.add_metric("chainps_server_memory_limit_bytes", "Limit of the allocated bytes.", process.memory_limit_bytes);
   writer.add_metric("chainps_server_buffer_bytes", "Memory of messages in flight.", Buffer::get_referenced_bytes());
   add_content_metrics(writer, threads);
+  add_latency_metrics(writer, threads);
+  add_worker_steps(writer, threads);
 
   const auto add_thread_metric = [&](std::string_view name, std::string_view help,
                                      uint64_t ServedClientCounters::* field) {
@@ -76,11 +118,12 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   add_thread_metric("chainps_server_refusals_total", "Requests refused, mostly to be retried.",
                     &ServedClientCounters::refusal_count);
 
-  const auto add_replica_metric = [&](std::string_view name, std::string_view help, uint64_t ReplicaReport::* field) {
+  const auto add_replica_metric = [&](std::string_view name, std::string_view help, auto ReplicaReport::* field) {
     writer.start_metric(name, help);
     for (const ServerThreadSample& thread : threads) {
       for (const ReplicaReport& replica : thread.heartbeat.replicas) {
-        writer.add_sample({{"range", std::to_string(to_underlying(replica.range))}}, replica.*field);
+        writer.add_sample({{"range", std::to_string(to_underlying(replica.range))}},
+                          static_cast<uint64_t>(replica.*field));
       }
     }
   };
@@ -88,10 +131,13 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   add_replica_metric("chainps_replica_state_bytes", "Values and optimizer state.", &ReplicaReport::state_bytes);
   add_replica_metric("chainps_replica_applied_index", "The last applied log entry.", &ReplicaReport::applied_index);
 
+  uint64_t repair_bytes = 0;
   Duration max_lag{};
   for (const ServerThreadSample& thread : threads) {
+    repair_bytes += thread.heartbeat.repair_traffic.total_bytes;
     for (const LinkReport& link : thread.heartbeat.links) max_lag = std::max(max_lag, link.lag);
   }
+  writer.add_metric("chainps_server_repair_received_bytes_total", "Copies and catch-ups received.", repair_bytes);
   writer.add_metric("chainps_server_link_lag_seconds", "Round trip of the slowest chain link.", to_seconds(max_lag));
   return writer.get_text();
 }

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "chain/server_node.h"
+#include "node/server_node.h"
 
 namespace chainps {
 
@@ -16,6 +16,10 @@ struct TableSample {
 struct ServerThreadSample {
   ServerHeartbeat heartbeat;
   ServedClientCounters clients;
+  CallLatencies call_latencies;
+  std::vector<ReportedProgress> workers;
+  LatencyHistogram loop_delays;
+  LatencyHistogram disk_latencies;
   uint64_t retained_bytes = 0;
   uint64_t staged_bytes = 0;
   uint64_t session_record_count = 0;

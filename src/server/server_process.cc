@@ -110,7 +110,7 @@ class ServerProcess::State {
                                                                      directory_->get_configuration(),
                                                                      options.on_stop_request,
                                                                      std::bind_front(&State::post_batch, this)});
-      targets.push_back({&thread.loop, &thread.checkpoints});
+      targets.push_back({&thread.loop, &thread.node});
     }
     listener_.start(std::move(targets), id_);
     metrics_server_.emplace(

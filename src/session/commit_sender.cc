@@ -10,6 +10,8 @@ constexpr Duration kCommitDelay = 1ms;
 constexpr Duration kConfirmationInterval = 50ms;
 /// Exceeds a typical training step, and bounds the time for which a lost notice delays sync() and checkpoints.
 constexpr Duration kNoticeTimeout = 500ms;
+/// The confirmation_deadline of a range that gets a kCommit request without a notice first.
+constexpr TimePoint kExpiredDeadline{};
 /// Bounds the search for a notice's next range, so that its cost is linear in the number of ranges.
 constexpr ptrdiff_t kMaxCandidateCount = 32;
 
@@ -38,11 +40,11 @@ void CommitSender::require_commit(const RequestHeader& fragment) {
     RangeProgress& progress = routes.get_route(range_index).progress;
     progress.required_commit = get_router().get_commit().sequence;
     const bool is_request_due =
-        progress.confirmed_commit < progress.notified_commit && progress.confirmation_deadline == TimePoint{};
-    if (fragment.fragment_index == 0 && !is_request_due) return;
+        progress.confirmed_commit < progress.notified_commit && progress.confirmation_deadline == kExpiredDeadline;
+    if (!fragment.is_extra_fragment() && !is_request_due) return;
     // Applying several fragments may take several log entries, and a notice makes only one.
     progress.notified_commit = progress.required_commit;
-    progress.confirmation_deadline = {};
+    progress.confirmation_deadline = kExpiredDeadline;
   });
 }
 

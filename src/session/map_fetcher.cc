@@ -44,11 +44,15 @@ void MapFetcher::poll_map() {
 
   // Asking a manager costs it a handshake just when it must evict a server. A larger cluster has more clients, so each
   // of them asks less often.
-  const std::vector<ConnectionId> connections = routes_.list_peer_connections();
+  std::vector<ConnectionId> connections = routes_.list_peer_connections();
   const size_t polls_per_manager_poll = std::max(kMinPollsPerManagerPoll, connections.size());
   if (++poll_number_ % polls_per_manager_poll == 0 && managers_ != nullptr) {
     managers_->request_map(routes_.get_map());
   } else if (!connections.empty()) {
+    const auto has_unanswered_probe = [this](ConnectionId id) {
+      return routes_.get_peer(id).silence_deadline.has_value();
+    };
+    if (!std::ranges::all_of(connections, has_unanswered_probe)) std::erase_if(connections, has_unanswered_probe);
     const ConnectionId connection = connections[transport_.generate_random() % connections.size()];
     transport_.send_frame(connection, encode_message(MapRequest{known_version}));
   }

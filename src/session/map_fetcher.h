@@ -24,7 +24,7 @@ class MapFetcher {
   Transport& transport_;
   RouteTable& routes_;
   ManagerCaller* managers_;
-  MapVersion announced_version_ = 0;
+  MapVersion announced_version_{};
   TimePoint next_poll_time_;
   bool is_poll_scheduled_ = false;
   uint64_t poll_number_;  // Starts at a random value, so that clients do not ask the managers at the same time.

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kWindowBytes = 16 * kMiB;
 
 bool is_only_fragment_of_range(std::span<const Buffer> fragments, size_t index) {
-  const auto is_first = [](const Buffer& fragment) { return get_header<RequestHeader>(fragment).fragment_index == 0; };
+  const auto is_first = [](const Buffer& fragment) { return !get_header<RequestHeader>(fragment).is_extra_fragment(); };
   return is_first(fragments[index]) && (index + 1 == fragments.size() || is_first(fragments[index + 1]));
 }
 

@@ -14,7 +14,7 @@ class PushPipeline {
   using ReplyObserver = std::function<void(const Reply&)>;
 
   /// Starts the recovery that opens the session. `handle_state` is called with kOk once that has succeeded, and with
-  /// an error if the pipeline can never push again; the owner must then call stop().
+  /// an error if the pipeline can never push again; the session must then call stop().
   PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, Atomicity atomicity, Completion handle_state);
 
   /// `observer` receives the acknowledgement of each fragment.

@@ -43,13 +43,14 @@ void BarrierCall::send_requests() {
 
 // A poll's tag is the index of the range's first barrier.
 void BarrierCall::handle_success(const Reply& reply) {
-  const LogIndex first_index = reply.tag != 0 ? reply.tag : reply.index;
+  const LogIndex first_index = reply.tag != 0 ? LogIndex{reply.tag} : reply.index;
   if (decode_value<BarrierReply>(reply.body)->oldest_staged_index > first_index) return;
   // No recovery can decide the staged fragments once a range is lost. Polling that range ends the call with its error.
   get_router().schedule_map_poll();
   const RangeConfig* lost_range = find_element(get_router().get_routes().get_map().ranges, true, &RangeConfig::is_lost);
   const Arc arc = lost_range != nullptr ? lost_range->arc : reply.arc;
-  send_request(make_request({.operation = Operation::kBarrier, .arc = arc}), first_index, kBarrierPollInterval);
+  send_request(make_request({.operation = Operation::kBarrier, .arc = arc}), to_underlying(first_index),
+               kBarrierPollInterval);
 }
 
 }  // namespace chainps

@@ -4,12 +4,14 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <numeric>
 #include <span>
 
 #include "base/containers.h"
 #include "base/hash.h"
+#include "base/test_hooks.h"
 #include "wire/request.h"
 
 namespace chainps {
@@ -54,11 +56,12 @@ class GroupPlanner {
     for (RangeGroup& group : cover_ranges(range_indexes, /*includes_joiners=*/true)) {
       const auto is_served = [&](uint32_t index) { return can_be_gateway(group.gateway, index); };
       if (std::ranges::all_of(group.range_indexes, is_served)) {
+        if (is_in_first_half()) std::ranges::move(relieve_sole_member(group), std::back_inserter(groups));
         groups.push_back(std::move(group));
         continue;
       }
       // Both neighbours of the failed server take a part of its clients.
-      if (mix_bits(client_) % 2 == 0) std::ranges::reverse(group.range_indexes);
+      if (is_in_first_half()) std::ranges::reverse(group.range_indexes);
       std::ranges::move(cover_ranges(group.range_indexes, /*includes_joiners=*/false), std::back_inserter(groups));
     }
     for (RangeGroup& group : groups) group.thread_index = select_thread(group);
@@ -66,31 +69,46 @@ class GroupPlanner {
   }
 
  private:
+  [[nodiscard]] bool is_in_first_half() const { return mix_bits(client_) % 2 == 0; }
+
+  /// A sole member sends as much for that one range as it usually does for three. If it is the gateway of `group`, this
+  /// moves the other ranges to new groups. Only half of the clients may do so, or its neighbour would be as busy.
+  [[nodiscard]] std::vector<RangeGroup> relieve_sole_member(RangeGroup& group) const {
+    const auto has_sole_member = [&](uint32_t index) { return map_.ranges[index].members.size() == 1; };
+    std::vector<uint32_t> other_indexes = group.range_indexes;
+    if (std::erase_if(other_indexes, has_sole_member) == 0 || other_indexes.size() < 2) return {};
+    if (is_bug_seeded("sole_member_keeps_groups")) return {};
+    record_probe("group_moved_from_sole_member");
+    std::erase_if(group.range_indexes, std::not_fn(has_sole_member));
+    return cover_ranges(other_indexes, /*includes_joiners=*/false, group.gateway);
+  }
+
   [[nodiscard]] bool can_be_gateway(ServerId server, uint32_t range_index) const {
     return contains_value(list_possible_gateways(map_, map_.ranges[range_index], /*includes_joiners=*/false), server);
   }
 
   /// Takes the largest group of each of `range_indexes` in turn.
-  [[nodiscard]] std::vector<RangeGroup> cover_ranges(std::span<const uint32_t> range_indexes,
-                                                     bool includes_joiners) const {
+  [[nodiscard]] std::vector<RangeGroup> cover_ranges(std::span<const uint32_t> range_indexes, bool includes_joiners,
+                                                     ServerId excluded_gateway = {}) const {
     std::vector<bool> is_ungrouped(map_.ranges.size());
     for (const uint32_t index : range_indexes) is_ungrouped[index] = true;
     std::vector<RangeGroup> groups;
     for (const uint32_t first_index : range_indexes) {
       if (!is_ungrouped[first_index]) continue;
-      groups.push_back(find_largest_group(first_index, is_ungrouped, includes_joiners));
+      groups.push_back(find_largest_group(first_index, is_ungrouped, includes_joiners, excluded_gateway));
       for (const uint32_t index : groups.back().range_indexes) is_ungrouped[index] = false;
     }
     return groups;
   }
 
   [[nodiscard]] RangeGroup find_largest_group(size_t first_index, const std::vector<bool>& is_ungrouped,
-                                              bool includes_joiners) const {
+                                              bool includes_joiners, ServerId excluded_gateway) const {
     const size_t range_count = map_.ranges.size();
     const ServerList gateways = list_possible_gateways(map_, map_.ranges[first_index], includes_joiners);
     RangeGroup largest;
     for (size_t offset = 0; offset < gateways.size(); ++offset) {  // Clients break ties differently.
       const ServerId gateway = gateways[(client_ / range_count + offset) % gateways.size()];
+      if (gateway == excluded_gateway) continue;
       std::vector<uint32_t> range_indexes = ranges_of_.at(gateway);
       std::erase_if(range_indexes, [&](uint32_t index) {
         if (!is_ungrouped[index]) return true;

@@ -90,12 +90,14 @@ void Recovery::resolve_pushes() {
   // Every range is fenced, so no push can become complete after this decision.
   CHAINPS_CHECK(phase_ == Phase::kFencing && !has_pending_requests());
   for (const auto& [sequence, push] : staged_) {
-    // A push that was applied on arrival must never be repeated, even if its predecessor reached no range.
-    const bool may_commit = push.total_row_count == 0 ? sequence > commit_.sequence : sequence == commit_.sequence + 1;
-    if (may_commit && push.row_count == push.total_row_count) {
+    if (sequence <= commit_.sequence) continue;
+    const bool is_next_and_complete = sequence == commit_.sequence + 1 && push.row_count == push.total_row_count;
+    // A push that any range applied on arrival commits even if it is incomplete, or its predecessor reached no range:
+    // repeating it would apply that part twice.
+    if (is_next_and_complete || push.is_applied) {
       record_probe("recovery_completed_push");
       if (!is_bug_seeded("recovery_drops_staged_push")) commit_ = {sequence, push.step};
-    } else if (sequence > commit_.sequence) {
+    } else {
       record_probe("recovery_dropped_push");
     }
   }

@@ -17,7 +17,7 @@ struct Reply {
   Status status;
   Arc arc;  // Of the range that answered.
   uint64_t tag = 0;
-  LogIndex index = 0;
+  LogIndex index{};
   std::span<const std::byte> body;  // Well formed for the operation and the status. A pull's has no padding.
 };
 

@@ -9,6 +9,13 @@
 
 namespace chainps {
 
+enum class RequestState : uint8_t {
+  kBatched,         // It awaits the end of a Router::Batch.
+  kInFlight,        // It awaits a reply, or its timeout at `deadline`.
+  kDelayed,         // It is transmitted at `deadline`.
+  kAwaitingTables,  // It is transmitted once its range has created the tables that it names.
+};
+
 struct PendingRequest {
   RequestGroup* group = nullptr;  // Null in a free slot.
   Buffer frame;
@@ -17,20 +24,22 @@ struct PendingRequest {
   Arc arc;      // Of its range.
   Arc row_arc;  // It has all of the submitted request's rows in this part of `arc`, and no others.
   Operation operation{};
+  RequestState state = RequestState::kBatched;
   bool was_sent = false;
   bool has_probed = false;  // The members were probed since the last transmission.
   uint32_t range_index = 0;
-  Epoch epoch = 0;
+  Epoch epoch{};
   uint32_t refusal_count = 0;  // Both counts restart with each epoch.
   uint32_t timeout_count = 0;
   size_t value_bytes = 0;              // That the reply to a kPull must have.
-  LogIndex minimum_index = 0;          // The highest index seen from the range when the request was issued.
+  LogIndex minimum_index{};            // The highest index seen from the range when the request was issued.
   uint64_t commit_sequence = 0;        // Every transmission carried at least this commit.
-  TimePoint send_time;                 // Of the transmission that awaits a reply; TimePoint::max() during a backoff.
+  TimePoint send_time;                 // Of the latest transmission.
+  TimePoint subscription_time;         // From then on, that transmission makes the client ask for the next map.
   RouteTable::EntryPoint entry_point;  // Of that transmission.
   TimePoint deadline;                  // Of the next transmission.
 
-  [[nodiscard]] bool is_in_flight() const { return send_time != TimePoint::max(); }
+  [[nodiscard]] bool is_in_flight() const { return state == RequestState::kInFlight; }
 };
 
 /// The unanswered requests of a router, in reused slots. References stay valid while requests are inserted.

@@ -1,6 +1,7 @@
 #include "session/route_table.h"
 
 #include <iterator>
+#include <set>
 
 #include "base/containers.h"
 #include "session/range_groups.h"
@@ -11,11 +12,18 @@ namespace {
 
 constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kFirstHandshakeTimeout = 500ms;
-constexpr Duration kProbeTimeout = 250ms;
 /// The connections that all clients need after a reconfiguration are opened over this time. A larger cluster has more
 /// clients, but a server accepts only about 2,000 TLS connections a second.
 constexpr Duration kMinConnectPeriod = 1500ms;
 constexpr Duration kConnectPeriodPerServer = 100ms;
+
+std::vector<ServerId> list_spares(const ClusterMap& map) {
+  std::vector<ServerId> spares;
+  for (const ServerRecord& server : map.servers) {
+    if (server.state == ServerState::kSpare) spares.push_back(server.info.id);
+  }
+  return spares;
+}
 
 }  // namespace
 
@@ -41,12 +49,18 @@ void RouteTable::adopt_map(const ClusterMap& map) {
     const ServerInfo& server = map.find_server(id)->info;
     return obtain_peer(server, range.get_thread_index(server), range.has_member(id));
   };
+  const std::vector<ServerId> spares = list_spares(map);
+  std::set<const Peer*> spare_peers;
   std::vector<Route> routes;
   routes.reserve(map.ranges.size());
   for (const RangeConfig& range : map.ranges) {
     Route& route = routes.emplace_back();
     for (const ServerId member : range.members) route.members.push_back(obtain_participant(range, member));
-    for (const ServerId joiner : range.joiners) route.joiners.push_back(obtain_participant(range, joiner));
+    for (const ServerId joiner : range.joiners) route.future_members.push_back(obtain_participant(range, joiner));
+    for (const ServerId spare : spares) {
+      Peer* peer = obtain_participant(range, spare);
+      if (spare_peers.insert(peer).second) route.future_members.push_back(peer);
+    }
     if (routes_.empty()) continue;
 
     Route& previous = routes_[range_index_->find_range_index(range.arc.first)];
@@ -70,7 +84,8 @@ void RouteTable::adopt_map(const ClusterMap& map) {
       route.group_index = groups_.size();
       route.group_gateway = {static_cast<uint32_t>(std::ranges::find(members, plan.gateway) - members.begin()),
                              plan.thread_index};
-      if (route.members.front() == group.gateway) group.headed_range_index = range_index;
+      if (route.members.front() != group.gateway) continue;
+      if (!group.headed_range_index || !route.sharing_end_time) group.headed_range_index = range_index;
     }
     groups_.push_back(group);
   }
@@ -100,28 +115,43 @@ RouteTable::EntryPoint RouteTable::select_entry_point(Route& route, bool needs_g
 ConnectionId RouteTable::connect_group(const Route& route) {
   const auto& [gateway, headed_range_index] = groups_[route.group_index];
   connect_peer(*gateway);
-  if (is_silent(*gateway) || gateway->connections.empty()) return {};
+  if (is_silent(*gateway)) return {};
+  if (!is_connected(*gateway)) {
+    // A new map may select a thread without replicas. Direct requests would triple the messages until it is connected.
+    const Peer& member = *route.members[route.group_gateway.member_index];
+    return is_connected(member) && !is_silent(member) ? member.connections.front() : ConnectionId{};
+  }
   const ConnectionId connection =
       headed_range_index ? connect_head(routes_[*headed_range_index]) : gateway->connections.front();
   return is_open(connection) ? connection : ConnectionId{};
 }
 
-void RouteTable::probe_members(const Route& route) {
-  for (Peer* member : route.members) probe_peer(*member);
-  if (!route.members.empty()) probe_peer(*groups_[route.group_index].gateway);
+size_t RouteTable::probe_members(const Route& route, Duration timeout) {
+  size_t probe_count = 0;
+  for (Peer* member : route.members) {
+    if (try_start_probe(*member, timeout)) ++probe_count;
+  }
+  if (!route.members.empty() && try_start_probe(*groups_[route.group_index].gateway, timeout)) ++probe_count;
+  return probe_count;
 }
 
-void RouteTable::probe_peer(Peer& peer) {
-  if (peer.silence_deadline != TimePoint::max()) return;
-  peer.silence_deadline = transport_.get_time() + kProbeTimeout;
-  if (peer.connections.empty()) return;
+size_t RouteTable::count_pending_probes() const {
+  return std::ranges::count_if(
+      peers_, [this](const auto& entry) { return entry.second.silence_deadline && !is_silent(entry.second); });
+}
+
+bool RouteTable::try_start_probe(Peer& peer, Duration timeout) {
+  if (peer.silence_deadline) return false;
+  peer.silence_deadline = transport_.get_time() + timeout;
+  if (peer.connections.empty()) return true;
   transport_.send_frame(peer.connections.front(), encode_message(ClientHeartbeat{}));
   transport_.expect_input(peer.connections.front());
+  return true;
 }
 
 void RouteTable::connect_participants(const Route& route) {
   for (Peer* member : route.members) connect_peer(*member);
-  for (Peer* joiner : route.joiners) connect_peer(*joiner);
+  for (Peer* peer : route.future_members) connect_peer(*peer);
 }
 
 void RouteTable::connect_peer(Peer& peer) {
@@ -157,7 +187,7 @@ bool RouteTable::remove_connection(ConnectionId connection) {
   std::erase(peer->connections, connection);
   if (!was_open) peer->reconnect_time = transport_.get_time() + kReconnectDelay;
   if (!peer->connections.empty()) {
-    peer->silence_deadline = TimePoint::max();  // A probe may have been lost with this connection.
+    peer->silence_deadline.reset();  // A probe may have been lost with this connection.
   } else if (!was_open) {
     peer->silence_deadline = transport_.get_time();
   }
@@ -175,9 +205,7 @@ void RouteTable::close_connections() {
 std::vector<ConnectionId> RouteTable::list_peer_connections() const {
   std::vector<ConnectionId> connections;
   for (const auto& [key, peer] : peers_) {
-    if (!peer.connections.empty() && is_open(peer.connections.front())) {
-      connections.push_back(peer.connections.front());
-    }
+    if (is_connected(peer)) connections.push_back(peer.connections.front());
   }
   return connections;
 }
@@ -211,7 +239,10 @@ ConnectionId RouteTable::select_head_connection(const Route& route) {
   Peer& head = *route.members.front();
   const bool may_share = hello_.coalesce || route.sharing_end_time;
   for (const ConnectionId connection : head.connections) {
-    if (may_share || find_element(routes_, connection, &Route::head_connection) == nullptr) return connection;
+    const auto owns_connection = [&](const Route& other) {
+      return other.head_connection == connection && !other.sharing_end_time;
+    };
+    if (may_share || std::ranges::none_of(routes_, owns_connection)) return connection;
   }
   return open_connection(head);
 }

@@ -15,7 +15,7 @@ namespace chainps {
 
 /// What a client knows about its own traffic with one range. Both halves of a split inherit it.
 struct RangeProgress {
-  LogIndex highest_index = 0;
+  LogIndex highest_index{};
   uint64_t required_commit = 0;     // The sequence of the last committed push with a fragment here.
   uint64_t sent_commit = 0;         // Carried by a request that is pending or has succeeded.
   uint64_t confirmed_commit = 0;    // Carried by a request that has succeeded.
@@ -30,9 +30,10 @@ class RouteTable {
   struct Peer {
     Endpoint endpoint;
     std::vector<ConnectionId> connections;
-    TimePoint reconnect_time;                       // Until then, only a request to this peer opens a connection.
-    TimePoint silence_deadline = TimePoint::max();  // From then until its next frame, requests avoid this peer.
-    bool has_aborted_handshake = false;             // Since a connection last opened.
+    TimePoint reconnect_time;  // Until then, only a request to this peer opens a connection.
+    /// Set by a probe or a failed connection, until the next frame. Once it has passed, requests avoid this peer.
+    std::optional<TimePoint> silence_deadline;
+    bool has_aborted_handshake = false;  // Since a connection last opened.
   };
 
   /// The connection state of a RangeGroup.
@@ -44,8 +45,8 @@ class RouteTable {
   struct Route {
     uint32_t group_index = 0;  // Valid if there are members.
     GatewayAddress group_gateway;
-    std::vector<Peer*> members;  // Head first.
-    std::vector<Peer*> joiners;
+    std::vector<Peer*> members;         // Head first.
+    std::vector<Peer*> future_members;  // The joiners, and those threads of spares that no earlier route has.
     ConnectionId head_connection{};
     /// Without coalescing, each range has its own connection. One that has lost it uses another range's until then.
     std::optional<TimePoint> sharing_end_time;
@@ -86,17 +87,21 @@ class RouteTable {
            (first_arc.first == arc.first && map_.ranges[range_index_->find_range_index(arc.last)].arc.last == arc.last);
   }
 
-  /// Closes the connections to peers that are no longer participants.
+  /// Closes the connections to peers that are neither participants nor spares.
   void adopt_map(const ClusterMap& map);
   /// Prefers the head and the tail, unless `needs_gateway`. If either is silent, chooses another member as a gateway.
   /// `route` must have members.
   EntryPoint select_entry_point(Route& route, bool needs_gateway = false);
   /// Returns the connection to the gateway of the route's group, or 0 if that cannot take requests now.
   ConnectionId connect_group(const Route& route);
-  /// Any member may have to reply, and a new epoch should not wait for new connections.
+  /// Any member may have to reply, and a new epoch should not wait for new connections. The spares are included,
+  /// because the handshakes of all clients would otherwise compete with the backlog of a failover.
   void connect_participants(const Route& route);
-  /// Asks each member, and the group's gateway, for a frame, and treats it as silent unless one arrives soon.
-  void probe_members(const Route& route);
+  /// Asks each member, and the group's gateway, for a frame, and treats it as silent unless one arrives within
+  /// `timeout`. Returns the number of probes that this adds to the pending ones.
+  size_t probe_members(const Route& route, Duration timeout);
+  /// Counts the probes that are neither answered nor timed out.
+  [[nodiscard]] size_t count_pending_probes() const;
   void mark_open(ConnectionId connection);
   /// Closes `connection` if its handshake is overdue: a firewall that resets the peer's answer leaves this end waiting.
   /// The peer may only be busy, so the next connection gets the transport's whole timeout.
@@ -119,9 +124,14 @@ class RouteTable {
   };
 
   [[nodiscard]] bool is_open(ConnectionId connection) const { return connections_.at(connection).is_open; }
-  [[nodiscard]] bool is_silent(const Peer& peer) const { return peer.silence_deadline <= transport_.get_time(); }
+  [[nodiscard]] bool is_connected(const Peer& peer) const {
+    return !peer.connections.empty() && is_open(peer.connections.front());
+  }
+  [[nodiscard]] bool is_silent(const Peer& peer) const {
+    return peer.silence_deadline && *peer.silence_deadline <= transport_.get_time();
+  }
   void connect_peer(Peer& peer);
-  void probe_peer(Peer& peer);
+  bool try_start_probe(Peer& peer, Duration timeout);
   ConnectionId connect_head(Route& route);
   ConnectionId open_connection(Peer& peer);
   TimePoint draw_connect_time();

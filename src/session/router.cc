@@ -22,6 +22,10 @@ constexpr size_t kMaxQueuedBytes = 256 * kKiB;
 constexpr Duration kSubscriptionThreshold = 50ms;
 /// A request that is overdue by this much makes the client probe the members.
 constexpr Duration kStallThreshold = 100ms;
+constexpr Duration kMinProbeTimeout = 250ms;
+/// Enough for the ranges of one failed server. If many more requests are overdue, the cause is usually congestion, and
+/// a probe of every peer would be several times the packets of the call itself.
+constexpr size_t kMaxPendingProbes = 10;
 /// Relaying this much costs a server as much as the socket write and read that a range group saves.
 constexpr size_t kMaxGroupedBytesPerWrite = 32 * kKiB;
 /// One timer serves all requests. It scans them at least this often, and at most once per kMinScanInterval.
@@ -210,7 +214,7 @@ void Router::transmit_request(PendingRequest& request) {
   const bool needs_gateway = request.timeout_count > 0 || request.operation == Operation::kDigest;
   RouteTable::EntryPoint entry_point = routes_.select_entry_point(route, needs_gateway);
   if (is_bug_seeded("pull_straight_to_tail") && request.value_bytes > 0 && !route.members.back()->connections.empty()) {
-    request.minimum_index = 0;
+    request.minimum_index = kNoLogIndex;
     entry_point = {route.members.back()->connections.front()};
   }
   transport_.send_frame(entry_point.connection, prepare_transmission(request, entry_point));
@@ -222,7 +226,10 @@ Buffer Router::prepare_transmission(PendingRequest& request, const RouteTable::E
   // The transport may still hold the earlier transmission.
   const bool is_retransmission = std::exchange(request.was_sent, true);
   if (is_retransmission) request.frame = Buffer::copy_from(request.frame.get_bytes());
+  request.state = RequestState::kInFlight;
   request.send_time = transport_.get_time();
+  // It is fixed now, because a stall also delays the other replies of a group, which raises the smoothed latency.
+  request.subscription_time = request.send_time + get_tolerated_latency() + kSubscriptionThreshold;
   request.has_probed = false;
   restart_timeout(request);
 
@@ -243,7 +250,7 @@ Buffer Router::prepare_transmission(PendingRequest& request, const RouteTable::E
 }
 
 void Router::delay_request(PendingRequest& request, Duration delay) {
-  request.send_time = TimePoint::max();
+  request.state = RequestState::kDelayed;
   request.deadline = transport_.get_time() + delay;
   timer_.fire_within(delay);
 }
@@ -285,14 +292,20 @@ void Router::handle_deadline(PendingRequest& request) {
   transmit_request(request);
 }
 
+Duration Router::get_tolerated_latency() const { return std::min(2 * smoothed_latency_, kMinTimeout); }
+
 void Router::handle_timer() {
   const TimePoint now = transport_.get_time();
-  // The usual latency is no sign of a failure, and polls and probes would add to the load that causes it.
-  const TimePoint overdue_send_time = now - std::min(2 * smoothed_latency_, kMinTimeout);
+  const Duration tolerated_latency = get_tolerated_latency();
+  const TimePoint overdue_send_time = now - tolerated_latency;
+  size_t pending_probe_count = routes_.count_pending_probes();
   requests_.for_each_request([&](PendingRequest& request) {
-    if (request.send_time <= overdue_send_time - kSubscriptionThreshold) map_fetcher_.schedule_poll();
-    if (request.send_time <= overdue_send_time - kStallThreshold && !std::exchange(request.has_probed, true)) {
-      routes_.probe_members(routes_.get_route(request.range_index));
+    const Duration overdue_duration = request.is_in_flight() ? overdue_send_time - request.send_time : Duration{};
+    if (request.is_in_flight() && request.subscription_time <= now) map_fetcher_.schedule_poll();
+    if (overdue_duration >= kStallThreshold && !request.has_probed && pending_probe_count < kMaxPendingProbes) {
+      request.has_probed = true;
+      pending_probe_count +=
+          routes_.probe_members(routes_.get_route(request.range_index), kMinProbeTimeout + tolerated_latency);
     }
     if (request.deadline <= now) return handle_deadline(request);
     timer_.fire_within(std::clamp(request.deadline - now, kMinScanInterval, kMaxScanInterval));

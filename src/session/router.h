@@ -20,7 +20,7 @@ struct RouterOptions {
   /// Servers count as shared while their threads report this many clients. Only then does the router trade latency
   /// for CPU time, with range groups and by letting the transport poll for replies.
   uint64_t shared_client_count = 0;
-  ManagerCaller* managers = nullptr;  // The fallback source of maps. Its owner passes them to update_map().
+  ManagerCaller* managers = nullptr;  // The fallback source of maps. The caller passes them to update_map().
   /// Called when the servers turn out to belong to another cluster. It must not destroy the router.
   std::function<void(const Status&)> handle_failure = [](const Status&) {};
 };
@@ -93,7 +93,10 @@ class Router final : private ConnectionHandler {
   void schedule_retry(PendingRequest& request);
   void restart_timeout(PendingRequest& request);
   void handle_deadline(PendingRequest& request);
+  /// The usual latency is no sign of a failure, and polls and probes would add to the load that causes it.
+  [[nodiscard]] Duration get_tolerated_latency() const;
   void handle_timer();
+  void handle_map_update(ConnectionId connection, const ClusterMap& map);
 
   // router_input.cc: the events of connections.
   void handle_open(ConnectionId connection) override { routes_.mark_open(connection); }

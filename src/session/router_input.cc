@@ -38,19 +38,30 @@ bool dispatch_body(std::span<const std::byte> body, const Handler& handler) {
 }  // namespace
 
 void Router::handle_frame(ConnectionId connection, Buffer frame) {
-  routes_.get_peer(connection).silence_deadline = TimePoint::max();
+  routes_.get_peer(connection).silence_deadline.reset();
   if (get_frame_type(frame) == FrameType::kReply) {
     map_fetcher_.record_reply(connection);
     if (handle_reply(connection, frame)) return;
   } else if (const auto notice = decode_message<MapNotice>(frame)) {
     return map_fetcher_.handle_announcement(connection, notice->version);
   } else if (const auto update = decode_message<MapUpdate>(frame)) {
-    return update_map(update->map);
+    return handle_map_update(connection, update->map);
   } else if (const auto error = decode_message<ConnectionError>(frame)) {
     if (error->status.code == StatusCode::kWrongCluster) return handle_failure_(error->status);
   }
   transport_.close_connection(connection);
   handle_close(connection, CloseReason::kMalformed);
+}
+
+void Router::handle_map_update(ConnectionId connection, const ClusterMap& map) {
+  bool is_stalled = false;
+  requests_.for_each_request([&](const PendingRequest& request) {
+    is_stalled = is_stalled || (request.is_in_flight() && request.subscription_time <= transport_.get_time());
+  });
+  // The requests may now be resent to a second failed server, whose eviction follows within milliseconds.
+  if (is_stalled && map.version > routes_.get_map().version)
+    transport_.send_frame(connection, encode_message(MapRequest{map.version}));
+  update_map(map);
 }
 
 void Router::handle_close(ConnectionId connection, CloseReason /*reason*/) {
@@ -155,7 +166,7 @@ void Router::complete_request(PendingRequest& request, LogIndex index, std::span
 }
 
 void Router::fail_request(PendingRequest& request, Status status, std::span<const std::byte> body) {
-  const Reply reply{std::move(status), request.arc, request.tag, 0, body};
+  const Reply reply{std::move(status), request.arc, request.tag, kNoLogIndex, body};
   RequestGroup& group = *request.group;
   abandon_request(request);
   group.handle_reply(reply);
@@ -175,7 +186,10 @@ void Router::create_missing_tables(PendingRequest& request, const std::vector<Ta
     if (position == tables_.end()) return fail_request(request, describe_missing_table(table));
     // The request is resent once, after the last creation. If that overtakes another, the range names the table again.
     const bool is_last = &table == &tables.back();
-    if (is_last) request.send_time = request.deadline = TimePoint::max();
+    if (is_last) {
+      request.state = RequestState::kAwaitingTables;
+      request.deadline = TimePoint::max();
+    }
     table_creator_.send_request(encode_frame(header, position->second), is_last ? request.id : 0);
   }
 }

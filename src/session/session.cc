@@ -37,10 +37,12 @@ CallId Session::request_tables(TableAction action, const TableSpec& spec, Tables
 
 void Session::push(std::vector<Buffer> fragments, uint64_t step, Completion completion) {
   if (!stop_reason_.is_ok()) return completion(stop_reason_);
+  if (reporter_) reporter_->measure_push(completion);
   pipeline_->submit_push(std::move(fragments), step, std::move(completion));
 }
 
 CallId Session::pull(PullPlan plan, Completion completion) {
+  if (reporter_) reporter_->measure_pull(completion);
   const auto finish_pull = [this](CallId call) {
     pipeline_->postpone_commits();
     finish_call(call, {});
@@ -54,6 +56,10 @@ CallId Session::pull(PullPlan plan, Completion completion) {
 CallId Session::push_pull(std::vector<Buffer> fragments, uint64_t step, Completion push_completion, PullPlan plan,
                           Completion pull_completion) {
   if (!stop_reason_.is_ok()) push_completion(stop_reason_);
+  if (reporter_) {
+    reporter_->measure_push(push_completion);
+    reporter_->measure_pull(pull_completion);
+  }
   return start_call(std::move(pull_completion), [&](CallId call) {
     auto owned_pull = std::make_unique<PullCall>(*router_, continue_call(call, {}), std::move(plan));
     PullCall* pull = owned_pull.get();  // Valid while calls_ contains `call`.
@@ -85,9 +91,10 @@ CallId Session::close(Completion completion) {
   const Status closed{StatusCode::kClosed, "the client is closed"};
   const auto stop_session = [this, closed, completion = std::move(completion)](const Status& status) {
     stop(closed);
-    completion(compaction_timer_ ? Status{} : status);
+    completion(has_closing_flush_succeeded_ ? Status{} : status);
   };
   const auto end_session = [this](CallId call) {
+    if (reporter_) reporter_->send_report();
     if (!is_anonymous(worker_)) return compact_records(call);
     delete_records(call, {});
   };
@@ -129,6 +136,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                          : hash_worker_name(options_.worker_name);
   calls_.at(call).range_call.reset();
   pipeline_.reset();
+  reporter_.reset();
   router_ = std::make_unique<Router>(transport_, response.map,
                                      RouterOptions{.client = ClientId{response.owner},
                                                    .worker = worker_,
@@ -139,6 +147,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                                    .shared_client_count = options_.shared_client_count,
                                                    .managers = &managers_,
                                                    .handle_failure = [this](const Status& status) { stop(status); }});
+  if (options_.sends_reports) reporter_.emplace(*router_, options_.worker_name);
   pipeline_ =
       std::make_unique<PushPipeline>(*router_, worker_, response.owner, options_.atomicity,
                                      [this, call](const Status& status) { handle_pipeline_state(call, status); });
@@ -175,6 +184,7 @@ void Session::delete_records(CallId call, const Continuation& next) {
 }
 
 void Session::compact_records(CallId call) {
+  has_closing_flush_succeeded_ = true;
   compaction_timer_.emplace(transport_, [this, call] { finish_call(call, {}); }).fire_within(kCompactionTimeout);
   const Ballot ballot = pipeline_->get_ballot();
   const auto delete_other_records = [this, ballot](CallId call) {

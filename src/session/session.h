@@ -9,6 +9,7 @@
 #include "session/pull_call.h"
 #include "session/push_builder.h"
 #include "session/push_pipeline.h"
+#include "session/worker_reporter.h"
 #include "wire/manager_messages.h"
 
 namespace chainps {
@@ -22,6 +23,7 @@ struct SessionOptions {
   bool merge_pushes = false;
   bool group_ranges = true;
   uint64_t shared_client_count = 0;  // See RouterOptions.
+  bool sends_reports = false;        // For the servers' metrics. See WorkerReporter.
 };
 
 enum class CallId : uint64_t {};
@@ -115,9 +117,11 @@ class Session {
   ManagerCaller managers_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<PushPipeline> pipeline_;
+  std::optional<WorkerReporter> reporter_;  // Set if `sends_reports`.
   std::map<CallId, Call> calls_;
   uint64_t last_call_id_ = 0;
-  std::optional<Timer> compaction_timer_;  // Set once close() has flushed.
+  bool has_closing_flush_succeeded_ = false;  // A named worker's close() then succeeds even if its compaction fails.
+  std::optional<Timer> compaction_timer_;
 };
 
 }  // namespace chainps

@@ -10,7 +10,7 @@ void WorkerRecoverer::update_map(const ClusterMap& map) {
 void WorkerRecoverer::recover_worker(WorkerId worker, RecoveryGoal goal) {
   if (!router_) return;
   const auto [position, is_new] = recoveries_.try_emplace(
-      worker, *router_, worker, 0, std::bind_front(&WorkerRecoverer::handle_outcome, this, worker, goal));
+      worker, *router_, worker, kNoOwner, std::bind_front(&WorkerRecoverer::handle_outcome, this, worker, goal));
   if (is_new) position->second.start_attempt();
 }
 

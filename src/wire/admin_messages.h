@@ -20,7 +20,7 @@ struct ServerStatus {
   ServerInfo info;
   bool is_reachable = false;  // Every thread has sent a heartbeat within the failure timeout.
   Duration silence{};         // Of the thread that has been silent the longest.
-  MapVersion map_version = 0;
+  MapVersion map_version{};
   uint64_t allocated_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   std::vector<ReplicaReport> replicas;
@@ -42,17 +42,35 @@ struct CheckpointStatus {
   Duration age{};
 };
 
+struct RecentFailure {
+  std::string server_name;
+  ServerState state{};  // kEvicted or kCrashed.
+  std::string reason;
+  MapVersion map_version{};
+  Duration age{};
+  std::optional<Duration> downtime;  // Until a server with that name was available again, if one has been.
+};
+
+/// The server failures since the answering manager started.
+struct FailureSummary {
+  uint64_t eviction_count = 0;
+  uint64_t crash_count = 0;
+  std::vector<RecentFailure> recent_failures;  // Oldest first.
+};
+
 struct StatusResponse {
   static constexpr FrameType kType = FrameType::kStatusResponse;
   uint64_t call_id = 0;
   Status status;
   Status store_status;      // An error while etcd is unreachable: `map` may then be stale, and no failure is repaired.
   bool is_healthy = false;  // There are ranges, and each has replica_count members and no joiner and is not stalled.
+  std::vector<std::string> silent_etcd_endpoints;
   uint32_t expected_server_count = 0;  // The servers other than spares that a new cluster waits for.
   ClusterMap map;
   std::vector<ServerStatus> servers;  // Those of `map.servers` in the same order, then those not yet in the map.
   std::vector<StalledRange> stalled_ranges;
   std::optional<CheckpointStatus> checkpoint;
+  FailureSummary failures;
 };
 
 enum class ServerAction : uint32_t {

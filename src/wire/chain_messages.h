@@ -8,7 +8,7 @@
 #include "wire/frame.h"
 
 // Messages between servers. A chain link also carries MapUpdate, and kRequest frames: log entries, and the
-// requests that a gateway relays upstream.
+// requests that a gateway relays upstream. A kCachedRequest is such a request, with its number in `index`.
 namespace chainps {
 
 /// The first frame on a link. The upstream server opens the connection.
@@ -25,6 +25,9 @@ struct LinkPing {
   bool is_answer = false;
 };
 
+inline constexpr LogIndex kFirstBatch{0};
+inline constexpr LogIndex kNextBatch{1};
+
 /// Starts each message about one range in one epoch.
 ///
 ///     Type               Sent to         index                  body
@@ -33,22 +36,23 @@ struct LinkPing {
 ///     kDurable           successor       last entry that the sender and all members before it have synced
 ///     kAcknowledge       predecessor     last applied entry     as in kLogOffer
 ///     kRelayedReply      either side     GatewayAddress         a kReply frame
+///     kCachedEntry       successor       request number         the entry's RequestHeader; see chain/relay_cache.h
 ///     kStreamBegin       joiner          last applied entry     RangeSnapshot
 ///     kStreamFragment    joiner                                 a staged kRequest frame
 ///     kStreamChunk       joiner          chunk number           records of `table`
-///     kStreamReplay      standby joiner  chunk number           applied entries, instead of rows; the first is empty
+///     kStreamReplay      former member   chunk number           applied entries, instead of rows; the first is empty
 ///     kStreamApply       joiner          last applied entry
 ///     kStreamEnd         joiner
 ///     kStreamEcho        tail            last entry             the last chunk number
 ///     kReplayRefusal     tail
-///     kJoinerLogRequest  rebuild source  0: first batch; 1: next
+///     kJoinerLogRequest  rebuild source  kFirstBatch or kNextBatch
 ///     kJoinerLogBatch    rebuild target                         kRequest and kStreamApply frames; empty at the end
 struct ChainHeader {
   FrameHeader frame;
   RangeId range{};
   uint32_t body_bytes = 0;  // Without padding.
-  Epoch epoch = 0;
-  uint64_t index = 0;
+  Epoch epoch{};
+  LogIndex index{};  // Some types have another value here, as listed above.
   TableId table{};
   uint32_t format_version = 0;  // Of the body of kStreamBegin, which files hold too. Version 1 wrote 0.
 };
@@ -65,17 +69,18 @@ inline Buffer get_chain_body(const Buffer& frame) {
 /// Builds the chain messages of one range in one epoch.
 struct ChainMessageBuilder {
   RangeId range{};
-  Epoch epoch = 0;
+  Epoch epoch{};
 
   /// The caller fills in get_chain_body().
-  [[nodiscard]] Buffer allocate_message(FrameType type, uint64_t index, size_t body_bytes) const {
+  [[nodiscard]] Buffer allocate_message(FrameType type, LogIndex index, size_t body_bytes) const {
     Buffer message = allocate_frame(type, sizeof(ChainHeader) + body_bytes);
     auto& header = get_header<ChainHeader>(message);
     header = {header.frame, range, static_cast<uint32_t>(body_bytes), epoch, index};
     return message;
   }
 
-  [[nodiscard]] Buffer build_message(FrameType type, uint64_t index, std::span<const std::byte> body = {}) const {
+  [[nodiscard]] Buffer build_message(FrameType type, LogIndex index = kNoLogIndex,
+                                     std::span<const std::byte> body = {}) const {
     Buffer message = allocate_message(type, index, body.size());
     std::ranges::copy(body, get_chain_body(message).data());
     return message;

@@ -53,14 +53,14 @@ struct ConnectionError {
 /// clients that react at the same instant delay the requests that a failover has already stalled.
 struct MapNotice {
   static constexpr FrameType kType = FrameType::kMapNotice;
-  MapVersion version = 0;
+  MapVersion version{};
 };
 
 /// Answered with a MapUpdate if the receiver's map is newer than `known_version`. Otherwise a server sends a client
-/// its next map.
+/// its next map or a MapNotice, if that map follows soon (see MapSubscriptions).
 struct MapRequest {
   static constexpr FrameType kType = FrameType::kMapRequest;
-  MapVersion known_version = 0;
+  MapVersion known_version{};
   ClusterId cluster_id{};  // Only to a manager, which also answers if its cluster is another.
 };
 
@@ -77,7 +77,7 @@ struct MapFenceRequest {
 };
 
 enum class ReplicaPhase : uint32_t {
-  kIdle,           // Holds only a standby or a joiner log.
+  kIdle,           // Holds only a former member's replica or a joiner log.
   kSyncing,        // A member that waits for SYNC.
   kServing,        // A member.
   kCopying,        // A joiner, or the target of a rebuild.
@@ -90,13 +90,13 @@ enum class ReplicaPhase : uint32_t {
 
 struct ReplicaReport {
   RangeId range{};
-  Epoch epoch = 0;
+  Epoch epoch{};
   ReplicaPhase phase{};
-  LogIndex applied_index = 0;
+  LogIndex applied_index{};
   uint64_t row_count = 0;
   uint64_t state_bytes = 0;  // Values plus optimizer state. A joiner reports what it has copied.
-  LogIndex last_index = 0;
-  Epoch replay_epoch = 0;  // The first epoch of its ReplayLog, or 0 if it has none.
+  LogIndex last_index{};
+  Epoch replay_epoch{};  // The first epoch of its ReplayLog, or 0 if it has none.
   uint64_t replay_bytes = 0;
 };
 
@@ -108,8 +108,8 @@ struct RepairTraffic {
 
 /// Orders the replicas of a range: the greater position has every acknowledged entry that the other has.
 struct LogPosition {
-  Epoch epoch = 0;  // The latest in which the replica was complete.
-  LogIndex last_index = 0;
+  Epoch epoch{};  // The latest in which the replica was complete.
+  LogIndex last_index{};
 
   auto operator<=>(const LogPosition&) const = default;
 };
@@ -130,6 +130,14 @@ struct LinkReport {
   Duration lag{};                 // The latest ping's round trip, or the age of the unanswered ping if that is greater.
   uint64_t bytes_per_second = 0;  // Sent and received, smoothed over about two seconds.
   bool is_closed = false;         // A connection or an attempt has ended, and none has opened since.
+  Duration path_delay{};          // See PathMonitor.
+  uint32_t loss_ppm = 0;
+};
+
+/// Shares of about the last half second. See ThreadTimes.
+struct ThreadLoad {
+  uint32_t busy_percent = 0;
+  uint32_t cpu_percent = 0;
 };
 
 struct SurveyPeer {
@@ -157,7 +165,7 @@ struct ServerHeartbeat {
   ServerInfo server;
   uint32_t thread_index = 0;
   ClusterId cluster_id{};  // 0 before the first map.
-  MapVersion map_version = 0;
+  MapVersion map_version{};
   uint64_t allocated_bytes = 0;  // Rows and indexes of the whole process.
   uint64_t memory_limit_bytes = 0;
   std::vector<ReplicaReport> replicas;  // In the order of their range ids.
@@ -174,6 +182,7 @@ struct ServerHeartbeat {
   MapPromise promise;
   std::vector<SurveyResult> survey_results;
   RepairTraffic repair_traffic;
+  ThreadLoad load;
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

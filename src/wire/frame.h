@@ -33,6 +33,9 @@ enum class FrameType : uint32_t {
   kSurveyRequest = 32,
   kMapFenceRequest = 40,
 
+  // wire/worker_report.h
+  kWorkerReport = 46,
+
   // wire/chain_messages.h
   kLinkHello = 48,
   kLinkPing = 49,
@@ -49,10 +52,12 @@ enum class FrameType : uint32_t {
   kJoinerLogRequest = 60,
   kJoinerLogBatch = 61,
   kDurable = 62,
+  kCachedRequest = 63,
+  kCachedEntry = 64,
   kStreamReplay = 70,
   kReplayRefusal = 71,
 
-  // chain/log_writer.h, chain/configuration_file.h
+  // disk/log_writer.h, disk/configuration_file.h
   kSyncMarker = 88,
   kStoredConfiguration = 89,
 

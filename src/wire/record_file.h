@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "wire/codec.h"
 #include "wire/file_system.h"
 #include "wire/frame.h"
 
@@ -47,6 +48,12 @@ class RecordReader {
   /// Returns the next frame, of valid size and aligned to 8; nullopt if it needs more bytes or get_status() is an
   /// error.
   std::optional<Buffer> read_frame();
+  /// Like read_frame(), but decodes the frame. Also returns nullopt if it is not a well-formed `Message`.
+  template <class Message>
+  std::optional<Message> read_message() {
+    const std::optional<Buffer> frame = read_frame();
+    return frame ? decode_message<Message>(*frame, format_version_) : std::nullopt;
+  }
 
   /// kDataLoss, with the offset, after a corrupt record; kInvalidArgument for an unsupported format version.
   /// The unsynced end of a file may be corrupt or truncated after a power loss.

@@ -86,8 +86,7 @@ Status validate_request(const Buffer& frame) {
   }
   const auto& header = get_header<RequestHeader>(frame);
   const Operation operation = header.operation;
-  if (header.get_merged_count() > 0 &&
-      (operation != Operation::kStage || header.get_sections_offset() > frame.size())) {
+  if (header.is_merged() && (operation != Operation::kStage || header.get_sections_offset() > frame.size())) {
     return make_status(kInvalid, "operation {} with {} bytes cannot hold {} merged fragments", to_underlying(operation),
                        frame.size(), header.get_merged_count());
   }

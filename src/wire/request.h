@@ -66,7 +66,7 @@ inline constexpr uint16_t kNoReply = 4;
 inline constexpr uint16_t kBfloat16Reply = 8;
 /// RequestHeader::flags: the head may merge this kApplyOnArrival fragment with others. A retransmission never has it.
 inline constexpr uint16_t kMergeable = 16;
-/// RequestHeader::flags: the sections are the sum of `fragment_index` fragments, whose headers precede them. The entry
+/// RequestHeader::flags: the sections are the sum of several fragments, whose headers precede them. The entry
 /// takes effect only if each of those is new and acceptable. Otherwise each is answered with kApplying.
 inline constexpr uint16_t kMergedPushes = 32;
 /// RequestHeader::flags: two bits hold the gateway's member_index plus 1, or 0 for none, and eight its thread_index.
@@ -80,8 +80,8 @@ struct RequestHeader {
   RangeId range{};
   Operation operation{};
   uint16_t flags = 0;
-  Epoch epoch = 0;     // From a client: the epoch in its map. On a chain link: the sender's epoch.
-  LogIndex index = 0;  // Assigned by the head.
+  Epoch epoch{};     // From a client: the epoch in its map. On a chain link: the sender's epoch.
+  LogIndex index{};  // Assigned by the head.
   Arc arc;
   ClientId client{};
   uint64_t request_id = 0;  // Opaque to servers.
@@ -95,7 +95,7 @@ struct RequestHeader {
   uint32_t fragment_index = 0;   // Among the fragments that the push sends to this range.
 
   /// False while the request is on its way to the head.
-  [[nodiscard]] bool is_log_entry() const { return index != 0; }
+  [[nodiscard]] bool is_log_entry() const { return index != kNoLogIndex; }
   [[nodiscard]] std::optional<GatewayAddress> get_gateway() const {
     const uint32_t member_number = uint32_t{flags} >> kGatewayMemberShift & 3U;
     if (member_number == 0) return std::nullopt;
@@ -106,7 +106,16 @@ struct RequestHeader {
     if (!gateway) return;
     flags |= (gateway->member_index + 1) << kGatewayMemberShift | gateway->thread_index << kGatewayThreadShift;
   }
+  /// Whether the push has sent an earlier fragment to the same range.
+  [[nodiscard]] bool is_extra_fragment() const { return fragment_index > 0; }
+
+  // A merged entry has no fragment index of its own, and the stored format keeps its number of fragments in that field.
+  void mark_merged(uint32_t fragment_count) {
+    flags |= kMergedPushes;
+    fragment_index = fragment_count;
+  }
   [[nodiscard]] size_t get_merged_count() const { return (flags & kMergedPushes) != 0 ? fragment_index : 0; }
+  [[nodiscard]] bool is_merged() const { return get_merged_count() > 0; }
   [[nodiscard]] size_t get_sections_offset() const { return sizeof(RequestHeader) * (1 + get_merged_count()); }
 };
 static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representations_v<RequestHeader>);
@@ -134,8 +143,8 @@ struct ReplyHeader {
   ReplyCode code{};
   ClientId client{};
   uint64_t request_id = 0;
-  LogIndex index = 0;  // Of the request's entry; 0 if the head refused it. Both halves of a split continue the index.
-  Ballot ballot;       // Echoed from the request.
+  LogIndex index{};  // Of the request's entry; 0 if the head refused it. Both halves of a split continue the index.
+  Ballot ballot;     // Echoed from the request.
   uint64_t client_count = 0;  // The clients that are connected to the sending thread.
 };
 static_assert(std::has_unique_object_representations_v<ReplyHeader>);
@@ -160,14 +169,16 @@ inline Buffer make_retry_reply(const Buffer& reply) {
 }
 
 struct FenceRequest {
-  OwnerNumber owner = 0;  // 0, from a manager, leaves the owner unchanged and creates no anonymous record.
+  OwnerNumber owner = kNoOwner;  // kNoOwner creates no record for an anonymous worker.
 };
 
+/// One staged fragment.
 struct StagedSummary {
   uint64_t sequence = 0;
   uint64_t step = 0;
   uint64_t row_count = 0;
-  uint64_t total_row_count = 0;
+  uint64_t total_row_count = 0;  // Over all fragments of the push.
+  bool is_applied = false;       // It had kApplyOnArrival, so only its header is staged.
 };
 
 struct FenceReply {
@@ -178,7 +189,7 @@ struct FenceReply {
 
 /// sync() is complete on a range once `oldest_staged_index` exceeds the index of its first barrier there.
 struct BarrierReply {
-  LogIndex oldest_staged_index = 0;  // UINT64_MAX if no fragment awaits its commit.
+  LogIndex oldest_staged_index{};  // kMaxLogIndex if no fragment awaits its commit.
 };
 
 struct TableRecord {

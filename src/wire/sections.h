@@ -105,7 +105,7 @@ void for_each_section(const Buffer& request, const Visitor& visitor) {
 
 template <class Visitor>
 void for_each_read_section(const Buffer& request, const Visitor& visitor) {
-  for_each_section(request, true, visitor);
+  for_each_section(request, /*is_read=*/true, visitor);
 }
 
 /// Returns the size of the values that `request` reads.

@@ -6,8 +6,11 @@
 #include "base/ids.h"
 #include "wire/frame.h"
 
-// The messages of an orderly stop (chain/orderly_stop.h), between a server and the managers.
+// The messages of an orderly stop (node/orderly_stop.h), between a server and the managers.
 namespace chainps {
+
+/// The ServerRecord::failure_reason of a server that is evicted while it saves its replicas.
+inline constexpr const char* kStoppingReason = "it is stopping";
 
 /// A process passes through the phases in this order, and never returns to an earlier one.
 enum class StopPhase : uint32_t {

@@ -47,6 +47,20 @@ enum class SendMode : uint8_t {
   kChainLink,  // Batched, and served before other connections, because it carries the traffic of many clients.
 };
 
+/// What TCP has measured on one connection since it opened. The counts wrap around.
+struct PathStatistics {
+  uint32_t sent_segment_count = 0;
+  uint32_t lost_segment_count = 0;  // Falls again if a retransmission turns out to have been needless.
+  Duration round_trip{};            // Smoothed. Unlike a ping, it does not include the queues of the two ends.
+  uint32_t unsent_bytes = 0;        // In the socket.
+};
+
+/// Totals for the thread of an event loop. Their difference is the time for which it has waited for a CPU.
+struct ThreadTimes {
+  Duration busy_time{};  // In which the loop had input or a due timer.
+  Duration cpu_time{};
+};
+
 /// Receives the events of connections. A transport never calls it from inside one of the transport's own methods.
 class ConnectionHandler {
  public:
@@ -89,6 +103,8 @@ class Transport {
   virtual void add_pending_request(size_t /*row_bytes*/) {}
   virtual void remove_pending_request() {}
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
+  [[nodiscard]] virtual PathStatistics get_path_statistics(ConnectionId /*connection*/) const { return {}; }
+  [[nodiscard]] virtual ThreadTimes get_thread_times() const { return {}; }
 
   /// The time at which the current loop iteration began.
   [[nodiscard]] virtual TimePoint get_time() const = 0;

@@ -75,7 +75,7 @@ class ClusterTest : public testing::Test {
     EXPECT_EQ(waitid(P_PID, node.process.pid, &info, WSTOPPED | WNOWAIT), 0);
   }
 
-  static StatusResponse wait_until_healthy(MapVersion min_version = 0) {
+  static StatusResponse wait_until_healthy(MapVersion min_version = kNoMapVersion) {
     const ClusterFile cluster_file = ClusterFile::read(cluster_->get_cluster_file_path());
     StatusResponse status;
     const auto is_healthy = [&] {

@@ -9,6 +9,7 @@ HEADER_SIZE = 12
 ANSWER_FLAGS = 0x8580
 NAME_ERROR_FLAGS = 0x8583
 QUESTION_NAME_POINTER = 0xC000 | HEADER_SIZE
+SO_RCVBUFFORCE = 33
 
 
 class NameServer:
@@ -22,6 +23,8 @@ class NameServer:
         self.is_down = False
         self._is_closed = False
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
+        # Every server thread resolves all names at once, and repeats a lost query only after 5 s.
+        self._socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 16 << 20)
         self._socket.bind((address, 53))
         self._socket.settimeout(0.05)
         self._thread = threading.Thread(target=self._serve_queries, daemon=True)

@@ -5,11 +5,14 @@ The namespaces are anonymous and have no link to the machine's network. Requires
 
 import contextlib
 import ctypes
+import fcntl
 import functools
 import os
 import shutil
 import signal
+import struct
 import subprocess
+import sys
 from pathlib import Path
 
 from harness import kill_processes
@@ -18,6 +21,11 @@ from name_server import NameServer
 NAME_SERVER_ADDRESS = "198.18.0.1"
 UNSHARE_COMMAND = ["unshare", "--net", "--uts", "--mount", "--propagation=private"]
 CLONE_FS = 0x200
+TUNSETIFF = 0x400454CA
+TUNSETOFFLOAD = 0x400454D0
+TUN_FLAGS = 0x5101  # IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI | IFF_VNET_HDR
+TUN_OFFLOADS = 0x3  # TUN_F_CSUM | TUN_F_TSO4
+DELAY_PROCESS_COUNT = 4
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 # Keeps the namespaces alive. Its standard input ends if the test process is killed; it then kills their processes.
@@ -213,6 +221,11 @@ class Network:
         """Cuts the links between the named hosts and all others."""
         self.cut_links(names, [name for name in self.hosts if name not in names], **options)
 
+    def lose_packets(self, name, percent):
+        """Drops a random `percent` of the packets that a host sends, until `heal_links`."""
+        condition = f"ip saddr {self.hosts[name].address} numgen random mod 10000 < {round(100 * percent)}"
+        self.router.run_command("nft", f"add rule ip faults forward {condition} drop")
+
     def heal_links(self):
         self.router.run_command("nft", "flush chain ip faults forward")
 
@@ -226,11 +239,34 @@ class Network:
                 token_bucket = ["tbf", "rate", f"{mbit_per_s}mbit", "burst", "256kb", "latency", "20ms"]
                 owner.run_command("tc", "qdisc", "replace", "dev", device, "root", *token_bucket)
 
+    def delay_packets(self, name, delay_ms):
+        """Delays the packets that a host sends, for good."""
+        host = self.hosts[name]
+        device = host.router_device.replace("veth", "delay")
+        for _ in range(DELAY_PROCESS_COUNT):
+            with self.router.enter_namespaces(), Path("/dev/net/tun").open("r+b", buffering=0) as queue:
+                fcntl.ioctl(queue, TUNSETIFF, struct.pack("16sH22x", device.encode(), TUN_FLAGS))
+                fcntl.ioctl(queue, TUNSETOFFLOAD, TUN_OFFLOADS)
+                command = [sys.executable, Path(__file__).with_name("delay_line.py"), queue.fileno(), delay_ms]
+                process = self.router.start_process(
+                    *command, log_name=device, pass_fds=[queue.fileno()], stdout=subprocess.PIPE
+                )
+            with process.stdout:
+                process.stdout.readline()
+        table = 1000 + list(self.hosts).index(name)
+        self._run_ip_commands(
+            self.router,
+            f"link set {device} up txqueuelen 10000",
+            f"route add default dev {device} table {table}",
+            f"rule add iif {host.router_device} lookup {table}",
+        )
+
     def _get_hosts(self, names):
         return [self.hosts[name] for name in ([names] if isinstance(names, str) else names)]
 
     def _configure_router(self):
-        self.router.run_command("sh", "-ec", "cd /proc/sys/net/ipv4; echo 1 >ip_forward; echo 0 >icmp_ratemask")
+        script = "echo 1 >ip_forward; echo 0 | tee icmp_ratemask conf/all/rp_filter conf/default/rp_filter"
+        self.router.run_command("sh", "-ec", script, cwd="/proc/sys/net/ipv4")
         self._run_ip_commands(
             self.router, "link set lo up", f"address add {NAME_SERVER_ADDRESS}/32 dev lo", "route add blackhole default"
         )

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 from harness import call_etcd, get_error, run_chainps, wait_until
@@ -97,6 +98,7 @@ def test_member_that_reaches_only_one_peer_keeps_its_vote(namespace_cluster):
     wait_for_log(cluster, "manager-1", "rejoins with its data")
     cluster.kill_nodes("manager-2")
     wait_for_etcd(cluster, 0, "/v3/kv/put")
+    cluster.wait_for_status(lambda status: status["silent_etcd_endpoints"] == ["https://manager-2:7102"])
 
 
 def test_directory_that_etcd_cannot_open_does_not_block_the_others(namespace_cluster):
@@ -174,6 +176,34 @@ def test_stale_servers_that_return_first_serve_nothing_after_etcd_lost_records(n
         run_trainer(cluster, timeout=3)
     cluster.start_nodes(*current_servers)
     assert run_trainer(cluster) == 10
+
+
+def test_restart_of_etcd_makes_all_servers_but_one_confirm_the_map(namespace_cluster):
+    """Old block-level images of the managers' disks would look the same."""
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", servers=5, ranges=5)
+    run_trainer(cluster, 5)
+    cluster.kill_nodes(*cluster.managers, *cluster.servers)
+    cluster.start_nodes(*cluster.managers, *cluster.servers[:3])
+    cluster.wait_for_status(lambda status: all(name in (status["etcd_error"] or "") for name in cluster.servers[3:]))
+    with pytest.raises(chainps.TimeoutError):
+        run_trainer(cluster, timeout=3)
+    cluster.start_nodes(cluster.servers[3])
+    assert run_trainer(cluster, 5) == 10
+
+
+def test_elections_in_etcd_start_no_recovery(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start()
+    version = cluster.get_status()["map_version"]
+    term = wait_for_etcd(cluster, 0)["header"]["raft_term"]
+    for index, name in enumerate(cluster.managers):
+        time.sleep(1)  # The managers connect to the member that has started last.
+        cluster.restart_nodes(name)
+        wait_for_etcd(cluster, index)
+    assert run_trainer(cluster, 5) == 5
+    assert wait_for_etcd(cluster, 0)["header"]["raft_term"] != term
+    assert cluster.get_status()["map_version"] == version
 
 
 def test_operator_removes_a_server_that_crashed_while_etcd_was_wiped(namespace_cluster):

@@ -27,6 +27,29 @@ def test_misconfigured_spare_is_reported_and_delays_no_repair(namespace_cluster,
     assert (check_counts(cluster) >= steps).all()
 
 
+@pytest.mark.parametrize("symptom", ["its round trips take", "it loses"])
+def test_slow_server_is_replaced_and_reported(namespace_cluster, symptom):
+    cluster = namespace_cluster
+    cluster.configure_nodes(servers=4, spares=1)
+    for name in cluster.managers:  # On a quiet link, the start of either fault can look like a short silence.
+        cluster_file = cluster.hosts[name].directory / "cluster.toml"
+        other_lines = re.sub(r"(?m)^min_failure_timeout_ms.*", "", cluster_file.read_text())
+        cluster_file.write_text("min_failure_timeout_ms = 500\n" + other_lines)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        if symptom == "it loses":
+            cluster.network.lose_packets("server-0", percent=3)
+        else:
+            cluster.network.delay_packets("server-0", delay_ms=60)
+        message = f"server-0.* is out of service: it is slow: {symptom}"
+        wait_until(lambda: re.search(message, cluster.run_command("status").stdout))
+        cluster.wait_for_status(lambda status: status["healthy"])
+        wait_for_steps(steps)
+    assert (check_counts(cluster) >= steps).all()
+
+
 def test_crash_is_logged_and_reported_until_the_server_restarts(cluster):
     cluster.start(spares=1, ranges=1)
     metrics_address = cluster.get_status()["managers"][0]["metrics_address"]

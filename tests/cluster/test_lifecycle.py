@@ -73,6 +73,21 @@ def test_down_that_cannot_record_its_checkpoint_leaves_the_cluster_serving(clust
     assert push_row(cluster) == 1
 
 
+def test_cluster_stops_if_down_is_killed_after_publishing_its_checkpoint(cluster, tmp_path):
+    cluster.start()
+    push_row(cluster)
+    output_directory = tmp_path / "final"
+    with subprocess.Popen(
+        ["chainps", "down", "--data-dir", cluster.data_directory, "--output", output_directory]
+    ) as down:
+        while down.poll() is None and not any(output_directory.glob("manifest*")):
+            pass
+        down.kill()
+    wait_until(lambda: list_pids(cluster.data_directory) == [])
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
 def test_directory_is_reusable_only_after_down(cluster):
     cluster.start()
     assert "already running" in get_error("up", "--detach", "--data-dir", cluster.data_directory)

@@ -83,6 +83,9 @@ def test_promtool_accepts_every_page_whatever_the_labels(cluster, start_process)
         ("ChainpsEtcdUnavailable", {"chainps_etcd_available": "0x30"}),
         ("ChainpsNodeDown", {"up": "0x30"}),
         ("ChainpsServerFailed", {"chainps_servers_failed": "1x30"}),
+        ("ChainpsFrequentEvictions", {"chainps_server_failures_total": "0+1x30"}),
+        (None, {"chainps_server_failures_total": "0x20 2x10"}),
+        ("ChainpsPushLatencyHigh", {"chainps_worker_push_seconds_bucket": "0+980x30"}),
         ("ChainpsSpareUsed", {"chainps_servers": "2x14 1x15"}),
         ("ChainpsMemoryHigh", {"chainps_server_allocated_bytes": "8x30"}),
         ("ChainpsCheckpointOld", {"chainps_checkpoint_age_seconds": "120+60x30"}),
@@ -92,13 +95,17 @@ def test_promtool_accepts_every_page_whatever_the_labels(cluster, start_process)
 def test_each_alert_fires_only_on_its_condition(tmp_path, alert, changes):
     series = {f"chainps_ranges_{state}": "0x30" for state in ("lost", "stalled", "under_replicated")}
     names = ("map_version", "ranges", "etcd_available", "servers", "server_allocated_bytes", "checkpoint_age_seconds")
+    series |= {"chainps_worker_push_seconds_bucket": "0+995x30", "chainps_worker_push_seconds_count": "0+1000x30"}
     series |= {f"chainps_{name}": "1x30" for name in names} | {"chainps_server_memory_limit_bytes": "10x30"} | changes
-    labels = '{job="chainps-manager",instance="a",state="spare"}'
+    labels = dict.fromkeys(series, '{job="chainps-manager",instance="a",state="spare"}') | {
+        "chainps_server_failures_total": '{job="chainps-manager",state="evicted"}',
+        "chainps_worker_push_seconds_bucket": '{job="chainps-manager",le="0.05"}',
+    }
     expected_samples = [{"labels": f'{{alertname="{alert}"}}', "value": 1}] if alert else []
     query = 'count by (alertname) (ALERTS{alertstate="firing"})'
     test = {
         "interval": "1m",
-        "input_series": [{"series": name + labels, "values": values} for name, values in series.items()],
+        "input_series": [{"series": name + labels[name], "values": values} for name, values in series.items()],
         "promql_expr_test": [{"expr": query, "eval_time": "30m", "exp_samples": expected_samples}],
     }
     test_file = tmp_path / "test.json"

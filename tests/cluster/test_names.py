@@ -36,8 +36,12 @@ def test_failover_of_a_server_and_the_first_etcd_member_needs_no_dns(namespace_c
 def test_connections_skip_the_addresses_of_a_name_that_drop_packets(namespace_cluster):
     cluster = namespace_cluster
     cluster.configure_nodes(spares=1)
-    for name in cluster.servers + cluster.spares:
+    for name in cluster.node_commands:
         cluster.network.name_server.records[name][:0] = ["198.18.0.98", "198.18.0.99"]
+    # The test's own etcd client tries only the first address.
+    cluster.hosts["client"].hosts_file.write_text(
+        "".join(f"{cluster.hosts[name].address} {name}\n" for name in cluster.managers)
+    )
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_until_ready()
     check_failover(cluster)

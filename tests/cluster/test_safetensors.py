@@ -139,6 +139,26 @@ def test_import_beyond_the_memory_limit_changes_nothing(cluster, tmp_path, row_c
         assert not table.pull(np.arange(5)).any()
 
 
+def test_import_into_an_existing_table_needs_memory_only_for_new_rows(cluster, tmp_path):
+    cluster.start("--memory-limit", "64MiB", "--threads", 1, ranges=3)
+    path = tmp_path / "model.safetensors"
+    ids = np.arange(25_000)
+    with chainps.connect(cluster.file) as client:
+        tables = [client.create_table(name, 256) for name in ["item", "other"]]
+        for table in tables:
+            table.assign(ids, np.ones((len(ids), 256), np.float32))
+
+        safetensors.numpy.save_file({"item": np.full((45_000, 256), 2, np.float16), "new": ONES}, path)
+        assert "bytes free" in get_error("import", path, "--cluster", cluster.file, *NEW_TABLE_OPTIONS)
+        assert len(client.list_tables()) == 2
+        assert tables[0].count_rows() == len(ids)
+        assert (tables[0].pull(ids) == 1).all()
+
+        safetensors.numpy.save_file({"item": np.full((33_000, 256), 2, np.float16)}, path)
+        run_chainps("import", path, "--cluster", cluster.file)
+        assert (tables[0].pull(np.arange(33_000)) == 2).all()
+
+
 def test_import_reports_skipped_tensors_and_fills_each_selected_table(cluster, tmp_path):
     cluster.start()
     path = tmp_path / "model.safetensors"

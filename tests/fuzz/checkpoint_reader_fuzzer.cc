@@ -1,8 +1,8 @@
 #include "base/check.h"
-#include "chain/stream_messages.h"
 #include "checkpoint/range_reader.h"
 #include "fuzz/fuzz_target.h"
-#include "store/heap_memory.h"
+#include "range/stream_messages.h"
+#include "rows/heap_memory.h"
 #include "unit/wire/request_builder.h"
 #include "wire/record_file.h"
 #include "wire/row_records.h"
@@ -66,7 +66,7 @@ std::vector<FuzzInput> generate_seeds() {
     return build_row_request(header, {sequence, sequence + 1}, table.spec.dim, 1);
   };
   HeapMemory memory;
-  RangeLog log(memory, 0, {.tables = {table}, .sessions = {{.worker = kWorker, .is_open = true}}});
+  RangeLog log(memory, kNoLogIndex, {.tables = {table}, .sessions = {{.worker = kWorker, .is_open = true}}});
   for (const uint64_t sequence : {1, 2}) log.get_state().apply_entry(build_push(sequence));
 
   const ChainMessageBuilder messages;
@@ -74,8 +74,8 @@ std::vector<FuzzInput> generate_seeds() {
   frames.insert(frames.begin(),
                 encode_message(Manifest{.tables = {table}, .cut = {{kWorker, {3}}}, .ranges = {{RangeFile{}}}}));
   frames.insert(frames.end(), {build_chunk_message(messages, *RowScan().take_chunk(log.get_state().tables, kKiB)),
-                               messages.build_message(FrameType::kStreamEnd, 0), build_push(3),
-                               messages.build_message(FrameType::kCheckpointStop, 0), build_push(4), build_push(5)});
+                               messages.build_message(FrameType::kStreamEnd), build_push(3),
+                               messages.build_message(FrameType::kCheckpointStop), build_push(4), build_push(5)});
   CHAINPS_CHECK(read_frames(frames));
   return {concatenate_frames(frames)};
 }

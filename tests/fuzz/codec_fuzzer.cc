@@ -8,14 +8,15 @@
 #include "wire/chain_messages.h"
 #include "wire/codec.h"
 #include "wire/manager_messages.h"
+#include "wire/worker_report.h"
 
 namespace chainps {
 namespace {
 
-ClusterMap make_map(MapVersion version) {
+ClusterMap make_map(uint64_t version) {
   ClusterMap map = create_initial_map(make_servers(3, 1), 2, 3);
   map.cluster_id = ClusterId{1};
-  map.version = version;
+  map.version = MapVersion{version};
   map.lineage.assign(version, 1);
   return map;
 }
@@ -27,6 +28,7 @@ void for_each_example(const Visitor& visitor) {
   static const std::tuple examples{ClientHello{},
                                    ConnectionError{{StatusCode::kUnavailable, "message"}},
                                    MapNotice{},
+                                   WorkerReport{{"worker"}},
                                    MapRequest{},
                                    MapUpdate{make_map(2)},
                                    ServerHeartbeat{.server = make_server(1), .replicas = {{}}, .links = {{}}},

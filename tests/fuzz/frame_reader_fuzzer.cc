@@ -22,7 +22,7 @@ struct Stream {
     const size_t first_size = std::min(bytes.size(), regions.first.size());
     std::ranges::copy(bytes.first(first_size), regions.first.begin());
     std::ranges::copy(bytes.subspan(first_size), regions.second.begin());
-    reader.commit_read(bytes.size());
+    reader.finish_read(bytes.size());
     unread_bytes = unread_bytes.subspan(bytes.size());
     try {
       for (Buffer frame; !(frame = reader.take_frame(kMaxRequestBytes)).empty();) frames.push_back(frame);

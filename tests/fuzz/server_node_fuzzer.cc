@@ -1,8 +1,8 @@
 // An authenticated client sends the input to the only member of a range, which must still answer a pull afterwards.
 #include "base/check.h"
-#include "chain/server_node.h"
 #include "fuzz/fuzz_target.h"
-#include "store/heap_memory.h"
+#include "node/server_node.h"
+#include "rows/heap_memory.h"
 #include "unit/ring/test_maps.h"
 #include "unit/session/fake_transport.h"
 #include "unit/wire/request_builder.h"
@@ -39,7 +39,7 @@ const ClusterMap& get_map() {
   static const ClusterMap map = [] {
     ClusterMap initial_map = create_initial_map(make_servers(1), 1, 1);
     initial_map.cluster_id = ClusterId{1};
-    initial_map.version = 1;
+    initial_map.version = MapVersion{1};
     initial_map.lineage = {1};
     return initial_map;
   }();

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -24,6 +25,9 @@ constexpr size_t kRowCount = 256;
 constexpr size_t kRowsPerCall = 16;
 constexpr size_t kMarkersPerPush = 8;
 constexpr int kMaxWeight = 60;  // The float32 sums stay exact for millions of pushes per worker.
+/// A row repeats its columns this often. That reveals a torn row, and makes it 1 KiB with 16 workers.
+constexpr uint32_t kColumnCopyCount = 8;
+constexpr uint64_t kIterationsPerBarrier = 8;
 
 volatile std::sig_atomic_t is_terminating = 0;
 
@@ -35,6 +39,7 @@ struct Options {
   uint32_t worker_count = 1;
   double duration_s = 60;
   double step_interval_s = 0.01;
+  bool is_aligned = false;
   bool is_synchronous = false;
 };
 
@@ -73,10 +78,31 @@ Ids make_ids(size_t count, uint64_t first_id = 0) {
   return ids;
 }
 
-Json pull_rows(chainps::Client& client, const chainps::Table& table, const Ids& ids) {
+std::vector<float> pull_values(chainps::Client& client, const chainps::Table& table, const Ids& ids) {
   std::vector<float> values(ids.size() * table.get_spec().dim);
   client.pull({{table, ids, values}});
-  return {{"ids", ids}, {"values", values}};
+  return values;
+}
+
+/// Keeps one copy of the columns of each shared row, and lists the rows whose copies differ.
+Json encode_rows(const Ids& ids, std::span<const float> values) {
+  const size_t dim = values.size() / ids.size();
+  const size_t column_count = dim / kColumnCopyCount;
+  std::vector<float> columns;
+  Ids torn_ids;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const auto row = values.subspan(index * dim, dim);
+    std::ranges::copy(row.first(column_count), std::back_inserter(columns));
+    if (!std::ranges::equal(row.subspan(column_count), row.first(dim - column_count))) torn_ids.push_back(ids[index]);
+  }
+  return {{"ids", ids}, {"values", columns}, {"torn_ids", torn_ids}};
+}
+
+/// The steady clock restarts with each boot.
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
 }
 
 class Worker {
@@ -88,17 +114,20 @@ class Worker {
                                          {.worker_id = fmt::format("{}-{}", options.table_name, options.worker_index),
                                           // Shows how long a call had been waiting when its process was killed.
                                           .check_interrupt = [&history] { history.record_event("wait"); }})),
-        rows_(client_.create_table({options.table_name, 2 * options.worker_count, chainps::Optimizer::make_sgd(1)})),
+        rows_(client_.create_table(
+            {options.table_name, 2 * options.worker_count * kColumnCopyCount, chainps::Optimizer::make_sgd(1)})),
         markers_(client_.create_table({options.table_name + "_markers", 1, chainps::Optimizer::make_sgd(1)})),
         step_(client_.get_last_step()) {}
 
   void run_steps() {
-    history_.record_event("open", {{"worker", options_.worker_index}, {"last_step", step_}});
+    history_.record_event("open",
+                          {{"worker", options_.worker_index}, {"last_step", step_}, {"boot_id", read_boot_id()}});
     const auto end_time = Clock::now() + Seconds(options_.duration_s);
     for (Ids ids = draw_ids(); is_terminating == 0 && Clock::now() < end_time;) {
+      if (++iteration_count_ % kIterationsPerBarrier == 0) call_barrier();
       history_.record_event("pull");
-      history_.record_event("pull_result", pull_rows(client_, rows_, ids));
-      std::this_thread::sleep_for(Seconds(options_.step_interval_s));
+      history_.record_event("pull_result", encode_rows(ids, pull_values(client_, rows_, ids)));
+      wait_for_next_step();
       // Depending on its index, a worker has one to three pushes in flight. It then pulls the rows of the last.
       std::vector<chainps::Future> pushes;
       while (pushes.size() < options_.worker_index % 3) pushes.push_back(start_push(draw_ids()));
@@ -113,6 +142,25 @@ class Worker {
   }
 
  private:
+  void wait_for_next_step() const {
+    const double time_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
+    const double elapsed_s = options_.is_aligned ? std::fmod(time_s, options_.step_interval_s) : 0;
+    std::this_thread::sleep_for(Seconds(options_.step_interval_s - elapsed_s));
+  }
+
+  /// Of each four workers, one calls sync() and one flush().
+  void call_barrier() {
+    if (options_.worker_index % 4 == 1) {
+      history_.record_event("sync");
+      client_.sync();
+      history_.record_event("sync_result");
+    } else if (options_.worker_index % 4 == 2) {
+      history_.record_event("flush");
+      client_.flush();
+      history_.record_event("flush_result");
+    }
+  }
+
   void wait_for_pushes(const std::vector<chainps::Future>& pushes) const {
     for (const chainps::Future& push : pushes) {
       push.wait();
@@ -131,7 +179,7 @@ class Worker {
     pushes.push_back(futures.push);
     wait_for_pushes(pushes);
     futures.pull.wait();
-    history_.record_event("pull_result", {{"ids", pulled_ids}, {"values", pulled_values_}});
+    history_.record_event("pull_result", encode_rows(pulled_ids, pulled_values_));
   }
 
   chainps::Future start_push(const Ids& ids) {
@@ -151,7 +199,7 @@ class Worker {
     const int weight = std::uniform_int_distribution(1, kMaxWeight)(random_);
     const size_t dim = rows_.get_spec().dim;
     gradients_.assign(ids.size() * dim, 0);
-    for (size_t index = size_t{2} * options_.worker_index; index < gradients_.size(); index += dim) {
+    for (size_t index = size_t{2} * options_.worker_index; index < gradients_.size(); index += dim / kColumnCopyCount) {
       gradients_[index] = -1;
       gradients_[index + 1] = static_cast<float>(-weight);
     }
@@ -170,6 +218,7 @@ class Worker {
   chainps::Table rows_;
   chainps::Table markers_;
   uint64_t step_;
+  uint64_t iteration_count_ = 0;
   std::mt19937_64 random_{uint64_t{std::random_device{}()} << 32 | std::random_device{}()};
 };
 
@@ -203,9 +252,11 @@ Ids read_marker_ids(const std::string& directory) {
 void run_audit(const Options& options) {
   chainps::Client client = chainps::Client::connect(options.cluster_file);
   client.sync();
-  const Json rows = pull_rows(client, client.get_table(options.table_name), make_ids(kRowCount));
-  const Json markers =
-      pull_rows(client, client.get_table(options.table_name + "_markers"), read_marker_ids(options.directory));
+  const Ids row_ids = make_ids(kRowCount);
+  const Json rows = encode_rows(row_ids, pull_values(client, client.get_table(options.table_name), row_ids));
+  const Ids marker_ids = read_marker_ids(options.directory);
+  const Json markers = {{"ids", marker_ids},
+                        {"values", pull_values(client, client.get_table(options.table_name + "_markers"), marker_ids)}};
   HistoryFile(options, "audit").record_event("audit", {{"rows", rows}, {"markers", markers}});
 }
 
@@ -224,6 +275,7 @@ int main(int argc, char** argv) try {
   work.add_option("--worker-count", options.worker_count, "Over all machines")->required();
   work.add_option("--duration", options.duration_s, "In seconds");
   work.add_option("--step-interval", options.step_interval_s, "Seconds between a pull and the next push");
+  work.add_flag("--aligned", options.is_aligned, "Push at multiples of --step-interval, so all workers send at once");
   work.add_flag("--fsync", options.is_synchronous, "Sync each event, for a machine that may lose power");
   work.callback([&] { run_worker(options); });
   app.add_subcommand("audit", "Record the final state, after all workers have ended")->callback([&] {

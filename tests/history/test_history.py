@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from check_history import History, find_violations, read_processes, select_events, summarize_history
+from checkpoint_recorder import record_checkpoint
 from harness import TIMEOUT_S, Cluster, is_in_ring_order, wait_until
 
 WORKER_COUNT = 6
@@ -16,16 +17,18 @@ MIN_PULL_COUNT = 10  # Of each worker, before and after each fault.
 
 
 class Recording:
-    def __init__(self, cluster, directory):
+    def __init__(self, cluster, directory, work_arguments, worker_count):
         self.cluster = cluster
         self.directory = directory
         self.command = ["history_recorder", "--cluster", cluster.file, "--directory", directory]
+        self.work_arguments = work_arguments
+        self.worker_indexes = range(worker_count)
         self.workers = []
 
     def start_workers(self):
-        arguments = ["work", f"--worker-count={WORKER_COUNT}", "--duration=300"]
+        arguments = ["work", f"--worker-count={len(self.worker_indexes)}", "--duration=300", *self.work_arguments]
         self.workers = [
-            subprocess.Popen([*self.command, *arguments, f"--worker-index={index}"]) for index in range(WORKER_COUNT)
+            subprocess.Popen([*self.command, *arguments, f"--worker-index={index}"]) for index in self.worker_indexes
         ]
         self.wait_for_progress()
 
@@ -38,7 +41,7 @@ class Recording:
         return [path.read_text() for path in sorted(self.directory.glob(f"worker-{worker_index}-*"))]
 
     def count_pulls(self):
-        return ["".join(self.read_files(index)).count("pull_result") for index in range(WORKER_COUNT)]
+        return ["".join(self.read_files(index)).count("pull_result") for index in self.worker_indexes]
 
     def wait_for_progress(self):
         initial_counts = self.count_pulls()
@@ -50,7 +53,7 @@ class Recording:
         )
 
     def wait_until_blocked(self):
-        wait_until(lambda: all(self.read_files(index)[-1].endswith('"wait"}\n') for index in range(WORKER_COUNT)))
+        wait_until(lambda: all(self.read_files(index)[-1].endswith('"wait"}\n') for index in self.worker_indexes))
 
     def list_members(self):
         status = self.cluster.wait_for_status(is_in_ring_order)
@@ -71,8 +74,8 @@ class Recording:
 
 
 @contextmanager
-def record_history(directory, **cluster_options):
-    recording = Recording(Cluster(directory / "data"), directory / "history")
+def record_history(directory, work_arguments=(), worker_count=WORKER_COUNT, **cluster_options):
+    recording = Recording(Cluster(directory / "data"), directory / "history", work_arguments, worker_count)
     with ExitStack() as stack:
         recording.cluster.start(**cluster_options)
         stack.callback(recording.cluster.stop)
@@ -91,6 +94,15 @@ def test_members_fail_and_return(tmp_path, fault, recovery, positions):
             recording.wait_for_progress()
         recording.stop_workers()
         recording.start_workers()
+        assert find_violations(recording.finish_history()) == {}
+
+
+def test_gateways_fail_during_bursts(tmp_path):
+    with record_history(tmp_path, ["--aligned", "--step-interval=0.05"], 16, servers=4, spares=1) as recording:
+        _, middle, tail = recording.list_members()
+        for action, member in (("pause", middle), ("resume", middle), ("kill", tail)):
+            recording.cluster.control_nodes(action, member)
+            recording.wait_for_progress()
         assert find_violations(recording.finish_history()) == {}
 
 
@@ -132,12 +144,20 @@ def test_seeded_server_bug_is_detected(tmp_path, monkeypatch, bug, expected_chec
 @pytest.fixture(scope="module")
 def correct_processes(tmp_path_factory):
     with record_history(tmp_path_factory.mktemp("correct")) as recording:
+        record_checkpoint(recording.cluster, recording.directory, WORKER_COUNT)
+        recording.wait_for_progress()  # Each worker has then called its first barrier.
+        recording.stop_workers(signal.SIGTERM)
+        recording.start_workers()
         history = recording.finish_history()
     assert find_violations(history) == {}
     return history.processes
 
 
-# Each corruption receives the events of worker 0, whose columns come first in a row, and the audit.
+def get_first_events(processes, prefix):
+    return processes[min(name for name in processes if Path(name).name.startswith(prefix))]
+
+
+# Each corruption receives the events of worker 0's first process, whose columns come first in a row, and the audit.
 def set_last_marker(events, audit, value):
     marker_id = select_events(events, "push")[-1]["marker_ids"][0]
     audit["markers"]["values"][audit["markers"]["ids"].index(marker_id)] = value
@@ -168,7 +188,17 @@ def revert_other_workers(events, audit):
     # The worker pulls the final state, and then only its own columns of it.
     own_values = [value * (index % (2 * WORKER_COUNT) < 2) for index, value in enumerate(audit["rows"]["values"])]
     for values in (audit["rows"]["values"], own_values):
-        events.append({"type": "pull_result", "time_s": 0, "ids": audit["rows"]["ids"], "values": values})
+        events.append({"type": "pull", "time_s": 0})
+        events.append(audit["rows"] | {"type": "pull_result", "time_s": 0, "values": values})
+
+
+def tear_row(events, audit):
+    result = select_events(events, "pull_result")[-1]
+    result["torn_ids"] = result["ids"][:1]
+
+
+def resume_too_early(events, audit):
+    select_events(events, "open")[0]["last_step"] -= 1
 
 
 def delay_acknowledgement(events, audit):
@@ -186,6 +216,8 @@ def drop_acknowledgement(events, audit):
         (repeat_update, "exactly_once"),
         (apply_push_partly, "atomicity"),
         (alter_pulled_sum, "pulled_values"),
+        (tear_row, "pulled_values"),
+        (resume_too_early, "last_step"),
         (hide_own_push, "read_your_writes"),
         (revert_other_workers, "monotonic_reads"),
         (delay_acknowledgement, "bounded_delay"),
@@ -194,6 +226,27 @@ def drop_acknowledgement(events, audit):
 )
 def test_corrupted_history_is_detected(correct_processes, corrupt, expected_check):
     processes = copy.deepcopy(correct_processes)
-    (audit,), events, *_ = processes.values()
-    corrupt(events, audit)
+    corrupt(get_first_events(processes, "worker-0"), *get_first_events(processes, "audit"))
     assert set(find_violations(History(processes))) == {expected_check}
+
+
+@pytest.mark.parametrize(
+    ("prefix", "event_type", "key", "expected_check"),
+    [
+        ("worker-0", "pull", "time_s", "barriers"),
+        ("worker-1", "sync", "time_s", "barriers"),
+        ("checkpoint", "checkpoint", "start_time_s", "checkpoints"),
+    ],
+)
+def test_read_of_an_earlier_state_is_detected(correct_processes, prefix, event_type, key, expected_check):
+    processes = copy.deepcopy(correct_processes)
+    events = get_first_events(processes, prefix)
+    select_events(events, event_type)[0][key] += 1000
+    assert set(find_violations(History(processes))) == {expected_check}
+
+
+@pytest.mark.parametrize("table", ["rows", "markers"])
+def test_checkpoint_with_a_partial_push_is_detected(correct_processes, table):
+    processes = copy.deepcopy(correct_processes)
+    get_first_events(processes, "checkpoint")[0][table]["values"][0] -= 1
+    assert set(find_violations(History(processes))) == {"checkpoints"}

@@ -229,6 +229,15 @@ def test_prefetch_serves_one_forward_pass_with_equal_ids(client, embedding):
     assert embedding([1, 2]).all()
 
 
+def test_collection_keeps_a_prefetch_through_a_pass_that_was_not_prefetched(client, embedding):
+    collection = EmbeddingCollection({"item": embedding})
+    collection.prefetch({"item": [2]})
+    collection({"item": [1]})
+    client.sync()
+    embedding.table.assign(ALL_IDS, torch.ones(ID_COUNT, DIM))
+    assert not collection({"item": [2]})["item"].any()
+
+
 def test_unused_prefetch_expires(client, embedding):
     prefetch({embedding: [1]})
     client.sync()

@@ -1,5 +1,6 @@
-"""Separate modules whose inputs are columns of one tensor share a pull, which never changes their results."""
+"""Separate modules whose inputs are the model's arguments or views of one tensor share a pull, with equal results."""
 
+import dataclasses
 from unittest.mock import Mock
 
 import pytest
@@ -38,6 +39,50 @@ def test_later_steps_make_one_pull(client, modules, monkeypatch, dim):
     for batch in torch.randint(ID_COUNT, (4, 3, 3)):
         assert_current_rows(modules, batch.unbind(dim))
     assert [len(call.args[0]) for call in client.pull.call_args_list] == [1, 1, 1, 3, 3, 3]
+
+
+@dataclasses.dataclass
+class Batch:
+    features: list
+
+
+class Model(torch.nn.Module):
+    def __init__(self, embeddings, get_inputs):
+        super().__init__()
+        self.embeddings, self.get_inputs = embeddings, get_inputs
+
+    def forward(self, *args, **kwargs):
+        assert_current_rows(self.embeddings, self.get_inputs(*args, **kwargs))
+
+
+@pytest.mark.parametrize(
+    ("call_model", "get_inputs", "expected_table_counts"),
+    [
+        (lambda model, ids: model(*ids), lambda *ids: ids, [3]),
+        (lambda model, ids: model(batch=dict(enumerate(ids))), lambda batch: batch.values(), [3]),
+        (lambda model, ids: model(torch.ones(1), ["text"], Batch(ids)), lambda *args: args[2].features, [3]),
+        (lambda model, ids: model(ids[0][:2], ids[1]), lambda pair, ids: [pair[1:], ids, pair[:1]], [3]),
+        (lambda model, ids: model(*ids), lambda *ids: (tensor % 7 for tensor in ids), [1, 1, 1]),
+    ],
+    ids=["positional", "dictionary", "dataclass", "views", "computed"],
+)
+def test_arguments_of_the_model_share_a_pull(
+    client, modules, monkeypatch, call_model, get_inputs, expected_table_counts
+):
+    monkeypatch.setattr(client, "pull", Mock(wraps=client.pull))
+    model = Model(modules, get_inputs)
+    for length in (2, 3, 4):
+        call_model(model, [torch.randint(ID_COUNT, (length + index,)) for index in range(3)])
+    assert [len(call.args[0]) for call in client.pull.call_args_list] == [1, 1, 1, *(2 * expected_table_counts)]
+
+
+def test_other_arguments_than_predicted(modules):
+    model = Model(modules, lambda _, ids: (tensor.random_(ID_COUNT) for tensor in ids))
+    cycle = []
+    cycle += [cycle, cycle]
+    invalid_ids = torch.tensor([-1])
+    for other in (None, invalid_ids, invalid_ids.to("meta"), invalid_ids.to_sparse(), cycle, [invalid_ids] * 5, None):
+        model(other, [torch.zeros(4, dtype=torch.int64) for _ in range(3)])
 
 
 def test_other_ids_than_predicted(modules, matrix):

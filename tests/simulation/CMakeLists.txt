@@ -10,3 +10,4 @@ chainps_link_portably(simulator)
 
 file(GLOB test_sources CONFIGURE_DEPENDS scenarios/*.cc *_test.cc)
 chainps_add_test(simulation_test chainps_simulation ${test_sources} SHARDS 32)
+include(seeded_progress_bugs.cmake)

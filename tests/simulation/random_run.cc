@@ -1,8 +1,10 @@
 #include "random_run.h"
 
 #include "checkers/checkers.h"
+#include "cluster/operator_actions.h"
 #include "faults/fault.h"
 #include "faults/frame_filters.h"
+#include "faults/rollback_limit.h"
 #include "workload/operations.h"
 
 // Swarm testing: each seed enables only some faults and operations, and draws its own sizes and limits.
@@ -76,6 +78,8 @@ SimulationOptions draw_options(Random random) {
     options.cluster.failure_timeout = ManagerSettings{}.failure_timeout;
     options.cluster.limits = {.copy_window_bytes = options.cluster.limits.copy_window_bytes};
   }
+  // The workload's requests are small.
+  options.cluster.limits.min_cached_request_bytes = random.draw_choice<size_t>({0, 0, 180, kKiB});
   return options;
 }
 
@@ -120,6 +124,8 @@ void inject_arbitrary_faults(FaultContext& context) {
     // Reorders frames across connections, so that neighbours adopt each epoch far apart.
     context.simulation.network.add_rule({.effect = RuleEffect::kLose, .delay = random.draw_duration(20ms, 300ms)});
   }
+  exclude_undetectable_rollbacks(context.cluster);
+  start_removing_dead_witnesses(context.simulation);
   uint64_t fault_mask = random.draw_bits();
   if (random.draw_boolean()) fault_mask &= random.draw_bits();
   for (uint32_t count = random.draw_boolean(1) ? 100 : random.draw_choice({4, 8, 12, 24}); count > 0; --count) {

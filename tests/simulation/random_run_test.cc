@@ -14,23 +14,28 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
   for (const char* probe : {"aborted_fragment",
                             "ambiguous_store_call",
                             "broken_stream",
+                            "cached_request_skipped",
+                            "cached_requests_expired",
                             "catch_up",
                             "checked_checkpoint",
                             "commit_spans_entries",
                             "compaction",
                             "copy_abandoned",
                             "copy_delayed",
+                            "copy_queue_drained",
                             "duplicate_fragment",
                             "durable_catch_up",
                             "early_suspicion",
                             "empty_disk",
                             "entry_committed_during_catch_up",
+                            "entry_from_relay_cache",
                             "entry_from_successor",
                             "entry_replayed",
                             "fenced_worker",
                             "fragment_waits_for_memory",
                             "frame_to_sibling_thread",
                             "gateway_replaced",
+                            "group_moved_from_sole_member",
                             "group_timed_out",
                             "grouped_replies",
                             "head_retry",
@@ -38,13 +43,16 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "joiner_failure",
                             "joiner_log_file_read",
                             "joiner_log_saved",
+                            "joint_eviction",
                             "loss_withdrawn",
                             "manager_writes_map_back",
                             "map_recovered",
                             "map_recovered_by_operator",
+                            "map_recovered_without_witness",
                             "merged_entry_applied",
                             "merged_entry_refused",
                             "old_disk",
+                            "old_disk_and_old_map",
                             "named_record_deleted",
                             "owner_number_replaced",
                             "planned_move",
@@ -64,12 +72,18 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "reply_sent_along_chain",
                             "request_divided_after_split",
                             "row_created_during_copy",
+                            "several_disks_replaced",
+                            "slow_server_evicted",
+                            "slow_server_needed",
                             "split",
                             "stale_suffix_discarded",
                             "standby_replaces_joiner",
+                            "timeout_backed_off",
+                            "timeout_follows_jitter",
                             "tokens_returned",
                             "torn_file_end",
                             "unavailable_range",
+                            "urgent_copy",
                             "verdict_withdrawn",
                             "write_error"}) {
     EXPECT_TRUE(result.probe_seed_counts.contains(probe)) << "no seed reached " << probe;
@@ -99,14 +113,19 @@ INSTANTIATE_TEST_SUITE_P(
                     "no_joiner_log", "rebuild_keeps_stale_entry", "recovery_drops_staged_push", "partial_resolve",
                     "sole_participant", "final_crash_verdict", "forget_crashed_standby", "refusal_confirms_crash",
                     "no_sync", "only_tail_syncs", "no_stored_configuration", "restored_store_is_trusted",
-                    "one_witness_confirms_map", "one_disk_decides", "files_not_compared", "no_preview",
-                    "fused_read_skips_push", "lose_update", "double_update", "cut_from_first_range",
+                    "restarted_store_is_trusted", "one_witness_confirms_map", "one_disk_decides", "files_not_compared",
+                    "no_preview", "fused_read_skips_push", "lose_update", "double_update", "cut_from_first_range",
                     "restore_beyond_cut", "stop_drops_joiner_log", "catch_up_keeps_stale_entry",
-                    "catch_up_keeps_stale_suffix", "catch_up_skips_queued_entry", "replay_log_has_gap"),
+                    "catch_up_keeps_stale_suffix", "catch_up_skips_queued_entry", "replay_log_has_gap",
+                    "oldest_cached_request"),
     [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {
-  EXPECT_FALSE(sweep_seeds({.seed_count = 20'000, .max_failure_count = 1}).failures.empty());
+  const SweepResult result = sweep_seeds({.seed_count = 20'000, .max_failure_count = 1});
+  ASSERT_FALSE(result.failures.empty());
+  const uint64_t seed = result.failures.begin()->first;
+  set_seeded_bug("");
+  EXPECT_NO_THROW(run_seed(seed)) << "seed " << seed << " also fails without the bug";
 }
 
 }  // namespace

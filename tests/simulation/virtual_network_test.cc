@@ -18,18 +18,18 @@ struct RecordingProcess final : VirtualProcess, ConnectionHandler {
   }
 
   void handle_frame(ConnectionId /*connection*/, Buffer frame) override {
-    versions.push_back(decode_message<MapNotice>(frame)->version);
+    versions.push_back(to_underlying(decode_message<MapNotice>(frame)->version));
   }
   void handle_close(ConnectionId /*connection*/, CloseReason reason) override { close_reasons.push_back(reason); }
 
-  std::vector<MapVersion> versions;
+  std::vector<uint64_t> versions;
   std::vector<CloseReason> close_reasons;
 };
 
 struct VirtualNetworkTest : testing::Test {
-  void send_versions(ConnectionId connection, std::initializer_list<MapVersion> versions) {
-    for (const MapVersion version : versions)
-      client.get_loop().send_frame(connection, encode_message(MapNotice{version}));
+  void send_versions(ConnectionId connection, std::initializer_list<uint64_t> versions) {
+    for (const uint64_t version : versions)
+      client.get_loop().send_frame(connection, encode_message(MapNotice{MapVersion{version}}));
     scheduler.run_for(10s);
   }
   ConnectionId connect_client() {

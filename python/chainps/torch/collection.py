@@ -21,7 +21,8 @@ class EmbeddingCollection(torch.nn.ModuleDict):
     @run_eagerly
     def forward(self, inputs: Mapping[str, Any]) -> dict[str, torch.Tensor]:
         ids = self._get_ids(inputs)
-        start_pull({module: ids[module] for module in ids if not module._is_prefetched(ids[module])})
+        missing_ids = {module: ids[module] for module in ids if not module._is_prefetched(ids[module])}
+        start_pull(missing_ids, is_for_current_pass=True)
         return {key: self[key](*_get_arguments(self[key], value)) for key, value in inputs.items()}
 
     @run_eagerly

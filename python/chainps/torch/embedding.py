@@ -20,7 +20,7 @@ from chainps.client import Client
 from chainps.errors import ArgumentTypeError, IdOutOfRangeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.initializers import Initializer, Normal
 from chainps.optimizers import Optimizer
-from chainps.table import Table
+from chainps.table import Rows, Table
 from chainps.torch.columns import column_predictor
 from chainps.torch.load_policy import get_recorded_steps, is_keeping_rows
 from chainps.torch.matrix import TableMatrix
@@ -35,11 +35,15 @@ _SERVER_ATTRIBUTES = ("client", "_prefetches", "_forward_count", "_state")
 
 
 class _Lookup(NamedTuple):
-    """The arguments of `functional.embedding` for the pulled rows."""
+    """The pulled `rows` of the distinct `ids`, and the index in those of each input id and of the padding id."""
 
+    ids: NDArray[np.int64]
+    rows: Rows
     indices: torch.Tensor
-    weight: torch.Tensor
     padding_index: int | None
+
+    def attach_rows(self, weight: TableWeight, indices: torch.Tensor | None = None) -> torch.Tensor:
+        return weight.attach_rows(self.ids, self.rows, self.padding_index, indices)
 
 
 class _EmbeddingBase(ServerModule):
@@ -198,9 +202,8 @@ class _EmbeddingBase(ServerModule):
         ids = selection.ids[parameter.table]
         assert ids is not None and selection.row_indices is not None
         padding_index = None if self.padding_idx is None else _find_index(ids, self.padding_idx)
-        weight = parameter.attach_rows(ids, rows[parameter.table], padding_index)
-        indices = torch.from_numpy(selection.row_indices.reshape(input_ids.shape)).to(weight.device)
-        return _Lookup(indices, weight, padding_index)
+        indices = torch.from_numpy(selection.row_indices.reshape(input_ids.shape)).to(parameter.device)
+        return _Lookup(ids, rows[parameter.table], indices, padding_index)
 
     def _get_state(self) -> WeightState:
         if self._state.matrix is not (matrix := self._get_weight().matrix):  # The weight was tied to another module's.
@@ -254,8 +257,8 @@ class Embedding(_EmbeddingBase, torch.nn.Embedding):  # type: ignore[misc]
     def forward(self, input: ArrayLike) -> torch.Tensor:
         lookup = self._look_up(input)
         if self.scale_grad_by_freq:
-            return functional.embedding(lookup.indices, lookup.weight, scale_grad_by_freq=True)
-        rows = lookup.weight.index_select(0, lookup.indices.flatten())  # Its backward pass is faster.
+            return functional.embedding(lookup.indices, lookup.attach_rows(self.weight), scale_grad_by_freq=True)
+        rows = lookup.attach_rows(self.weight, lookup.indices.flatten())  # Its backward pass is faster.
         return rows if lookup.indices.dim() == 1 else rows.view(*lookup.indices.shape, self.embedding_dim)
 
 
@@ -299,7 +302,7 @@ class EmbeddingBag(_EmbeddingBase, torch.nn.EmbeddingBag):  # type: ignore[misc]
         lookup = self._look_up(input)
         return functional.embedding_bag(
             lookup.indices,
-            lookup.weight,
+            lookup.attach_rows(self.weight),
             offsets,
             scale_grad_by_freq=self.scale_grad_by_freq,
             mode=self.mode,

@@ -13,7 +13,7 @@ import torch
 from numpy.typing import NDArray
 from torch.utils._pytree import tree_map_only
 
-from chainps._native import find_distinct_ids
+from chainps._native import find_distinct_ids, sum_rows_by_index
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.virtual_tensor import (
@@ -116,8 +116,14 @@ def sum_rows(ids: Sequence[NDArray[np.int64]], values: list[torch.Tensor]) -> tu
     """Returns the distinct ids of several gradients, and the sum of the values of each."""
     distinct_ids, indices = find_distinct_ids(np.concatenate(ids))
     terms = torch.cat(values)
-    sums = terms.new_zeros(len(distinct_ids), *terms.shape[1:])
-    return distinct_ids, sums.index_add_(0, torch.as_tensor(indices, device=terms.device), terms)
+    return distinct_ids, sum_by_index(terms, torch.as_tensor(indices, device=terms.device), len(distinct_ids))
+
+
+def sum_by_index(terms: torch.Tensor, indices: torch.Tensor, row_count: int) -> torch.Tensor:
+    """Returns `row_count` rows, each the sum of the rows of `terms` that have its index."""
+    if type(terms) is torch.Tensor and terms.is_cpu and terms.dtype == torch.float32 and not terms.requires_grad:
+        return torch.from_numpy(sum_rows_by_index(terms.numpy(force=True), indices.numpy(), row_count))
+    return terms.new_zeros(row_count, terms.shape[1]).index_add_(0, indices, terms)
 
 
 def _apply_densely(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:

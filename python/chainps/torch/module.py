@@ -101,14 +101,14 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
     start_pull({module: convert_input(input) for module, input in inputs.items()})
 
 
-def start_pull(inputs: Mapping[ServerModule, InputIds]) -> None:
+def start_pull(inputs: Mapping[ServerModule, InputIds], *, is_for_current_pass: bool = False) -> None:
+    """A pull for the current pass is queued first, or using it would discard the prefetches for later passes."""
     while inputs:
         selections, ids = merge_selections(inputs)
         future = get_common_client(ids).pull_async(ids)
         for module, selection in selections.items():
-            module._prefetches.append(
-                _Prefetch(module._make_key(inputs[module]), selection, future, module._forward_count)
-            )
+            enqueue = module._prefetches.appendleft if is_for_current_pass else module._prefetches.append
+            enqueue(_Prefetch(module._make_key(inputs[module]), selection, future, module._forward_count))
         inputs = {module: inputs[module] for module in inputs if module not in selections}
 
 

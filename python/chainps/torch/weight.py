@@ -13,7 +13,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from chainps._native import find_distinct_ids
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
-from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient
+from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
@@ -162,10 +162,12 @@ class TableWeight(WeightView, ServerParameter):
             torch.Tensor.data.__set__(self, self._allocate(self.matrix, template, False))  # type: ignore[attr-defined]
             self.grad = None if gradient is None else gradient.to(self.device, self.dtype)
 
-    def attach_rows(self, ids: NDArray[np.int64], rows: Rows, padding_index: int | None = None) -> torch.Tensor:
-        """Returns the pulled `rows` of distinct `ids` as a tensor whose gradient flows to this weight."""
+    def attach_rows(
+        self, ids: NDArray[np.int64], rows: Rows, padding_index: int | None = None, indices: torch.Tensor | None = None
+    ) -> torch.Tensor:
+        """Returns the pulled `rows` of distinct `ids`, or those at `indices`. Their gradient flows to this weight."""
         self.matrix.enter_phase(Phase.READING)
-        return _AttachRows.apply(self, ids, rows, padding_index)  # type: ignore[no-any-return, no-untyped-call]
+        return _AttachRows.apply(self, ids, rows, padding_index, indices)  # type: ignore[no-any-return, no-untyped-call]
 
     def __getitem__(self, index: Any) -> torch.Tensor:
         """`weight[ids]` is a lookup, which transfers only those rows."""
@@ -198,19 +200,28 @@ class TableWeight(WeightView, ServerParameter):
 class _AttachRows(torch.autograd.Function):
     @staticmethod
     def forward(
-        context: Any, weight: TableWeight, ids: NDArray[np.int64], rows: Rows, padding_index: int | None
+        context: Any,
+        weight: TableWeight,
+        ids: NDArray[np.int64],
+        rows: Rows,
+        padding_index: int | None,
+        indices: torch.Tensor | None,
     ) -> torch.Tensor:
-        context.lookup = (weight.matrix, ids, padding_index)
-        return torch.from_numpy(rows).to(weight.device, weight.dtype)
+        context.lookup = (weight.matrix, ids, padding_index, indices)
+        values = torch.from_numpy(rows).to(weight.device, weight.dtype)
+        return values if indices is None else values.index_select(0, indices)
 
     @staticmethod
     @torch.autograd.function.once_differentiable
-    def backward(context: Any, values: torch.Tensor) -> tuple[ServerGradient, None, None, None]:
-        matrix, ids, padding_index = context.lookup
+    def backward(context: Any, values: torch.Tensor) -> tuple[ServerGradient, None, None, None, None]:
+        matrix, ids, padding_index, indices = context.lookup
+        if indices is not None:
+            values = sum_by_index(values, indices, len(ids))
         if padding_index is not None:
             ids = np.delete(ids, padding_index)
             values = torch.cat([values[:padding_index], values[padding_index + 1 :]])
-        return ServerGradient(GradientRows(ids, values.detach(), matrix.is_bounded), matrix.shape), None, None, None
+        gradient = ServerGradient(GradientRows(ids, values.detach(), matrix.is_bounded), matrix.shape)
+        return gradient, None, None, None, None
 
 
 def _call_factory(operator: Operator, view: WeightView, *args: Any, **kwargs: Any) -> Any:

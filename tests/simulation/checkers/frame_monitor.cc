@@ -15,7 +15,7 @@ void FrameMonitor::check_frame(const Buffer& frame) {
 
 void FrameMonitor::check_reply(const Buffer& frame) {
   const auto& reply = get_header<ReplyHeader>(frame);
-  if (reply.index == 0 || (has_mergeable_pushes_ && reply.operation == Operation::kStage)) return;
+  if (reply.index == kNoLogIndex || (has_mergeable_pushes_ && reply.operation == Operation::kStage)) return;
   const std::pair request(reply.client, reply.request_id);
   if (answered_requests_.try_emplace({reply.range, reply.index}, request).first->second != request) {
     throw Violation("complete log: range {} answered two requests with index {}", to_underlying(reply.range),

@@ -7,18 +7,27 @@
 
 namespace chainps::simulation {
 
+DataDirectoryOptions list_data_directory(const VirtualDisk& disk) {
+  DataDirectoryOptions directory{.path = "data"};
+  for (const auto& [path, file] : disk.files) directory.file_names.push_back(path.substr(path.find('/') + 1));
+  return directory;
+}
+
+StoredConfiguration read_configuration(const VirtualDisk& disk) {
+  return load_configuration(list_data_directory(disk),
+                            [&](const std::string& path) { return Buffer::copy_from(disk.files.at(path)->content); });
+}
+
 SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDisk& data_disk,
                                  VirtualDisk& checkpoint_disk, ServerNodeOptions options)
     : VirtualProcess(network, host, options.info.thread_count, options.info.id),
       info(options.info),
       data_disk(data_disk) {
-  DataDirectoryOptions& directory = options.data_directory = {.path = "data"};
-  for (const auto& [path, file] : data_disk.files) directory.file_names.push_back(path.substr(path.find('/') + 1));
+  const DataDirectoryOptions& directory = options.data_directory = list_data_directory(data_disk);
   info.stopped_predecessors = options.info.stopped_predecessors = directory.list_stopped_servers();
   const bool inherits_configuration = info.disk_id != DiskId{} || !info.stopped_predecessors.empty();
   if (inherits_configuration && !is_bug_seeded("no_stored_configuration")) {
-    options.inherited_configuration = load_configuration(
-        directory, [&](const std::string& path) { return Buffer::copy_from(data_disk.files.at(path)->content); });
+    options.inherited_configuration = read_configuration(data_disk);
   }
   options.post_batch = [this](uint32_t thread_index, const FrameBatch& batch) {
     get_loop(thread_index).post_task([this, thread_index, batch] { nodes[thread_index].handle_sibling_frames(batch); });
@@ -28,8 +37,9 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDis
     FileSystem& data_files = data_file_systems.emplace_back(data_disk, network.get_scheduler(), loop);
     ServerNode& node = nodes.emplace_back(loop, memory, data_files, options);
     FileSystem& checkpoint_files = checkpoint_file_systems.emplace_back(checkpoint_disk, network.get_scheduler(), loop);
-    loop.set_accept_handler(checkpoint_services.emplace_back(
-        CheckpointContext{info, loop, checkpoint_files, node, {.chunk_bytes = 200, .window_bytes = 16 * kKiB}}));
+    checkpoint_services.emplace_back(
+        CheckpointContext{info, loop, checkpoint_files, node, {.chunk_bytes = 200, .window_bytes = 16 * kKiB}});
+    loop.set_accept_handler(node);
   }
 }
 
@@ -54,9 +64,9 @@ Cluster::Cluster(VirtualNetwork& network, const ClusterOptions& options)
       maps_([this](ServerId server) { return !get_server(server).is_alive(); },
             [this](ServerId server) { return get_server(server).data_disk.has_refused_write; }),
       current_managers_(kManagerCount) {
-  options_.limits.initial_index = options.counter_origin;
+  options_.limits.initial_index = LogIndex{options.counter_origin};
   for (uint32_t index = 0; index < kManagerCount; ++index) manager_addresses_.push_back(fmt::format("m{}", index));
-  for (uint32_t index = 0; index < kManagerCount; ++index) restart_manager(index);
+  restart_managers();
   for (uint32_t index = 0; index < options.server_count + options.spare_count; ++index) {
     add_server(index >= options.server_count);
   }
@@ -68,10 +78,10 @@ void Cluster::store_initial_records() {
   std::ranges::transform(servers_, servers.begin(), &SimulatedServer::info);
   ClusterMap map = create_initial_map(servers, options_.range_count, options_.replica_count);
   map.cluster_id = ClusterId{1};
-  map.version = options_.counter_origin;
+  map.version = MapVersion{options_.counter_origin};
   map.lineage = {0};
   map.durability = options_.durability;
-  for (RangeConfig& range : map.ranges) range.epoch = options_.counter_origin;
+  for (RangeConfig& range : map.ranges) range.epoch = Epoch{options_.counter_origin};
   store_.records = {{kMapKey, encode_record(map)}, {kOwnersKey, encode_record(options_.counter_origin)}};
 }
 
@@ -161,8 +171,12 @@ void Cluster::restart_manager(uint32_t manager_index) {
       &managers_.emplace_back(network_, store_, maps_, ManagerNodeOptions{settings, manager_addresses_, manager_index});
 }
 
+void Cluster::restart_managers() {
+  for (uint32_t index = 0; index < kManagerCount; ++index) restart_manager(index);
+}
+
 bool Cluster::is_repaired(const RangeConfig& range) {
-  return range.members.size() == options_.replica_count && range.joiners.empty() && range.standbys.empty() &&
+  return range.members.size() == options_.replica_count && range.joiners.empty() && range.former_members.empty() &&
          !range.is_lost && std::ranges::all_of(range.members, [&](ServerId member) {
            const Role* role = get_server(member).find_role(range);
            return role != nullptr && role->get_phase() == ReplicaPhase::kServing;

@@ -7,9 +7,9 @@
 #include "checkpoint/service.h"
 #include "cluster/map_history.h"
 #include "membership/manager_node.h"
+#include "rows/heap_memory.h"
 #include "runtime/virtual_disk.h"
 #include "runtime/virtual_store.h"
-#include "store/heap_memory.h"
 
 namespace chainps::simulation {
 
@@ -28,6 +28,10 @@ struct ClusterOptions {
   Durability durability = Durability::kMemory;
 };
 
+/// Returns what a server that starts on `disk` finds there.
+DataDirectoryOptions list_data_directory(const VirtualDisk& disk);
+StoredConfiguration read_configuration(const VirtualDisk& disk);
+
 struct SimulatedServer : VirtualProcess {
   SimulatedServer(VirtualNetwork& network, Host& host, VirtualDisk& data_disk, VirtualDisk& checkpoint_disk,
                   ServerNodeOptions options);
@@ -40,6 +44,7 @@ struct SimulatedServer : VirtualProcess {
 
   std::vector<SimulatedServer*> servers_alive_at_stop;  // When it was asked to stop, itself included.
   bool has_stopped = false;                             // It has written its stop marker.
+  bool has_lost_files = false;                          // Its disk has since returned old or empty.
   ServerInfo info;
   HeapMemory memory;
   VirtualDisk& data_disk;
@@ -88,12 +93,14 @@ class Cluster {
   /// From now on a crash verdict on a live server is no Violation.
   void permit_false_verdicts() { maps_.permit_false_verdicts(); }
   void restart_manager(uint32_t manager_index);
+  void restart_managers();
 
   /// The newest map that any manager has held.
   [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_latest_map(); }
+  [[nodiscard]] const MapHistory& get_map_history() const { return maps_; }
   [[nodiscard]] bool has_reported_loss() const { return maps_.has_reported_loss(); }
   void record_map(const ClusterMap& map) { maps_.record_map(map); }
-  /// Whether `range` has replica_count members, all running and serving in its epoch, and no joiner or standby.
+  /// Whether `range` has replica_count members, all running and serving in its epoch, and no joiner or former member.
   bool is_repaired(const RangeConfig& range);
   bool is_repaired();
   /// Whether every live server thread and manager holds get_map().

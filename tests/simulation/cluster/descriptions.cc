@@ -15,7 +15,7 @@ BOOST_DESCRIBE_ENUM(FrameType, kClientHello, kConnectionError, kMapNotice, kMapR
                     kLinkHello, kRelayedReply, kLogOffer, kSync, kAcknowledge, kStreamBegin, kStreamFragment,
                     kStreamChunk, kStreamApply, kStreamEnd, kStreamEcho, kJoinerLogRequest, kJoinerLogBatch,
                     kOpenSessionRequest, kOpenSessionResponse, kTableRequest, kTableResponse, kRegistryRequest,
-                    kRegistryUpdate)
+                    kRegistryUpdate, kCachedRequest, kCachedEntry)
 BOOST_DESCRIBE_ENUM(Operation, kStage, kPull, kCommit, kFence, kResolve, kCloseSession, kBarrier, kCreateTable,
                     kDropTable, kDigest)
 BOOST_DESCRIBE_ENUM(ReplyCode, kOk, kRetry, kWrongRoute, kStaleBallot, kSuperseded, kNoSession, kUnknownTable,
@@ -42,8 +42,9 @@ std::string describe_range(const ClusterMap& map, const RangeConfig& range) {
   std::string text = fmt::format("range {} epoch {} members {}", to_underlying(range.id), range.epoch,
                                  describe_servers(map, range.members));
   if (!range.joiners.empty()) text += " joiners " + describe_servers(map, range.joiners);
-  for (const Standby& standby : range.standbys) {
-    text += fmt::format(" standby {} since {}", describe_servers(map, {standby.server}), standby.eviction_epoch);
+  for (const FormerMember& former_member : range.former_members) {
+    text += fmt::format(" former member {} since {}", describe_servers(map, {former_member.server}),
+                        former_member.eviction_epoch);
   }
   if (range.rebuild) {
     text += fmt::format(" rebuild {} from {}", describe_servers(map, {range.rebuild->target}),
@@ -73,7 +74,7 @@ std::string describe_frame(const Buffer& frame) {
                        get_enum_name(reply.operation), to_underlying(reply.range), reply.index,
                        to_underlying(reply.client), reply.request_id);
   }
-  if (type >= FrameType::kRelayedReply && type <= FrameType::kJoinerLogBatch) {
+  if (type >= FrameType::kRelayedReply && type <= FrameType::kCachedEntry) {
     const auto& message = get_header<ChainHeader>(frame);
     return fmt::format("{} range {} epoch {} index {}", get_enum_name(type), to_underlying(message.range),
                        message.epoch, message.index);

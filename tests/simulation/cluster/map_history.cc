@@ -11,7 +11,7 @@ namespace chainps::simulation {
 namespace {
 
 bool holds_replica(const RangeConfig& range, ServerId server) {
-  return range.has_member(server) || range.find_standby(server) != nullptr;
+  return range.has_member(server) || range.find_former_member(server) != nullptr;
 }
 
 }  // namespace
@@ -57,12 +57,12 @@ void MapHistory::check_verdicts(const ClusterMap& map) const {
 void MapHistory::record_repair(const ClusterMap& map, const RangeConfig* previous_range, const RangeConfig& range) {
   Repair& repair = repairs_[range.id];
   if (previous_range != nullptr && (std::ranges::any_of(range.joiners, had_full_disk_) ||
-                                    previous_range->joiner_history.size() >= kMaxHistoryForCrashedStandby)) {
+                                    previous_range->joiner_history.size() >= kMaxHistoryForCrashedFormerMember)) {
     for (const ServerId server : previous_range->list_referenced_servers()) {
       const bool has_verdict =
           map.find_server(server) == nullptr || (map.has_crashed(server) && !map.is_stopped(server));
       if (has_verdict && holds_replica(*previous_range, server) && !holds_replica(range, server))
-        repair.forgotten_standbys.insert(server);
+        repair.forgotten_former_members.insert(server);
     }
   }
   if (range.members.size() >= map.replica_count) repair = {};
@@ -75,7 +75,7 @@ void MapHistory::record_repair(const ClusterMap& map, const RangeConfig* previou
 bool MapHistory::must_survive(RangeId range, const ServerPredicate& is_dead) const {
   const Repair& repair = repairs_.at(range);
   const auto has_failed = [&](ServerId server) {
-    return is_dead(server) || removed_servers_.contains(server) || repair.forgotten_standbys.contains(server);
+    return is_dead(server) || removed_servers_.contains(server) || repair.forgotten_former_members.contains(server);
   };
   return std::ranges::all_of(repair.participants, [&](const auto& entry) {
     return entry.first + std::ranges::count_if(entry.second, has_failed) < get_latest_map().replica_count;

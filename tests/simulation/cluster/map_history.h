@@ -21,6 +21,7 @@ class MapHistory {
 
   /// The reference stays valid, and keeps its value, when a newer map is recorded.
   [[nodiscard]] const ClusterMap& get_latest_map() const { return maps_.rbegin()->second; }
+  [[nodiscard]] const std::map<MapVersion, ClusterMap>& get_maps() const { return maps_; }
   [[nodiscard]] bool has_reported_loss() const { return has_reported_loss_; }
   /// Whether fewer than replica_count have failed of the servers that took part in `range` since it last had
   /// replica_count members. A server that left without a replacement counts as failed.
@@ -34,7 +35,7 @@ class MapHistory {
   struct Repair {
     /// By a number of missing participants: the participants of the first epoch that lacked so many, and of later ones.
     std::map<size_t, std::set<ServerId>> participants{{0, {}}};
-    std::set<ServerId> forgotten_standbys;
+    std::set<ServerId> forgotten_former_members;
   };
 
   void check_verdicts(const ClusterMap& map) const;
@@ -45,7 +46,7 @@ class MapHistory {
   bool permits_false_verdicts_ = false;
   std::set<ServerId> removed_servers_;  // An operator has given up their data, so even stopped ones count as dead.
   bool has_reported_loss_ = false;
-  std::map<MapVersion, ClusterMap> maps_{{0, {}}};
+  std::map<MapVersion, ClusterMap> maps_{{kNoMapVersion, {}}};
   std::map<RangeId, Repair> repairs_;
 };
 

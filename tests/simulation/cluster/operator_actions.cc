@@ -1,5 +1,7 @@
 #include "cluster/operator_actions.h"
 
+#include <set>
+
 #include "base/test_hooks.h"
 #include "membership/map_record.h"
 #include "membership/map_recovery.h"
@@ -51,6 +53,39 @@ void remove_dead_witnesses(Simulation& simulation) {
   if (!request.servers.empty()) send_to_managers(simulation, encode_message(request));
 }
 
+/// Returns the participants in the epoch of `entry` whose machines have returned with empty disks, or all of them if
+/// each disk is old or empty.
+std::vector<ServerId> list_erased_participants(Cluster& cluster, const RangeConfig& range, const EpochJoiners& entry) {
+  std::vector<ServerId> servers = entry.joiners;
+  servers.insert(servers.end(), range.members.begin(), range.members.end());
+  for (const FormerMember& former_member : range.former_members) {
+    if (former_member.eviction_epoch > entry.epoch) servers.push_back(former_member.server);
+  }
+  if (std::ranges::all_of(servers, [&](ServerId server) { return cluster.get_server(server).has_lost_files; }))
+    return servers;
+  std::erase_if(servers, [&](ServerId server) { return !is_gone(cluster, cluster.get_server(server)); });
+  return servers;
+}
+
+/// A rebuild waits for an operator if two disks of one epoch have returned empty, or none is readable. No fault
+/// replaces two disks of one range, but the managers may make the dead process of another replaced disk a joiner.
+void remove_erased_participants(Simulation& simulation) {
+  const ClusterMap& map = simulation.cluster.get_map();
+  for (const RangeConfig& range : map.ranges) {
+    if (std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_available, &map))) continue;
+    for (const EpochJoiners& entry : range.joiner_history) {
+      const std::vector<ServerId> servers = list_erased_participants(simulation.cluster, range, entry);
+      std::set<DiskId> disks;
+      for (const ServerId server : servers) disks.insert(map.find_server(server)->info.disk_id);
+      if (disks.size() < 2) continue;
+      record_probe("erased_disks_removed");
+      send_to_managers(simulation,
+                       encode_message(ServerActionRequest{
+                           .action = ServerAction::kRemove, .servers = servers, .accepts_data_loss = true}));
+    }
+  }
+}
+
 }  // namespace
 
 void request_server_action(Simulation& simulation, ServerAction action, const SimulatedServer& server) {
@@ -58,18 +93,17 @@ void request_server_action(Simulation& simulation, ServerAction action, const Si
   send_to_managers(simulation, encode_message(ServerActionRequest{.action = action, .servers = {server.info.id}}));
 }
 
-void restore_store(Simulation& simulation, const VirtualStore::Records& backup) {
-  write_trace("restore the store from a backup");
+void restore_store(Simulation& simulation, const VirtualStore::Records& backup, RecoveryCause cause) {
+  write_trace("restore the store from {}", cause == RecoveryCause::kRestart ? "images of its disks" : "a backup");
   VirtualStore& store = simulation.cluster.get_store();
   store.restore_snapshot(backup);
-  if (!is_bug_seeded("restored_store_is_trusted")) {
-    store.records[kMapKey] = mark_map_record_as_restored(store.records[kMapKey]);
-  }
+  store.restart_members(cause);
 }
 
 void start_removing_dead_witnesses(Simulation& simulation) {
   simulation.scheduler.schedule_task(1s, [&simulation] {
     remove_dead_witnesses(simulation);
+    remove_erased_participants(simulation);
     start_removing_dead_witnesses(simulation);
   });
 }

@@ -9,9 +9,12 @@ namespace chainps::simulation {
 void request_server_action(Simulation& simulation, ServerAction action, const SimulatedServer& server);
 
 /// Restarts the store from `backup`, and marks its map as the etcd client does when it detects that.
-void restore_store(Simulation& simulation, const VirtualStore::Records& backup);
+/// With kRestart, the backup consists of block-level images, so the managers see only a restart.
+void restore_store(Simulation& simulation, const VirtualStore::Records& backup,
+                   RecoveryCause cause = RecoveryCause::kRollback);
 
-/// From now on, an operator removes the dead servers that a recovery of the map waits for.
+/// From now on, an operator removes the dead servers that a recovery of the map waits for, and those whose empty disks
+/// block a rebuild.
 void start_removing_dead_witnesses(Simulation& simulation);
 
 /// Stores a map that splits a range after `position`, as one more manager would. Returns false if none could now.

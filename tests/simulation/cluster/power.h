@@ -12,8 +12,9 @@ inline void cut_power(SimulatedServer& server, Random& random) {
   server.data_disk.lose_power(random);
 }
 
-/// Applies to every server and manager.
+/// Applies to every server and manager, and to the store.
 inline void cut_power(Cluster& cluster, Random& random) {
+  cluster.get_store().restart_members();
   for (SimulatedServer* server : cluster.list_live_servers()) server->crash(CrashKind::kPowerLoss);
   for (SimulatedServer* server : cluster.list_stopped_servers()) cut_power(*server, random);
   for (uint32_t index = 0; index < Cluster::kManagerCount; ++index)

@@ -37,13 +37,15 @@ void force_false_loss(FaultContext& context) {
   for (const Task& restart : restarts) context.schedule_undo(restart);
 }
 
-/// After a false verdict on one member, the others crash during the copy, so that only its standby can save the range.
+/// After a false verdict on one member, the others crash during the copy, so that only its former member can save the
+/// range.
 void crash_after_false_verdict(FaultContext& context) {
   if (context.get_focus_range().members.empty()) return;
-  const ServerId standby = context.random.draw_element(context.get_focus_range().members);
-  const Task restart = stop_sidecar(context, {&context.cluster.get_server(standby).get_host()});
+  const ServerId former_member = context.random.draw_element(context.get_focus_range().members);
+  const Task restart = stop_sidecar(context, {&context.cluster.get_server(former_member).get_host()});
   Scheduler& scheduler = context.simulation.scheduler;
-  scheduler.run_until([&] { return !context.get_focus_range().has_member(standby); }, context.draw_fault_duration());
+  scheduler.run_until([&] { return !context.get_focus_range().has_member(former_member); },
+                      context.draw_fault_duration());
   context.simulation.workload.start_burst();
   scheduler.run_for(context.random.draw_duration(500us, 20ms));
   for (const ServerId member : context.get_focus_range().members)
@@ -53,10 +55,9 @@ void crash_after_false_verdict(FaultContext& context) {
 
 /// Another machine starts under the host name of a server that may be silent. Usually the name then leads to it.
 void reuse_address(FaultContext& context) {
-  if (!context.replaced_disk_users.empty()) return;
-  context.has_abandoned_disk = true;
-  context.cluster.permit_false_verdicts();
   SimulatedServer& server = context.draw_server();
+  if (!context.try_lose_disk(server.data_disk)) return;  // It seems to have returned with an empty disk.
+  context.cluster.permit_false_verdicts();
   if (context.random.draw_boolean(70)) context.schedule_undo(context.silence_server(server));
   Host& host = context.cluster.clone_server(server).get_host();
   if (context.random.draw_boolean(80)) context.simulation.network.assign_address(server.info.address, {&host});

@@ -20,6 +20,7 @@ void crash_managers(FaultContext& context) {
 void stop_store(FaultContext& context) {
   VirtualStore& store = context.cluster.get_store();
   store.is_available = false;
+  if (context.random.draw_boolean()) store.restart_members();
   context.schedule_undo([&store] { store.is_available = true; });
 }
 
@@ -27,24 +28,11 @@ void time_out_store_calls(FaultContext& context) {
   context.cluster.get_store().ambiguous_percent = context.random.draw_choice({20, 50});
 }
 
-void wait_for_new_map_record(FaultContext& context, const std::string& old_record) {
-  const auto has_changed = [&] { return context.cluster.get_store().records[kMapKey] != old_record; };
-  context.simulation.wait_until("the map is written back", has_changed);
-}
-
 void restart_all_managers(Cluster& cluster) {
   for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
     cluster.get_manager(index).crash(CrashKind::kPowerLoss);
     cluster.restart_manager(index);
   }
-}
-
-/// Restores the map alone. A table or an owner number survives the loss of its record only once a server has it.
-void restore_map(FaultContext& context, const std::string& map_record) {
-  VirtualStore::Records records = context.cluster.get_store().records;
-  records[kMapKey] = map_record;
-  restore_store(context.simulation, records);
-  start_removing_dead_witnesses(context.simulation);
 }
 
 /// Restores or wipes all records, once the servers have their copies.
@@ -55,18 +43,7 @@ void roll_back_store(FaultContext& context) {
   simulation.scheduler.run_for(2 * kHeartbeatInterval);
   if (!context.cluster.is_map_distributed()) return;
   const VirtualStore::Records& snapshot = context.random.draw_element(context.store_snapshots);
-  const std::string latest_record = encode_record(context.cluster.get_map());
-  const bool is_unmarked = store.records[kMapKey] == latest_record &&
-                           std::ranges::none_of(context.cluster.list_live_servers(), &SimulatedServer::is_stopping) &&
-                           context.random.draw_boolean();
-  if (is_unmarked) {
-    write_trace("roll back the store without a mark, so that only the servers reveal it");
-    store.restore_snapshot(snapshot);
-  } else {
-    restore_store(simulation, snapshot);
-  }
-  const std::string old_record = store.records[kMapKey];
-  start_removing_dead_witnesses(simulation);
+  restore_store(simulation, snapshot, context.draw_recovery_cause());
   store.is_available = false;
   simulation.scheduler.run_for(4 * kHeartbeatInterval);
   if (is_durable(context.cluster) && context.random.draw_boolean()) {
@@ -76,15 +53,13 @@ void roll_back_store(FaultContext& context) {
     restart_all_managers(context.cluster);
   }
   store.is_available = true;
-  // The next fault may silence every server, so it waits until one has revealed the rollback.
-  if (is_unmarked && old_record != latest_record) wait_for_new_map_record(context, old_record);
 }
 
 /// Strikes whatever else has failed, and whoever has missed the latest map.
 void restore_old_map(FaultContext& context) {
   VirtualStore::Records backup = context.random.draw_element(context.store_snapshots);
   if (backup[kMapKey].empty()) return;
-  restore_map(context, backup[kMapKey]);
+  context.restore_map(backup[kMapKey]);
   if (context.random.draw_boolean()) {
     restart_all_managers(context.cluster);
   } else if (is_durable(context.cluster) && context.random.draw_boolean()) {
@@ -98,18 +73,24 @@ void roll_back_to_stale_servers(FaultContext& context) {
   Simulation& simulation = context.simulation;
   Cluster& cluster = context.cluster;
   const std::string map_record = cluster.get_store().records[kMapKey];
-  const std::vector<SimulatedServer*> stale_servers = {&context.draw_server(), &context.draw_server()};
-  const std::array undo_tasks = {context.silence_server(*stale_servers[0]), context.silence_server(*stale_servers[1])};
+  std::vector<SimulatedServer*> stale_servers;
+  std::vector<Task> undo_tasks;
+  for (uint64_t count = context.random.draw_choice({2, 2, 4, 8}); count > 0; --count) {
+    stale_servers.push_back(&context.draw_server());
+    undo_tasks.push_back(context.silence_server(*stale_servers.back()));
+  }
+  if (context.random.draw_boolean(30)) cluster.add_server();  // The old map does not list it.
   simulation.scheduler.run_for(context.draw_fault_duration());
   for (SimulatedServer* server : cluster.list_live_servers()) {
     if (!contains_value(stale_servers, server)) context.schedule_undo(context.silence_server(*server));
   }
-  restore_map(context, map_record);
+  context.restore_map(map_record);
   restart_all_managers(cluster);
   for (const Task& undo : undo_tasks) undo();
 }
 
-/// Leaves no mark, like old images of all of etcd's disks. Only the managers' memory reveals it.
+/// Overwrites or deletes the record in a running store, which the guarantees do not cover. The managers' memory reveals
+/// it.
 void roll_back_map(FaultContext& context) {
   Cluster& cluster = context.cluster;
   VirtualStore& store = cluster.get_store();
@@ -124,8 +105,7 @@ void roll_back_map(FaultContext& context) {
   write_trace("roll back the map");
   store.restore_snapshot(records);
   // The next fault may crash the managers, so it waits until one has written the map back.
-  wait_for_new_map_record(context, snapshot[kMapKey]);
-  start_removing_dead_witnesses(context.simulation);
+  context.simulation.wait_until("the map is written back", [&] { return store.records[kMapKey] != snapshot[kMapKey]; });
 }
 
 /// A manager must be able to describe any state without crashing.

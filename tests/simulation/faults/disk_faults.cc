@@ -39,57 +39,50 @@ void take_disk_images(FaultContext& context) {
   }
 }
 
-/// The cluster must tolerate one old or empty disk at a time. An abandoned disk counts as that one.
-bool may_replace_disk(FaultContext& context) {
-  Cluster& cluster = context.cluster;
-  const auto needs_replaced_disk = [&](const RangeConfig& range) {
-    return std::ranges::any_of(range.list_referenced_servers(),
-                               [&](ServerId server) { return contains_value(context.replaced_disk_users, server); });
-  };
-  // With two replicas, a member that was evicted before its first map leaves a single disk with a snapshot.
-  const auto has_standby_without_map = [&](const RangeConfig& range) {
-    return std::ranges::any_of(range.standbys, [&](const Standby& standby) {
-      const SimulatedServer& server = cluster.get_server(standby.server);
-      return server.nodes[range.get_thread_index(server.info)].get_map().version == 0;
-    });
-  };
-  if (cluster.get_options().replica_count == 2 &&
-      std::ranges::any_of(cluster.get_map().ranges, has_standby_without_map))
-    return false;
-  // Until its eviction, the dead process of the replaced disk may still be made a joiner.
-  if (std::ranges::any_of(context.replaced_disk_users, std::bind_front(&ClusterMap::is_available, &cluster.get_map())))
-    return false;
-  return cluster.get_options().replica_count > 1 && !context.has_abandoned_disk &&
-         std::ranges::none_of(cluster.get_map().ranges, needs_replaced_disk);
-}
-
-/// A machine returns with an old or an empty disk, mostly as the first after a power loss of all.
-void replace_data_disk(FaultContext& context) {
-  if (!is_durable(context.cluster)) return;
-  take_disk_images(context);
-  context.simulation.workload.start_burst();
-  context.simulation.scheduler.run_for(context.random.draw_duration(1ms, 200ms));
-  // The disk of a tail that has just replied is the most likely to be the only one with the entry.
-  context.simulation.workload.start_burst();
-  const auto reply = context.simulation.wait_for_frame(match_frames(FrameType::kReply), 50ms);
-  context.set_focus_host(reply && context.random.draw_boolean() ? reply->source : nullptr);
-  if (!may_replace_disk(context)) return;
-  Cluster& cluster = context.cluster;
-  SimulatedServer& server = context.draw_server();
-  const bool is_alone = context.random.draw_boolean(20);
-  for (SimulatedServer* other : cluster.list_live_servers()) {
-    if (other == &server || is_alone) continue;
-    cut_power(*other, context.random);
-    context.schedule_undo([&cluster, other] { cluster.restart_server(*other); });
-  }
+void restart_with_replaced_disk(FaultContext& context, SimulatedServer& server) {
   cut_power(server, context.random);
-  context.replaced_disk_users = server.data_disk.users;
   const std::vector<VirtualDisk::Image>& images = context.disk_images[server.get_host().address];
   const bool is_empty = images.empty() || context.random.draw_boolean(30);
   record_probe(is_empty ? "empty_disk" : "old_disk");
   write_trace("{} gets an {} disk", server.info.name, is_empty ? "empty" : "old");
+  for (const ServerId user : server.data_disk.users) context.cluster.get_server(user).has_lost_files = true;
   server.data_disk.restore_image(is_empty ? VirtualDisk::Image{} : context.random.draw_element(images));
-  cluster.restart_server(server);
+  context.cluster.restart_server(server);
+}
+
+/// Machines return with old or empty disks, mostly as the first after a power loss of all, and often with an old store.
+void replace_data_disks(FaultContext& context) {
+  Cluster& cluster = context.cluster;
+  Random& random = context.random;
+  if (!is_durable(cluster) || cluster.get_options().replica_count == 1) return;
+  take_disk_images(context);
+  const std::string map_record = cluster.get_store().records[kMapKey];
+  const bool restores_map = !map_record.empty() && random.draw_boolean(40);
+  if (restores_map) context.schedule_undo(context.silence_server(context.draw_server()));
+  context.simulation.workload.start_burst();
+  context.simulation.scheduler.run_for(restores_map ? context.draw_fault_duration() : random.draw_duration(1ms, 200ms));
+  // The disk of a tail that has just replied is the most likely to be the only one with the entry.
+  context.simulation.workload.start_burst();
+  const auto reply = context.simulation.wait_for_frame(match_frames(FrameType::kReply), 50ms);
+  context.set_focus_host(reply && random.draw_boolean() ? reply->source : nullptr);
+  std::vector<SimulatedServer*> servers;
+  for (uint64_t count = random.draw_integer(1, 3); count > 0; --count) {
+    SimulatedServer* server = &context.draw_server();
+    if (!contains_value(servers, server) && context.try_lose_disk(server->data_disk)) servers.push_back(server);
+  }
+  if (servers.empty()) return;
+  if (servers.size() > 1) record_probe("several_disks_replaced");
+  const bool keeps_others_running = random.draw_boolean(20);
+  for (SimulatedServer* other : cluster.list_live_servers()) {
+    if (contains_value(servers, other) || keeps_others_running) continue;
+    cut_power(*other, random);
+    context.schedule_undo([&cluster, other] { cluster.restart_server(*other); });
+  }
+  for (SimulatedServer* server : servers) restart_with_replaced_disk(context, *server);
+  if (!restores_map) return;
+  record_probe("old_disk_and_old_map");
+  context.restore_map(map_record);
+  cluster.restart_managers();
 }
 
 void fill_data_disk(FaultContext& context) {
@@ -115,7 +108,7 @@ void slow_data_disk(FaultContext& context) {
 
 std::vector<Fault> list_disk_faults() {
   return {{"cut_all_power", 15, cut_all_power},      {"cut_some_power", 15, cut_some_power},
-          {"take_disk_images", 8, take_disk_images}, {"replace_data_disk", 15, replace_data_disk},
+          {"take_disk_images", 8, take_disk_images}, {"replace_data_disks", 15, replace_data_disks},
           {"hang_data_disk", 6, hang_data_disk},     {"slow_data_disk", 4, slow_data_disk},
           {"fill_data_disk", 6, fill_data_disk}};
 }

@@ -1,5 +1,8 @@
 #include "faults/fault.h"
 
+#include "cluster/operator_actions.h"
+#include "cluster/power.h"
+
 namespace chainps::simulation {
 namespace {
 
@@ -9,6 +12,22 @@ Process* draw_focused_process(Random& random, const std::vector<Process*>& proce
     if (&process->get_host() == focus_host && random.draw_boolean(80)) return process;
   }
   return processes.empty() ? nullptr : random.draw_element(processes);
+}
+
+/// Returns the processes whose address a second machine uses. Once one has crashed, its disk seems to have been erased.
+std::vector<ServerId> list_servers_with_shared_address(Cluster& cluster) {
+  std::vector<ServerId> servers;
+  for (const ServerRecord& record : cluster.get_map().servers) {
+    const SimulatedServer& server = cluster.get_server(record.info.id);
+    const auto shares_address = [&](const SimulatedServer* other) {
+      return other->info.address == server.info.address && &other->get_host() != &server.get_host();
+    };
+    if (std::ranges::any_of(cluster.list_live_servers(), shares_address) ||
+        std::ranges::any_of(cluster.list_stopped_servers(), shares_address)) {
+      servers.push_back(server.info.id);
+    }
+  }
+  return servers;
 }
 
 }  // namespace
@@ -61,6 +80,36 @@ Task FaultContext::silence_server(SimulatedServer& server) {
   const RuleId rule =
       simulation.network.add_rule({.sources = {&server.get_host()}, .is_bidirectional = true, .effect = effect});
   return [this, rule] { simulation.network.remove_rule(rule); };
+}
+
+void FaultContext::restore_map(const std::string& map_record) {
+  VirtualStore::Records records = cluster.get_store().records;
+  records[kMapKey] = map_record;
+  restore_store(simulation, records, draw_recovery_cause());
+  if (random.draw_boolean()) return;
+  // A worker would report the version of a lost map.
+  NetworkRule rule;
+  for (const Worker* worker : simulation.workload.list_live_workers()) rule.sources.push_back(&worker->get_host());
+  if (!rule.sources.empty()) add_temporary_rule(rule);
+}
+
+bool FaultContext::try_lose_disk(const VirtualDisk& disk) {
+  if (!is_durable(cluster)) return true;
+  std::vector<ServerId> lost_servers = list_servers_with_shared_address(cluster);
+  std::erase_if(lost_servers, [&](ServerId server) { return contains_value(disk.users, server); });
+  lost_servers.insert(lost_servers.end(), lost_disk_users_.begin(), lost_disk_users_.end());
+  // The managers may continue from the map of a store that was rolled back.
+  MapRecord stored;
+  throw_if_error(decode_map_record({}, VirtualStore::Records(cluster.get_store().records)[kMapKey], stored));
+  std::vector<RangeConfig> ranges = cluster.get_map().ranges;
+  ranges.insert(ranges.end(), stored.map.ranges.begin(), stored.map.ranges.end());
+  for (const RangeConfig& range : ranges) {
+    const std::vector<ServerId> referenced_servers = range.list_referenced_servers();
+    const auto is_needed = [&](ServerId server) { return contains_value(referenced_servers, server); };
+    if (std::ranges::any_of(disk.users, is_needed) && std::ranges::any_of(lost_servers, is_needed)) return false;
+  }
+  lost_disk_users_.insert(lost_disk_users_.end(), disk.users.begin(), disk.users.end());
+  return true;
 }
 
 bool FaultContext::try_crash_server(SimulatedServer& server) {

@@ -24,6 +24,9 @@ class FaultContext {
   /// Returns a server, a manager or a worker.
   VirtualProcess& draw_process();
   Duration draw_fault_duration();
+  RecoveryCause draw_recovery_cause() {
+    return random.draw_choice({RecoveryCause::kRollback, RecoveryCause::kRestart});
+  }
 
   /// Runs `task` after a random duration, unless the faults end first.
   void schedule_undo(Task task);
@@ -32,6 +35,11 @@ class FaultContext {
   bool try_crash_server(SimulatedServer& server);
   /// Pauses or isolates `server`, and returns the task that undoes that.
   Task silence_server(SimulatedServer& server);
+  /// Restores the map alone. A table or an owner number survives the loss of its record only once a server has it.
+  void restore_map(const std::string& map_record);
+  /// Records that the files on `disk` become old or disappear. Does nothing and returns false if a range may need them
+  /// and other lost files, because every reachable copy of a push could then be rolled back.
+  bool try_lose_disk(const VirtualDisk& disk);
   void cancel_undo_tasks() { is_active_ = false; }
 
   Simulation& simulation;
@@ -39,11 +47,10 @@ class FaultContext {
   Random& random;
   std::vector<VirtualStore::Records> store_snapshots{{}};
   std::map<std::string, std::vector<VirtualDisk::Image>> disk_images;  // By host.
-  std::vector<ServerId> replaced_disk_users;                           // Of the latest disk that returned old or empty.
-  bool has_abandoned_disk = false;  // A server was removed, or replaced by another machine.
 
  private:
   const Host* focus_host_ = nullptr;
+  std::vector<ServerId> lost_disk_users_;
   uint32_t power_loss_percent_;
   bool allows_data_loss_;
   bool is_active_ = true;

@@ -28,9 +28,9 @@ void drain_server(FaultContext& context) {
 
 void remove_server(FaultContext& context) {
   const std::vector<SimulatedServer*> servers = context.cluster.list_stopped_servers();
-  if (servers.empty() || !context.replaced_disk_users.empty()) return;
-  context.has_abandoned_disk = true;
-  request_server_action(context.simulation, ServerAction::kRemove, *context.random.draw_element(servers));
+  if (servers.empty()) return;
+  const SimulatedServer& server = *context.random.draw_element(servers);
+  if (context.try_lose_disk(server.data_disk)) request_server_action(context.simulation, ServerAction::kRemove, server);
 }
 
 void split_random_range(FaultContext& context) {

@@ -1,5 +1,6 @@
 #include "faults/fault.h"
 #include "faults/frame_filters.h"
+#include "faults/slowdown.h"
 
 namespace chainps::simulation {
 namespace {
@@ -35,20 +36,21 @@ void exhaust_all_memory(FaultContext& context) {
 /// Silences a member of the focus range until requests have passed it by. Returns the task that ends the silence.
 Task evict_member(FaultContext& context) {
   Scheduler& scheduler = context.simulation.scheduler;
-  const ServerId standby = context.random.draw_element(context.get_focus_range().members);
-  Task restore_standby = context.silence_server(context.cluster.get_server(standby));
+  const ServerId former_member = context.random.draw_element(context.get_focus_range().members);
+  Task restore_former_member = context.silence_server(context.cluster.get_server(former_member));
   const Duration timeout = 3 * context.cluster.get_options().failure_timeout;
-  scheduler.run_until([&] { return !context.get_focus_range().has_member(standby); }, timeout);
+  scheduler.run_until([&] { return !context.get_focus_range().has_member(former_member); }, timeout);
   context.simulation.workload.start_burst();
   scheduler.run_for(context.random.draw_duration(500us, 20ms));
-  return restore_standby;
+  return restore_former_member;
 }
 
-/// Turns a member into a standby, then removes the other members during the copy. Independent faults rarely do that.
+/// Turns a member into a former member, then removes the other members during the copy. Independent faults rarely do
+/// that.
 void force_rebuild(FaultContext& context) {
   Scheduler& scheduler = context.simulation.scheduler;
   if (context.get_focus_range().members.empty()) return;
-  const Task restore_standby = evict_member(context);
+  const Task restore_former_member = evict_member(context);
   const Duration timeout = 3 * context.cluster.get_options().failure_timeout;
 
   for (const ServerId id : context.get_focus_range().members) {
@@ -57,7 +59,7 @@ void force_rebuild(FaultContext& context) {
       context.schedule_undo(context.silence_server(member));
     }
   }
-  restore_standby();
+  restore_former_member();
   if (context.random.draw_boolean(80))
     scheduler.run_until([&] { return context.get_focus_range().members.empty(); }, timeout);
 }
@@ -66,10 +68,22 @@ void force_rebuild(FaultContext& context) {
 void force_catch_up(FaultContext& context) {
   Simulation& simulation = context.simulation;
   if (context.get_focus_range().members.empty()) return;
-  const Task restore_standby = evict_member(context);
-  restore_standby();
+  const Task restore_former_member = evict_member(context);
+  restore_former_member();
   const Duration timeout = 3 * context.cluster.get_options().failure_timeout;
   if (simulation.wait_for_frame(match_frames(FrameType::kStreamReplay), timeout)) simulation.workload.start_burst();
+}
+
+/// Slows a server for long enough that a spare replaces it. The next fault may strike just before or after that.
+void force_slow_server_eviction(FaultContext& context) {
+  if (find_element(context.cluster.get_map().servers, ServerState::kSpare, &ServerRecord::state) == nullptr)
+    context.cluster.add_server(/*is_spare=*/true);
+  SimulatedServer& server = context.draw_server();
+  const Slowdown slowdown = context.random.draw_choice({Slowdown::kDelay, Slowdown::kLoss, Slowdown::kCpu});
+  const Task undo = slow_down_server(context.simulation, server, slowdown);
+  context.simulation.scheduler.run_until([&] { return !context.cluster.get_map().is_available(server.info.id); },
+                                         context.random.draw_duration(2s, 5s));
+  if (context.random.draw_boolean(70)) context.schedule_undo(undo);
 }
 
 /// Slows the chain links and changes the epoch repeatedly, so that frames of one epoch arrive in a later one.
@@ -96,6 +110,7 @@ std::vector<Fault> list_server_faults() {
           {"exhaust_all_memory", 2, exhaust_all_memory},
           {"force_rebuild", 8, force_rebuild},
           {"force_catch_up", 8, force_catch_up},
+          {"force_slow_server_eviction", 2, force_slow_server_eviction},
           {"overlap_epochs", 6, overlap_epochs}};
 }
 

@@ -21,6 +21,7 @@ void stop_server(FaultContext& context) { stop_and_restart_server(context, conte
 void stop_all_servers(FaultContext& context) {
   Random& random = context.random;
   const bool stops_managers = random.draw_boolean(30);
+  if (stops_managers) context.cluster.get_store().restart_members();
   for (uint32_t index = 0; stops_managers && index < Cluster::kManagerCount; ++index) {
     context.cluster.get_manager(index).crash();
     context.schedule_undo([&context, index] { context.cluster.restart_manager(index); });
@@ -33,13 +34,13 @@ void stop_all_servers(FaultContext& context) {
   }
 }
 
-/// Stops a standby and a joiner, and then silences the members, so that the rebuild needs the files of both.
+/// Stops a former member and a joiner, and then silences the members, so that the rebuild needs the files of both.
 void force_rebuild_from_stop_files(FaultContext& context) {
   Scheduler& scheduler = context.simulation.scheduler;
   if (context.get_focus_range().members.empty()) return;
-  const ServerId standby = context.random.draw_element(context.get_focus_range().members);
-  stop_and_restart_server(context, context.cluster.get_server(standby));
-  scheduler.run_until([&] { return !context.get_focus_range().has_member(standby); }, 1s);
+  const ServerId former_member = context.random.draw_element(context.get_focus_range().members);
+  stop_and_restart_server(context, context.cluster.get_server(former_member));
+  scheduler.run_until([&] { return !context.get_focus_range().has_member(former_member); }, 1s);
   context.simulation.workload.start_burst();
   scheduler.run_for(context.random.draw_duration(500us, 20ms));
   const RangeConfig range = context.get_focus_range();

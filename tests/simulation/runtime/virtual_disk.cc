@@ -53,9 +53,9 @@ size_t VirtualDisk::count_used_bytes() const {
 
 class VirtualFileSystem::Output final : public OutputFile {
  public:
-  Output(VirtualFileSystem& owner, std::string path) : owner_(owner), path_(std::move(path)) {
+  Output(VirtualFileSystem& parent, std::string path) : parent_(parent), path_(std::move(path)) {
     schedule_operation([this] {
-      if (owner_.disk_.files.try_emplace(path_, file_).second) return;
+      if (parent_.disk_.files.try_emplace(path_, file_).second) return;
       *status_ = make_status(StatusCode::kIoError, "cannot open {}: File exists", path_);
     });
   }
@@ -64,7 +64,7 @@ class VirtualFileSystem::Output final : public OutputFile {
     queued_bytes_ += bytes.size();
     schedule_operation([this, bytes = std::move(bytes)] {
       queued_bytes_ -= bytes.size();
-      if (status_->is_ok()) *status_ = owner_.check_capacity(path_, bytes.size());
+      if (status_->is_ok()) *status_ = parent_.check_capacity(path_, bytes.size());
       if (status_->is_ok()) file_->content.insert(file_->content.end(), bytes.data(), bytes.data() + bytes.size());
     });
   }
@@ -83,12 +83,12 @@ class VirtualFileSystem::Output final : public OutputFile {
 
  private:
   void schedule_operation(Task operation) {
-    owner_.schedule_operation(path_, [lifetime = std::weak_ptr(status_), operation = std::move(operation)] {
+    parent_.schedule_operation(path_, [lifetime = std::weak_ptr(status_), operation = std::move(operation)] {
       if (!lifetime.expired()) operation();
     });
   }
 
-  VirtualFileSystem& owner_;
+  VirtualFileSystem& parent_;
   std::string path_;
   std::shared_ptr<VirtualDisk::File> file_ = std::make_shared<VirtualDisk::File>();
   std::shared_ptr<Status> status_ = std::make_shared<Status>();
@@ -97,14 +97,14 @@ class VirtualFileSystem::Output final : public OutputFile {
 
 class VirtualFileSystem::Input final : public InputFile {
  public:
-  Input(VirtualFileSystem& owner, std::string path) : owner_(owner), path_(std::move(path)) {}
+  Input(VirtualFileSystem& parent, std::string path) : parent_(parent), path_(std::move(path)) {}
 
   void read_bytes(std::function<void(const Status&, Buffer)> callback) override {
-    owner_.schedule_operation(path_, [this, lifetime = std::weak_ptr(offset_), callback = std::move(callback)] {
+    parent_.schedule_operation(path_, [this, lifetime = std::weak_ptr(offset_), callback = std::move(callback)] {
       if (lifetime.expired()) return;
-      if (!file_ && owner_.disk_.files.contains(path_)) file_ = owner_.disk_.files.at(path_);
+      if (!file_ && parent_.disk_.files.contains(path_)) file_ = parent_.disk_.files.at(path_);
       if (!file_) return callback(make_status(StatusCode::kNotFound, "cannot open {}: No such file", path_), {});
-      const size_t byte_limit = owner_.scheduler_.get_random().draw_integer(1, 64 * kKiB);
+      const size_t byte_limit = parent_.scheduler_.get_random().draw_integer(1, 64 * kKiB);
       const auto bytes =
           std::span(file_->content).subspan(*offset_, std::min(byte_limit, file_->content.size() - *offset_));
       *offset_ += bytes.size();
@@ -113,7 +113,7 @@ class VirtualFileSystem::Input final : public InputFile {
   }
 
  private:
-  VirtualFileSystem& owner_;
+  VirtualFileSystem& parent_;
   std::string path_;
   std::shared_ptr<VirtualDisk::File> file_;
   std::shared_ptr<size_t> offset_ = std::make_shared<size_t>();

@@ -68,6 +68,8 @@ void VirtualLoop::run_iteration() {
   const TraceSource trace_source(process_.get_host().address);
   is_iterating_ = true;
   last_iteration_time_ = scheduler_.get_time();
+  thread_times_.busy_time += process_.get_iteration_duration();
+  thread_times_.cpu_time += VirtualProcess::kDefaultIterationDuration;
 
   const TimePoint next_arrival_time = handle_input();
   for (const Task& task : std::exchange(posted_tasks_, {})) task();

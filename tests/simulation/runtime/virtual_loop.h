@@ -33,6 +33,11 @@ class VirtualLoop final : public Transport {
   void set_send_mode(ConnectionId /*connection*/, SendMode /*mode*/) override {}
   void send_frame(ConnectionId connection, Buffer frame) override;
   [[nodiscard]] size_t get_queued_bytes(ConnectionId connection) const override;
+  [[nodiscard]] PathStatistics get_path_statistics(ConnectionId connection) const override {
+    return network_.get_path_statistics(connection);
+  }
+  /// A slowed process spends the rest of each iteration waiting for a CPU.
+  [[nodiscard]] ThreadTimes get_thread_times() const override { return thread_times_; }
   [[nodiscard]] TimePoint get_time() const override;
   uint64_t generate_random() override { return scheduler_.get_random().draw_bits(); }
   TimerId create_timer(Task callback) override;
@@ -52,6 +57,7 @@ class VirtualLoop final : public Transport {
 
   TimePoint next_iteration_time_ = TimePoint::max();
   TimePoint last_iteration_time_{};
+  ThreadTimes thread_times_;
   bool is_paused_ = false;
   bool is_iterating_ = false;
   std::vector<Task> posted_tasks_;

@@ -176,7 +176,11 @@ Duration VirtualNetwork::draw_rule_delay(ConnectionId receiver, const Buffer& fr
   if (const NetworkRule* rule = find_rule(RuleEffect::kDelay, receiver, frame)) return rule->delay;
   const NetworkRule* rule = find_rule(RuleEffect::kLose, receiver, frame);
   Random& random = scheduler_.get_random();
-  return rule != nullptr && random.draw_boolean(kLossPercent) ? random.draw_duration(1ms, rule->delay) : 0s;
+  PathStatistics& statistics = get_socket(get_peer(receiver)).statistics;
+  ++statistics.sent_segment_count;
+  if (rule == nullptr || !random.draw_boolean(kLossPercent)) return 0s;
+  ++statistics.lost_segment_count;
+  return random.draw_duration(1ms, rule->delay);
 }
 
 const NetworkRule* VirtualNetwork::find_rule(RuleEffect effect, ConnectionId receiver, const Buffer& frame) {

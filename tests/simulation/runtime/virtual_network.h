@@ -58,6 +58,7 @@ class VirtualNetwork {
   bool queue_frame(ConnectionId connection, Buffer frame);
   void flush_frames(ConnectionId connection);
   size_t get_queued_bytes(ConnectionId connection);
+  PathStatistics get_path_statistics(ConnectionId connection) { return get_socket(connection).statistics; }
   /// Passes the packets that have arrived to the handler. Returns the arrival time of the next packet, which is
   /// TimePoint::max() while that is held, or nullopt if there is none.
   std::optional<TimePoint> deliver_packets(ConnectionId connection);
@@ -85,6 +86,7 @@ class VirtualNetwork {
     bool is_polled = false;  // Its loop will call deliver_packets().
     std::vector<Buffer> unsent_frames;
     boost::container::devector<Packet> incoming_packets;
+    PathStatistics statistics;  // Only the counts. Each packet is one segment.
   };
 
   Socket& get_socket(ConnectionId connection) { return sockets_[to_underlying(connection)]; }

@@ -9,17 +9,24 @@ constexpr Duration kMaxStoreLatency = 5ms;
 constexpr Duration kCallTimeout = 500ms;
 }  // namespace
 
+void VirtualStore::restart_members(RecoveryCause cause) {
+  ++restart_count;
+  if (is_bug_seeded(cause == RecoveryCause::kRestart ? "restarted_store_is_trusted" : "restored_store_is_trusted"))
+    return;
+  records[kMapKey] = mark_map_record(records[kMapKey], cause);
+}
+
 void VirtualStoreClient::read_record(const std::string& key, Callback callback) {
   start_call(key, [](std::string& /*value*/) { return StatusCode::kOk; }, callback);
 }
 
 void VirtualStoreClient::compare_and_swap(const std::string& key, std::string expected_value, std::string new_value,
                                           Callback callback) {
-  const auto swap_value = [expected_value = std::move(expected_value),
+  const auto swap_value = [this, key, expected_value = std::move(expected_value),
                            new_value = std::move(new_value)](std::string& value) {
     if (value != expected_value) return StatusCode::kConflict;
-    value = new_value;
-    return StatusCode::kOk;
+    value = key == kMapKey && store_.map_swap_filter ? store_.map_swap_filter(value, new_value) : new_value;
+    return value == new_value ? StatusCode::kOk : StatusCode::kConflict;
   };
   start_call(key, swap_value, callback);
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "membership/config_store.h"
+#include "membership/map_record.h"
 #include "runtime/virtual_process.h"
 
 namespace chainps::simulation {
@@ -18,12 +19,17 @@ struct VirtualStore {
     ++restart_count;
   }
 
+  /// Restarts the store, and marks its map as the managers' etcd client does for `cause`.
+  void restart_members(RecoveryCause cause = RecoveryCause::kRestart);
+
   Host& host;  // Network rules for this host apply to the store's clients.
   Records records;
   uint64_t restart_count = 0;
   bool is_available = true;
   /// This share of calls reports kUnavailable, and takes effect before that, after that or never.
   uint32_t ambiguous_percent = 0;
+  /// Receives the old and the new value of each matching swap of the map, and returns the value to store.
+  std::function<std::string(const std::string&, const std::string&)> map_swap_filter;
 };
 
 /// One process's client of a VirtualStore.

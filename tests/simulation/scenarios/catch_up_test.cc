@@ -55,7 +55,7 @@ TEST(CatchUp, TwoPausedMembersReturnWithoutACopy) {
   });
 }
 
-TEST(CatchUp, AStandbyNeedsACopyOnceTheReplayLogIsDropped) {
+TEST(CatchUp, AFormerMemberNeedsACopyOnceTheReplayLogIsDropped) {
   run_scenario(make_absence_options({.server_count = 3, .limits = {.replay_log_bytes = 0}}), [](Scenario& scenario) {
     pause_members(scenario, {kHead}, 800ms);
     scenario.wait_for_repair();
@@ -63,7 +63,7 @@ TEST(CatchUp, AStandbyNeedsACopyOnceTheReplayLogIsDropped) {
   });
 }
 
-TEST(CatchUp, AJoinerThatLacksItsStandbyGetsACopy) {
+TEST(CatchUp, AJoinerThatLacksItsFormerMemberGetsACopy) {
   set_seeded_bug("joiner_lacks_standby");
   run_scenario(
       make_absence_options({.server_count = 3}),

@@ -109,5 +109,52 @@ TEST(ControlPlane, ClockStepsEvictNobody) {
   });
 }
 
+TEST(ControlPlane, ANewServerCannotConfirmTheMapForTheOnlyWitness) {
+  run_scenario({.cluster = {.server_count = 3, .range_count = 1}}, [](Scenario& scenario) {
+    SimulatedServer& witness = scenario.get_member(kMiddle);
+    for (const ChainPosition position : {kHead, kTail}) scenario.get_member(position).crash();
+    scenario.train_for(2s);
+    ASSERT_EQ(scenario.get_range().list_participants(), std::vector{witness.info.id});
+    const MapVersion version = scenario.cluster.get_map().version;
+    witness.pause();
+    scenario.cluster.get_store().restart_members();
+    scenario.cluster.restart_managers();
+    scenario.cluster.add_server();
+    scenario.train_for(5s);
+    EXPECT_EQ(scenario.cluster.get_map().version, version);
+  });
+}
+
+TEST(ControlPlane, ARebuiltReplicaSurvivesTheLossOfItsPromotion) {
+  run_scenario({.cluster = {.server_count = 4, .range_count = 1}}, [](Scenario& scenario) {
+    SimulatedServer& target = scenario.get_member(kMiddle);
+    target.pause();
+    scenario.wait_for_eviction(target);
+    SimulatedServer& source = scenario.get_joiner();
+    scenario.crash_members();
+    scenario.train_for(1s);
+    target.resume();
+    scenario.wait_until("the rebuild", [&] { return scenario.get_range().rebuild.has_value(); });
+    const VirtualStore::Records image = scenario.cluster.get_store().records;
+    scenario.wait_until("the end of the rebuild", [&] {
+      const Role* role = target.find_role(scenario.get_range());
+      return role != nullptr && role->get_phase() == ReplicaPhase::kCaughtUp;
+    });
+    scenario.isolate_process(source, RuleEffect::kRefuse);
+    for (const Worker* worker : scenario.workload.list_live_workers())
+      scenario.isolate_process(*worker, RuleEffect::kRefuse);
+    scenario.wait_until("the promotion", [&] {
+      return scenario.get_range().has_member(target.info.id) && target.find_role(scenario.get_range()) != nullptr;
+    });
+
+    scenario.network.remove_all_rules();
+    scenario.isolate_process(target, RuleEffect::kRefuse);
+    restore_store(scenario, image, RecoveryCause::kRestart);
+    scenario.cluster.restart_managers();
+    start_removing_dead_witnesses(scenario);
+    scenario.wait_until("the recovered map", [&] { return scenario.get_range().rebuild.has_value(); });
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation

@@ -4,11 +4,11 @@
 namespace chainps::simulation {
 namespace {
 
-SimulatedServer& make_paused_standby(Scenario& scenario) {
-  SimulatedServer& standby = scenario.get_member(kMiddle);
-  standby.pause();
-  scenario.wait_for_eviction(standby);
-  return standby;
+SimulatedServer& make_paused_former_member(Scenario& scenario) {
+  SimulatedServer& former_member = scenario.get_member(kMiddle);
+  former_member.pause();
+  scenario.wait_for_eviction(former_member);
+  return former_member;
 }
 
 using testing::Combine;
@@ -104,18 +104,18 @@ TEST(Crash, ANewWorkerLearnsOfATotalLossAlthoughASpareIsSilent) {
   });
 }
 
-TEST(Crash, AStandbyIsRebuiltAfterBothOtherMembersDieDuringTheCopy) {
+TEST(Crash, AFormerMemberIsRebuiltAfterBothOtherMembersDieDuringTheCopy) {
   run_scenario({.cluster = {.limits = {.copy_window_bytes = 1}}, .workload = {.initial_row_count = 1000}},
                [](Scenario& scenario) {
                  Worker& worker = scenario.open_worker("writer");
-                 SimulatedServer& standby = scenario.get_member(kMiddle);
-                 standby.pause();
-                 scenario.wait_for_eviction(standby);
+                 SimulatedServer& former_member = scenario.get_member(kMiddle);
+                 former_member.pause();
+                 scenario.wait_for_eviction(former_member);
                  TrackedRow* row = scenario.create_row();
                  scenario.wait_for_success(worker.push({row}));
 
                  scenario.crash_members();
-                 standby.resume();
+                 former_member.resume();
                  EXPECT_EQ(scenario.count_applied_pushes(worker, row), 1);
                  EXPECT_TRUE(take_probe_counts().contains("rebuild"));
                });
@@ -127,11 +127,11 @@ void crash_source_of_rebuild(NetworkRule rule, const std::function<void(Scenario
                                   .workload = {.initial_row_count = 1000}};
   rule.frame_filter = match_frames(FrameType::kJoinerLogBatch);
   run_scenario(options, [&](Scenario& scenario) {
-    SimulatedServer& standby = make_paused_standby(scenario);
+    SimulatedServer& former_member = make_paused_former_member(scenario);
     SimulatedServer& source = scenario.get_joiner();
     scenario.network.add_rule(rule);
     scenario.crash_members();
-    standby.resume();
+    former_member.resume();
     scenario.wait_for_delivery(match_frames(FrameType::kJoinerLogRequest));
     scenario.scheduler.run_for(10ms);
     source.crash(CrashKind::kPowerLoss);
@@ -154,10 +154,10 @@ TEST(Crash, AFinishedRebuildKeepsItsLinksWhileItWaitsForItsPromotion) {
   const SimulationOptions options{.cluster = {.server_count = 4, .range_count = 1, .limits = {.copy_window_bytes = 1}},
                                   .workload = {.initial_row_count = 1000}};
   run_scenario(options, [](Scenario& scenario) {
-    SimulatedServer& standby = make_paused_standby(scenario);
+    SimulatedServer& former_member = make_paused_former_member(scenario);
     SimulatedServer& source = scenario.get_joiner();
     for (const ServerId member : scenario.get_range().members) scenario.cluster.get_server(member).pause();
-    standby.resume();
+    former_member.resume();
     scenario.wait_for_delivery(match_frames(FrameType::kJoinerLogRequest));
     scenario.cluster.get_store().is_available = false;
     scenario.train_for(10s);

@@ -46,9 +46,9 @@ void wait_for_idle_disks(Scenario& scenario) {
 
 TEST(JoinerLog, ARebuildReadsTheSpilledEntries) {
   run_scenario(kSpillOptions, [](Scenario& scenario) {
-    SimulatedServer& standby = scenario.get_member(kMiddle);
-    standby.pause();
-    scenario.wait_for_eviction(standby);
+    SimulatedServer& former_member = scenario.get_member(kMiddle);
+    former_member.pause();
+    scenario.wait_for_eviction(former_member);
     stall_copies(scenario);
     scenario.train_for(200ms);
     scenario.expect_progress();
@@ -65,9 +65,9 @@ TEST(JoinerLog, ARebuildReadsTheSpilledEntries) {
 TEST(JoinerLog, AJoinerWithAFullDiskConfirmsNothingAndIsReplaced) {
   run_scenario(kSpillOptions, [](Scenario& scenario) {
     Worker& worker = scenario.open_worker("writer");
-    SimulatedServer& standby = scenario.get_member(kMiddle);
-    standby.pause();
-    scenario.wait_for_eviction(standby);
+    SimulatedServer& former_member = scenario.get_member(kMiddle);
+    former_member.pause();
+    scenario.wait_for_eviction(former_member);
     stall_copies(scenario);
     SimulatedServer& joiner = scenario.get_joiner();
     joiner.data_disk.capacity_bytes = 0;
@@ -82,7 +82,7 @@ TEST(JoinerLog, AJoinerWithAFullDiskConfirmsNothingAndIsReplaced) {
 }
 
 TEST(DiskDurability, SurvivesASecondPowerLossInEachEpochOfTheRecovery) {
-  for (Epoch epoch_count = 0; epoch_count <= 3; ++epoch_count) {
+  for (uint64_t epoch_count = 0; epoch_count <= 3; ++epoch_count) {
     run_scenario(make_durable_options(), [&](Scenario& scenario) {
       const Epoch epoch = scenario.get_range().epoch + epoch_count;
       cycle_power(scenario);
@@ -121,9 +121,9 @@ TEST(DiskDurability, UsesAnOldFileOnlyTogetherWithTheJoinerLog) {
   SimulationOptions options = make_durable_options();
   options.cluster.range_count = 1;
   run_scenario(options, [](Scenario& scenario) {
-    SimulatedServer& standby = scenario.get_member(kTail);
-    standby.crash();
-    scenario.wait_for_eviction(standby);
+    SimulatedServer& former_member = scenario.get_member(kTail);
+    former_member.crash();
+    scenario.wait_for_eviction(former_member);
     stall_copies(scenario);
     scenario.train_for(200ms);
     scenario.expect_progress();
@@ -177,7 +177,7 @@ TEST(DiskDurability, KeepsOneFilePerReplicaAndThoseOfOtherClusters) {
     std::string foreign_path;
     cycle_power(scenario, [&] {
       const DataFileName name{
-          .cluster = ClusterId{2}, .map_version = UINT64_MAX, .server = scenario.get_member(kTail).info.id};
+          .cluster = ClusterId{2}, .map_version = MapVersion{UINT64_MAX}, .server = scenario.get_member(kTail).info.id};
       foreign_path = "data/" + name.format_text();
       for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
         auto& files = server->data_disk.files;
@@ -221,12 +221,12 @@ TEST(DiskDurability, ARestartedServerDoesNotJoinItsEarlierProcess) {
 TEST(DiskDurability, AnOldDiskFromBeforeTheFirstEpochOfItsServerIsNotTheMostAdvanced) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     Scenario scenario({.cluster = {.server_count = 3, .range_count = 1, .durability = Durability::kDisk}}, seed, false);
-    scenario.wait_until("the first map", [&] { return scenario.cluster.get_map().version > 0; });
+    scenario.wait_until("the first map", [&] { return scenario.cluster.get_map().version != kNoMapVersion; });
     SimulatedServer& server = scenario.get_member(kMiddle);
     scenario.cluster.permit_false_verdicts();
     const RuleId rule = scenario.isolate_process(server, RuleEffect::kStopProxy);
     scenario.start();
-    // Its first map makes it a standby, which writes a snapshot without rows.
+    // Its first map makes it a former member, which writes a snapshot without rows.
     scenario.cluster.get_store().is_available = false;
     scenario.network.remove_rule(rule);
     scenario.train_for(1s);

@@ -24,7 +24,7 @@ SimulationOptions make_lost_map_options(uint32_t server_count, Durability durabi
 void hold_maps(Scenario& scenario, const SimulatedServer* receiver) {
   NetworkRule rule{.frame_filter = [](const Buffer& frame) {
     const auto update = decode_message<MapUpdate>(frame);
-    return update && update->map.version < kRecoveryVersionGap;
+    return update && update->map.version < MapVersion{kRecoveryVersionGap};
   }};
   for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
     if (server != receiver) rule.destinations.push_back(&server->get_host());
@@ -32,39 +32,40 @@ void hold_maps(Scenario& scenario, const SimulatedServer* receiver) {
   scenario.network.add_rule(rule);
 }
 
-void restore_store_and_managers(Scenario& scenario, const VirtualStore::Records& backup) {
-  restore_store(scenario, backup);
-  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+void restore_store_and_managers(Scenario& scenario, const VirtualStore::Records& backup,
+                                RecoveryCause cause = RecoveryCause::kRollback) {
+  restore_store(scenario, backup, cause);
+  scenario.cluster.restart_managers();
 }
 
 /// Lets only the paused `server` learn that the running copy has ended, and then rolls the store back to before that.
-void lose_map_that_drops_data(Scenario& scenario, SimulatedServer& server) {
+void lose_map_that_drops_data(Scenario& scenario, SimulatedServer& server, RecoveryCause cause) {
   Cluster& cluster = scenario.cluster;
   const VirtualStore::Records backup = cluster.get_store().records;
   scenario.scheduler.run_for(3ms);  // Delivers the current map on every link.
   hold_maps(scenario, &server);
-  scenario.wait_until("the end of the copy", [&] { return scenario.get_range().standbys.empty(); });
+  scenario.wait_until("the end of the copy", [&] { return scenario.get_range().former_members.empty(); });
   server.resume();
   scenario.wait_until("the data is dropped", [&] { return server.nodes[0].get_replicas().build_reports().empty(); });
   server.pause();
-  restore_store_and_managers(scenario, backup);
+  restore_store_and_managers(scenario, backup, cause);
 }
 
 void wait_for_recovered_map(Scenario& scenario) {
-  scenario.wait_until("the recovered map", [&] { return scenario.get_range().epoch >= kRecoveryVersionGap; });
+  scenario.wait_until("the recovered map", [&] { return scenario.get_range().epoch >= Epoch{kRecoveryVersionGap}; });
 }
 
-TEST(LostMap, AStandbyThatHasDroppedItsReplicaAdoptsTheRecoveredMap) {
+TEST(LostMap, AFormerMemberThatHasDroppedItsReplicaAdoptsTheRecoveredMap) {
   run_scenario(make_lost_map_options(4), [](Scenario& scenario) {
-    SimulatedServer& standby = scenario.get_member(kHead);
-    standby.pause();
+    SimulatedServer& former_member = scenario.get_member(kHead);
+    former_member.pause();
     scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
-    lose_map_that_drops_data(scenario, standby);
+    lose_map_that_drops_data(scenario, former_member, RecoveryCause::kRollback);
     wait_for_recovered_map(scenario);
     scenario.cluster.get_store().is_available = false;
-    standby.resume();
+    former_member.resume();
     scenario.train_for(500ms);
-    EXPECT_NE(standby.nodes[0].get_map().ranges[0].find_standby(standby.info.id), nullptr);
+    EXPECT_NE(former_member.nodes[0].get_map().ranges[0].find_former_member(former_member.info.id), nullptr);
   });
 }
 
@@ -74,8 +75,8 @@ TEST(LostMap, NoRebuildUsesADiscardedJoinerLog) {
   run_scenario(options, [](Scenario& scenario) {
     Cluster& cluster = scenario.cluster;
     Worker& worker = scenario.open_worker("writer");
-    SimulatedServer& standby = scenario.get_member(kHead);
-    standby.pause();
+    SimulatedServer& former_member = scenario.get_member(kHead);
+    former_member.pause();
     scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
     scenario.wait_for_success(worker.push({scenario.create_row()}));
     scenario.wait_for_success(worker.close());
@@ -85,17 +86,17 @@ TEST(LostMap, NoRebuildUsesADiscardedJoinerLog) {
     scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
     SimulatedServer& second_joiner = scenario.get_joiner();
     const std::vector<ServerId> members = scenario.get_range().members;
-    lose_map_that_drops_data(scenario, first_joiner);
+    lose_map_that_drops_data(scenario, first_joiner, RecoveryCause::kRestart);
 
     // The next process of the second joiner has its log, but cannot be promoted.
     cluster.get_store().is_available = false;
     begin_server_stop(scenario, second_joiner, [&] { cluster.restart_server(second_joiner); });
     scenario.wait_until("the exit", [&] { return !second_joiner.is_alive(); });
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
+    cluster.restart_managers();
     cluster.get_store().is_available = true;
     scenario.wait_until("the end of the recovery", [&] { return cluster.get_map().is_stopped(second_joiner.info.id); });
     for (const ServerId member : members) cluster.get_server(member).pause();
-    standby.resume();
+    former_member.resume();
     first_joiner.resume();
     scenario.wait_until("the failure of the rebuild", [&] { return !scenario.get_range().failed_inputs.empty(); });
   });
@@ -166,13 +167,13 @@ TEST(LostMap, AnOldDiskAndAStaleMemberDoNotConfirmTheMapOfADegradedRange) {
     Cluster& cluster = scenario.cluster;
     SimulatedServer& head = scenario.get_member(kHead);
     SimulatedServer& stale_member = scenario.get_member(kMiddle);
-    SimulatedServer& standby = scenario.get_member(kTail);
-    standby.crash();
+    SimulatedServer& former_member = scenario.get_member(kTail);
+    former_member.crash();
     scenario.train_for(1s);
     const VirtualStore::Records backup = cluster.get_store().records;
     const VirtualDisk::Image image = head.data_disk.take_image();
     stale_member.crash();
-    cluster.restart_server(standby);
+    cluster.restart_server(former_member);
     scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
 
     cut_power(cluster, scenario.scheduler.get_random());
@@ -180,8 +181,39 @@ TEST(LostMap, AnOldDiskAndAStaleMemberDoNotConfirmTheMapOfADegradedRange) {
     restore_store_and_managers(scenario, backup);
     for (SimulatedServer* server : {&head, &stale_member}) cluster.restart_server(*server);
     scenario.scheduler.run_for(5s);
-    EXPECT_LT(cluster.get_map().version, kRecoveryVersionGap);
+    EXPECT_LT(cluster.get_map().version, MapVersion{kRecoveryVersionGap});
   });
+}
+
+TEST(LostMap, AnOldDiskDoesNotHideAnEpochWithAReturnedOrANewServer) {
+  for (const bool is_listed : {false, true}) {
+    SimulationOptions options = make_lost_map_options(3, Durability::kDisk);
+    options.cluster.spare_count = is_listed ? 1 : 0;
+    run_scenario(options, [&](Scenario& scenario) {
+      Cluster& cluster = scenario.cluster;
+      SimulatedServer& head = scenario.get_member(kHead);
+      const std::vector stale_members = {&scenario.get_member(kMiddle), &scenario.get_member(kTail)};
+      SimulatedServer& last_server = *cluster.list_live_servers().back();
+      if (is_listed) last_server.crash();
+      scenario.train_for(2s);
+      const VirtualStore::Records backup = cluster.get_store().records;
+      const VirtualDisk::Image image = head.data_disk.take_image();
+      for (SimulatedServer* server : stale_members) server->crash();
+      SimulatedServer& joiner = is_listed ? cluster.restart_server(last_server) : cluster.add_server();
+      scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+
+      for (const VirtualProcess* worker : scenario.workload.list_live_workers()) scenario.isolate_process(*worker);
+      const MapVersion version = cluster.get_map().version;
+      cut_power(cluster, scenario.scheduler.get_random());
+      head.data_disk.restore_image(image);
+      restore_store_and_managers(scenario, backup);
+      for (SimulatedServer* server : {&head, stale_members[0], stale_members[1]}) cluster.restart_server(*server);
+      // Nobody knows of a new server, so it must start together with the others.
+      scenario.scheduler.run_for(is_listed ? 10s : 700ms);
+      EXPECT_EQ(cluster.get_map().version, version);
+      cluster.restart_server(joiner);
+    });
+  }
 }
 
 TEST(LostMap, ANewManagerHearsUnlistedServersBeforeItRecordsTheLastStop) {
@@ -197,7 +229,7 @@ TEST(LostMap, ANewManagerHearsUnlistedServersBeforeItRecordsTheLastStop) {
 
     const RuleId rule = scenario.isolate_process(unlisted_server);
     cluster.get_store().restore_snapshot(snapshot);
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
+    cluster.restart_managers();
     cluster.restart_server(server);
     scenario.scheduler.run_for(200ms);
     scenario.network.remove_rule(rule);

@@ -109,9 +109,9 @@ TEST(MemoryLimit, AJoinerThatRunsOutOfMemoryIsDroppedAndFailsNoPush) {
         {.cluster = {.server_count = server_count, .range_count = 1}, .checks_latency = true},
         [&](Scenario& scenario) {
           scenario.train_for(1s);
-          SimulatedServer& standby = scenario.get_member(kMiddle);
-          standby.pause();
-          scenario.wait_for_eviction(standby);
+          SimulatedServer& former_member = scenario.get_member(kMiddle);
+          former_member.pause();
+          scenario.wait_for_eviction(former_member);
           SimulatedServer& joiner = scenario.get_joiner();
           joiner.memory.set_limit_bytes(kKiB);
           scenario.train_for(3s);
@@ -154,14 +154,14 @@ TEST(MemoryLimit, ARestartedServerRelievesASpareThatIsTooSmall) {
   });
 }
 
-TEST(MemoryLimit, AReturningServerWithoutMemoryForACopyBesideItsStandbyRejoins) {
+TEST(MemoryLimit, AReturningServerWithoutMemoryForACopyBesideItsFormerMemberRejoins) {
   run_scenario({.cluster = {.server_count = 3, .range_count = 1}, .workload = {.worker_count = 0}},
                [](Scenario& scenario) {
-                 SimulatedServer& standby = scenario.get_member(kTail);
-                 scenario.exhaust_memory(standby);
-                 standby.pause();
-                 scenario.wait_for_eviction(standby);
-                 standby.resume();
+                 SimulatedServer& former_member = scenario.get_member(kTail);
+                 scenario.exhaust_memory(former_member);
+                 former_member.pause();
+                 scenario.wait_for_eviction(former_member);
+                 former_member.resume();
                  scenario.wait_for_repair();
                });
 }

@@ -28,7 +28,7 @@ void restore_power_except(Scenario& scenario, const std::vector<const SimulatedS
   for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
     if (!contains_value(absent_servers, server)) scenario.cluster.restart_server(*server);
   }
-  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+  scenario.cluster.restart_managers();
 }
 
 /// Expects that range 0 stays out of service, and returns the reason that status gives.
@@ -60,6 +60,19 @@ TEST(OldDisk, LosesNothingAtAnyChainPosition) {
     run_scenario(make_old_disk_options(3),
                  [&](Scenario& scenario) { cut_power_with_old_disk(scenario, scenario.get_member(position)); });
   }
+}
+
+TEST(OldDisk, TwoOfThemLoseNothingIfTheThirdStartsAtTheSameTime) {
+  run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    SimulatedServer& middle = scenario.get_member(kMiddle);
+    const VirtualDisk::Image image = middle.data_disk.take_image();
+    cut_power_with_old_disk(scenario, scenario.get_member(kTail));
+    middle.data_disk.restore_image(image);
+    restore_power_except(scenario, {&head});
+    scenario.wait_until("the verdict", [&] { return scenario.cluster.get_map().has_crashed(middle.info.id); });
+    scenario.scheduler.run_for(600ms);
+  });
 }
 
 TEST(OldDisk, WaitsForASecondDiskEvenIfTheThirdIsEmpty) {
@@ -125,7 +138,7 @@ TEST(OldDisk, TheJoinerLogsCompleteTheFilesOfASoleMember) {
 TEST(OldDisk, LosesNothingIfAllDisksReturnAtOtherAddresses) {
   run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
     cut_power_with_old_disk(scenario, scenario.get_member(kTail));
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+    scenario.cluster.restart_managers();
     for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) scenario.cluster.move_disk(*server);
     scenario.wait_for_repair();
   });

@@ -37,7 +37,7 @@ TEST_P(FaultyMember, BehindARefusingFirewallIsNotDeclaredCrashed) {
     scenario.isolate_process(member, RuleEffect::kRefuse);
     scenario.network.reset_connections(member.get_host(), {});
     scenario.wait_for_eviction(member);
-    EXPECT_NE(scenario.get_range().find_standby(member.info.id), nullptr);
+    EXPECT_NE(scenario.get_range().find_former_member(member.info.id), nullptr);
     scenario.expect_progress();
   });
 }

@@ -120,5 +120,21 @@ TEST(Resize, RollingRestartReturnsEachShare) {
   });
 }
 
+TEST(Resize, AQuickRestartAtANewAddressDoesNotGrowTheRing) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    run_scenario(
+        {.cluster = {.server_count = 4, .range_count = 4, .min_failure_timeout = 500ms, .durability = durability}},
+        [](Scenario& scenario) {
+          scenario.train_for(3s);
+          SimulatedServer& server = scenario.get_member(kHead);
+          server.crash(CrashKind::kPowerLoss);
+          scenario.cluster.move_disk(server);
+          scenario.train_for(4s);
+          EXPECT_EQ(scenario.cluster.get_map().ring.size(), 4);
+          EXPECT_EQ(scenario.cluster.get_map().ranges.size(), 4);
+        });
+  }
+}
+
 }  // namespace
 }  // namespace chainps::simulation

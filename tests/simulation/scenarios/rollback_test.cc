@@ -22,18 +22,14 @@ SimulatedServer& make_stale_server(Scenario& scenario) {
   return server;
 }
 
-void restart_managers(Cluster& cluster) {
-  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.restart_manager(index);
-}
-
 /// After a power loss and a rollback, restarts the managers and one stale server. Returns the restored records.
 VirtualStore::Records roll_back_with_only_a_stale_server(Scenario& scenario) {
   VirtualStore& store = scenario.cluster.get_store();
   VirtualStore::Records snapshot = store.records;
   SimulatedServer& stale_server = make_stale_server(scenario);
   cut_power(scenario.cluster, scenario.scheduler.get_random());
-  store.restore_snapshot(snapshot);
-  restart_managers(scenario.cluster);
+  restore_store(scenario, snapshot, RecoveryCause::kRestart);
+  scenario.cluster.restart_managers();
   scenario.cluster.restart_server(stale_server);
   return snapshot;
 }
@@ -106,7 +102,7 @@ TEST(Rollback, ManagersWaitForAMapThatOnlyASilentServerHasReported) {
 
     scenario.hold_frames([](const Buffer& frame) { return get_frame_type(frame) == FrameType::kMapUpdate; });
     store.restore_snapshot(snapshot);
-    restart_managers(scenario.cluster);
+    scenario.cluster.restart_managers();
     scenario.scheduler.run_for(3 * kHeartbeatInterval);
     for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
       if (server != &stale_server) server->pause();
@@ -142,7 +138,7 @@ TEST(Rollback, AnEvictedServerServesNothingThoughNobodyReachableKnowsOfItsEvicti
       if (server != &stale_server) scenario.isolate_process(*server, RuleEffect::kRefuse);
     }
     restore_store(scenario, backup);
-    restart_managers(scenario.cluster);
+    scenario.cluster.restart_managers();
     scenario.network.remove_rule(isolation);
     scenario.cluster.add_server();
     scenario.cluster.add_server();
@@ -194,7 +190,7 @@ TEST(Rollback, TheCrashOfTheLastServerOfAnOldMapForksNothing) {
                             get_frame_type(frame) == FrameType::kMapRequest;
                    });
                    scenario.cluster.get_store().restore_snapshot(snapshot);
-                   restart_managers(scenario.cluster);
+                   scenario.cluster.restart_managers();
                    scenario.scheduler.run_for(20ms);
                    survivor.crash();
                    scenario.scheduler.run_for(heartbeat_delay);
@@ -232,7 +228,7 @@ TEST(Rollback, ToAMapOfCrashedServersIssuesNoOwnerNumberBeforeTheirDisksReturn) 
 
     cut_power(scenario.cluster, scenario.scheduler.get_random());
     store.restore_snapshot(snapshot);
-    restart_managers(scenario.cluster);
+    scenario.cluster.restart_managers();
     scenario.workload.start_worker("writer");
     scenario.train_for(1s);
   });

@@ -17,6 +17,7 @@ void stop_servers(Scenario& scenario, const std::vector<SimulatedServer*>& serve
 void stop_every_server(Scenario& scenario) { stop_servers(scenario, scenario.cluster.list_live_servers()); }
 
 void stop_every_manager(Scenario& scenario) {
+  scenario.cluster.get_store().restart_members();
   for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.get_manager(index).crash();
 }
 
@@ -47,7 +48,7 @@ TEST(OrderlyStop, TrainingContinuesAfterEveryNodeHasStoppedAndTheFilesAreRemoved
 }
 
 TEST(OrderlyStop, SurvivesASecondStopInEachEpochOfTheRestart) {
-  for (Epoch epoch_count = 0; epoch_count <= 3; ++epoch_count) {
+  for (uint64_t epoch_count = 0; epoch_count <= 3; ++epoch_count) {
     run_scenario({}, [&](Scenario& scenario) {
       stop_every_server(scenario);
       const Epoch epoch = scenario.get_range().epoch + epoch_count;
@@ -158,11 +159,11 @@ TEST(OrderlyStop, AJoinerLogSurvivesWhetherOrNotItHasSpilled) {
   for (const size_t joiner_log_bytes : {size_t{600}, size_t{kMiB}}) {
     const ServerLimits limits{.joiner_log_bytes = joiner_log_bytes, .copy_window_bytes = 1};
     run_scenario({.cluster = {.server_count = 4, .range_count = 1, .limits = limits}}, [](Scenario& scenario) {
-      SimulatedServer& standby = scenario.get_member(kMiddle);
-      begin_server_stop(scenario, standby);
-      scenario.wait_for_eviction(standby);
+      SimulatedServer& former_member = scenario.get_member(kMiddle);
+      begin_server_stop(scenario, former_member);
+      scenario.wait_for_eviction(former_member);
       scenario.exhaust_memory(scenario.get_joiner());  // Stalls the copy. A server that is full earlier is no joiner.
-      scenario.wait_until("the exit", [&] { return !standby.is_alive(); });
+      scenario.wait_until("the exit", [&] { return !former_member.is_alive(); });
       scenario.train_for(200ms);
       scenario.expect_progress();
       scenario.crash_members();
@@ -228,13 +229,13 @@ TEST(OrderlyStop, AJoinerThatStopsBeforeItsFirstMapStillPermitsTheRebuild) {
     ClusterMap map = scenario.cluster.get_map();
     map.servers.push_back({spare.info, ServerState::kSpare});
     publish_successor_map(scenario, map);
-    SimulatedServer& standby = scenario.get_member(kHead);
-    stop_servers(scenario, {&standby});
+    SimulatedServer& former_member = scenario.get_member(kHead);
+    stop_servers(scenario, {&former_member});
     scenario.wait_until("the joiner", [&] { return scenario.get_range().has_joiner(spare.info.id); });
     scenario.crash_members();
     scenario.scheduler.run_for(2s);
     stop_servers(scenario, {&spare});
-    EXPECT_EQ(spare.nodes.front().get_map().version, 0);
+    EXPECT_EQ(spare.nodes.front().get_map().version, MapVersion{0});
     scenario.network.remove_rule(rule);
     for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) scenario.cluster.restart_server(*server);
     scenario.wait_until("the repair", [&] { return scenario.cluster.is_repaired(); });
@@ -265,19 +266,19 @@ TEST(OrderlyStop, WorkersLeaveARebuildEpochAlthoughTheirLastReplyWasFromASilentS
   });
 }
 
-TEST(OrderlyStop, AMemberThatStopsBeforeItsFirstMapIsAnEmptyStandby) {
+TEST(OrderlyStop, AMemberThatStopsBeforeItsFirstMapIsAnEmptyFormerMember) {
   Scenario scenario({.cluster = {.server_count = 4, .range_count = 1}}, 1, false);
   Cluster& cluster = scenario.cluster;
-  scenario.wait_until("the first map", [&] { return cluster.get_map().version > 0; });
-  SimulatedServer& standby = scenario.get_member(kHead);
+  scenario.wait_until("the first map", [&] { return cluster.get_map().version != kNoMapVersion; });
+  SimulatedServer& former_member = scenario.get_member(kHead);
   const RuleId map_rule = scenario.network.add_rule(
-      {.destinations = {&standby.get_host()}, .frame_filter = match_frames(FrameType::kMapUpdate)});
+      {.destinations = {&former_member.get_host()}, .frame_filter = match_frames(FrameType::kMapUpdate)});
   const RuleId copy_rule = scenario.hold_frames(match_frames(FrameType::kStreamBegin));
-  stop_servers(scenario, {&standby});
-  scenario.wait_for_eviction(standby);
+  stop_servers(scenario, {&former_member});
+  scenario.wait_for_eviction(former_member);
   scenario.crash_members();
   scenario.network.remove_rule(map_rule);
-  cluster.restart_server(standby);
+  cluster.restart_server(former_member);
   scenario.wait_until("the rebuild", [&] { return scenario.get_range().rebuild.has_value(); });
   scenario.network.remove_rule(copy_rule);
   scenario.start();

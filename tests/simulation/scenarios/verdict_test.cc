@@ -74,7 +74,7 @@ TEST(Verdict, AProcessExitNeedsNoTimeout) {
   });
 }
 
-TEST(Verdict, AFalselyCrashedStandbySavesItsRange) {
+TEST(Verdict, AFalselyCrashedFormerMemberSavesItsRange) {
   run_scenario(kLongCopyOptions, [](Scenario& scenario) {
     Worker& worker = scenario.open_worker("writer");
     const RuleId rule = cause_false_verdicts(scenario, {scenario.get_member(kMiddle).info.id});
@@ -84,6 +84,27 @@ TEST(Verdict, AFalselyCrashedStandbySavesItsRange) {
     scenario.network.remove_rule(rule);
     EXPECT_EQ(scenario.count_applied_pushes(worker, row), 1);
     EXPECT_TRUE(take_probe_counts().contains("rebuild"));
+  });
+}
+
+TEST(Verdict, LateHeartbeatsOfAnEarlierProcessOnItsDiskAreNoEvidence) {
+  run_scenario({.cluster = {.durability = Durability::kDisk}}, [](Scenario& scenario) {
+    SimulatedServer& earlier_process = scenario.get_member(kMiddle);
+    const auto is_earlier_heartbeat = [id = earlier_process.info.id](const Buffer& frame) {
+      return get_frame_type(frame) == FrameType::kServerHeartbeat &&
+             decode_message<ServerHeartbeat>(frame)->server.id == id;
+    };
+    scenario.network.add_rule({.destinations = {&scenario.cluster.get_manager(0).get_host()},
+                               .effect = RuleEffect::kDelay,
+                               .delay = 8s,
+                               .frame_filter = is_earlier_heartbeat});
+    scenario.train_for(2s);
+    SimulatedServer& server = scenario.cluster.restart_server(earlier_process);
+    scenario.train_for(5s);
+    ASSERT_EQ(scenario.cluster.get_map().find_server(earlier_process.info.id), nullptr);
+    server.pause();
+    scenario.train_for(3s);
+    EXPECT_EQ(scenario.cluster.get_map().find_server(server.info.id)->state, ServerState::kEvicted);
   });
 }
 
@@ -112,7 +133,7 @@ TEST(Verdict, ALostRangeReturnsWithOneMemberAndEveryPush) {
   });
 }
 
-TEST(Verdict, AFullJoinerLogForgetsACrashedStandbyInsteadOfStalling) {
+TEST(Verdict, AFullJoinerLogForgetsACrashedFormerMemberInsteadOfStalling) {
   run_scenario({.cluster = {.range_count = 1, .limits = {.joiner_log_bytes = 0, .copy_window_bytes = 1}},
                 .workload = {.initial_row_count = 1000},
                 .network = {.max_latency = 5ms}},
@@ -122,7 +143,7 @@ TEST(Verdict, AFullJoinerLogForgetsACrashedStandbyInsteadOfStalling) {
                  scenario.get_member(kMiddle).crash();
                  scenario.expect_progress(500ms);
                  EXPECT_FALSE(scenario.get_range().joiners.empty());
-                 EXPECT_TRUE(scenario.get_range().standbys.empty());
+                 EXPECT_TRUE(scenario.get_range().former_members.empty());
                });
 }
 

@@ -4,8 +4,8 @@
 
 #include "bench/read_checker.h"
 #include "bench/update_checker.h"
-#include "store/heap_memory.h"
-#include "store/row_table.h"
+#include "rows/heap_memory.h"
+#include "rows/row_table.h"
 
 namespace chainps::bench {
 namespace {

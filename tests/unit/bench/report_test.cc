@@ -45,6 +45,9 @@ TEST(Report, SeparatesTheStallTheCopyAndTheQuietTime) {
   EXPECT_EQ(report["faults"][0]["copied_bytes"], 1000);
   EXPECT_EQ(report["evictions"], 2);
   EXPECT_EQ(report["unexplained_evictions"], 1);
+
+  history.faults.clear();  // As if another program had killed the server.
+  EXPECT_EQ(make_report(history, CheckResult())["copy_push_ms"]["max"], 20);
 }
 
 TEST(Report, LeavesOutTheStepsOfAPausedOrDeadWorker) {

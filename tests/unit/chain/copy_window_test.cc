@@ -19,12 +19,14 @@ struct CopyOutcome {
 };
 
 /// Copies 64 MiB over a link that sends `bytes_per_us`, and echoes each chunk `round_trip` after it has been sent.
-CopyOutcome simulate_copy(int64_t bytes_per_us, Duration round_trip) {
+/// At the default `epoch_age`, no drain is due.
+CopyOutcome simulate_copy(int64_t bytes_per_us, Duration round_trip, Duration epoch_age = 1h) {
   CopyQueue queue;
   CopyWindow window(queue, {}, 3 * kMiB);
+  const TimePoint start_time(epoch_age);
   CopyOutcome outcome;
   std::deque<TimePoint> echo_times;
-  TimePoint now;
+  TimePoint now = start_time;
   TimePoint link_idle_time;
   for (size_t sent_bytes = 0, echo_count = 0; sent_bytes < 64 * kMiB; echo_times.pop_front()) {
     while (!window.is_full()) {
@@ -38,7 +40,7 @@ CopyOutcome simulate_copy(int64_t bytes_per_us, Duration round_trip) {
     now = echo_times.front();
     window.record_echo(++echo_count, now);
   }
-  outcome.duration = link_idle_time.time_since_epoch();
+  outcome.duration = link_idle_time - start_time;
   return outcome;
 }
 
@@ -48,6 +50,13 @@ TEST(CopyWindow, FillsLinksOfAnySpeedWithoutALongQueue) {
     const CopyOutcome outcome = simulate_copy(bytes_per_us, 2ms);
     EXPECT_LT(outcome.max_queueing_delay, 20ms);
     EXPECT_LT(outcome.duration, 64 * kMiB / bytes_per_us * 1us + 20ms);
+  }
+}
+
+TEST(CopyWindow, LosesAtMostTheDurationOfItsDrains) {
+  EXPECT_LT(simulate_copy(125, 2ms, 0s).duration, simulate_copy(125, 2ms).duration + 3 * 25ms);
+  for (const Duration round_trip : {200us, 100'000us}) {
+    EXPECT_EQ(simulate_copy(125, round_trip, 0s).duration, simulate_copy(125, round_trip).duration);
   }
 }
 
@@ -63,7 +72,8 @@ struct SharedLinkOutcome {
 };
 
 /// Eight copies share a joiner's link for 2 s. Log entries arrive at random, and take half of its `bytes_per_us`.
-SharedLinkOutcome simulate_shared_link(int64_t bytes_per_us) {
+/// The link begins with a queue of `backlog`. If that is positive, only the delays of the last second count.
+SharedLinkOutcome simulate_shared_link(int64_t bytes_per_us, Duration backlog = {}) {
   struct Copy {
     CopyQueue queue;
     CopyWindow window{queue, {2, RangeId{0}}, 3 * kMiB / 8};
@@ -75,7 +85,7 @@ SharedLinkOutcome simulate_shared_link(int64_t bytes_per_us) {
   std::array<Copy, 8> copies;
   std::vector<Duration> entry_delays;
   size_t copied_bytes = 0;
-  TimePoint link_idle_time;
+  TimePoint link_idle_time(backlog);
   for (int64_t time_us = 0; time_us < kDurationUs; time_us += kStepUs) {
     const TimePoint now(time_us * 1us);
     const auto send_bytes = [&](Copy& copy, size_t byte_count) {
@@ -97,8 +107,10 @@ SharedLinkOutcome simulate_shared_link(int64_t bytes_per_us) {
       }
     }
   }
-  std::ranges::sort(entry_delays);
   const size_t remaining_bytes = bytes_per_us * kDurationUs - entry_delays.size() * kEntryBytes;
+  if (backlog > Duration{})
+    entry_delays.erase(entry_delays.begin(), entry_delays.begin() + std::ssize(entry_delays) / 2);
+  std::ranges::sort(entry_delays);
   return {static_cast<double>(copied_bytes) / static_cast<double>(remaining_bytes),
           entry_delays[entry_delays.size() * 99 / 100]};
 }
@@ -107,6 +119,15 @@ TEST(CopyWindow, SeveralCopiesFillWhatLogEntriesLeaveOfALink) {
   for (const int64_t bytes_per_us : {85, 170, 680}) {
     SCOPED_TRACE(bytes_per_us);
     const SharedLinkOutcome outcome = simulate_shared_link(bytes_per_us);
+    EXPECT_GT(outcome.bandwidth_share, 0.85);
+    EXPECT_LT(outcome.entry_delay_p99, 10ms);
+  }
+}
+
+TEST(CopyWindow, DrainsABacklogThatPrecedesTheCopies) {
+  for (const int64_t bytes_per_us : {85, 170}) {
+    SCOPED_TRACE(bytes_per_us);
+    const SharedLinkOutcome outcome = simulate_shared_link(bytes_per_us, 40ms);
     EXPECT_GT(outcome.bandwidth_share, 0.85);
     EXPECT_LT(outcome.entry_delay_p99, 10ms);
   }
@@ -145,6 +166,19 @@ TEST(CopyWindow, KeepsAShareOfAnOverloadedLinkThatIsLargerForASoleMember) {
   };
   EXPECT_NEAR(measure_share(2), 0.2, 0.02);
   EXPECT_NEAR(measure_share(1), 0.25, 0.02);
+}
+
+TEST(CopyWindow, IgnoresTheDelayOnlyWhileASoleMemberIsSaturated) {
+  for (const size_t member_count : {1, 2}) {
+    CopyQueue queue;
+    CopyWindow window(queue, {member_count, RangeId{0}}, kMiB);
+    run_round_trips(window, 10, 1ms);
+    window.record_busy_time(0ms, TimePoint(0ms));
+    window.record_busy_time(99ms, TimePoint(100ms));
+    EXPECT_EQ(run_round_trips(window, 30, 10ms), member_count == 1 ? kMiB : kMiB / 32);
+    window.record_busy_time(179ms, TimePoint(200ms));
+    EXPECT_EQ(run_round_trips(window, 30, 10ms), kMiB / 32);
+  }
 }
 
 TEST(CopyWindow, IsNotStarvedByJitterOrALongerPath) {

@@ -2,8 +2,8 @@
 // change: see wire/codec.h.
 #include <gtest/gtest.h>
 
-#include "chain/configuration_file.h"
-#include "chain/log_writer.h"
+#include "disk/configuration_file.h"
+#include "disk/log_writer.h"
 #include "manager/checkpoint_records.h"
 #include "range/range_state.h"
 #include "wire/chain_messages.h"

@@ -18,7 +18,7 @@ class FailureDetectorTest : public testing::Test {
  public:
   explicit FailureDetectorTest(const ManagerSettings& settings = {.min_failure_timeout = 500ms})
       : detector(settings, /*has_peers=*/true, now) {
-    map.version = 1;
+    map.version = MapVersion{1};
     detector.update_map(map, now);
     for (const ServerRecord& server : map.servers) detector.record_probe_state(server.info.id, ProbeState::kOpen);
     EXPECT_THAT(run_for(2s), IsEmpty());
@@ -136,6 +136,23 @@ TEST_F(AdaptiveTimeoutTest, ASoleMemberGetsTheWholeFailureTimeout) {
   EXPECT_EQ(measure_timeout(2), 500ms);
 }
 
+TEST_F(AdaptiveTimeoutTest, ACostlyEvictionGetsHalfTheFailureTimeout) {
+  map.durability = Durability::kDisk;
+  EXPECT_EQ(measure_timeout(2), 250ms);
+}
+
+TEST_F(AdaptiveTimeoutTest, ServersThatFailAlmostTogetherAreEvictedTogether) {
+  isolate_server(2);
+  const TimePoint start_time = now;
+  for (const uint64_t server : {3, 5}) {
+    now += 20ms;
+    detector.record_heartbeat(make_heartbeat(server), ConnectionId{server}, now);
+    isolate_server(server);
+  }
+  now = start_time;
+  EXPECT_THAT(run_for(100ms), ElementsAre(2, 3));
+}
+
 TEST_F(AdaptiveTimeoutTest, AServerThatReturnsBeforeTheMapArrivesGetsNoQuarantine) {
   isolate_server(2);
   EXPECT_THAT(run_for(100ms), ElementsAre(2));
@@ -199,6 +216,15 @@ TEST_F(FailureDetectorTest, EvictsOneEndOfALinkThatIsCutOneWay) {
   cut_link(2, 3);
   EXPECT_THAT(run_for(900ms), IsEmpty());
   EXPECT_THAT(run_for(200ms), ElementsAre(testing::AnyOf(2, 3)));
+}
+
+TEST_F(FailureDetectorTest, TheLinksOfAReadmittedServerGetAFullTimeout) {
+  cut_link(2, 3);
+  EXPECT_THAT(run_for(900ms), IsEmpty());
+  set_state(2, ServerState::kEvicted);
+  set_state(2, ServerState::kServing);
+  EXPECT_THAT(run_for(950ms), IsEmpty());
+  EXPECT_THAT(run_for(50ms), ElementsAre(testing::AnyOf(2, 3)));
 }
 
 TEST_F(FailureDetectorTest, EvictsTheEndWithMoreBrokenLinks) {

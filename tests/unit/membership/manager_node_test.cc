@@ -97,7 +97,7 @@ struct ManagerNodeTest : testing::Test {
 };
 
 TEST_F(ManagerNodeTest, BootstrapsAndPreparesTheSpare) {
-  EXPECT_EQ(map.version, 1);
+  EXPECT_EQ(map.version, MapVersion{1});
   EXPECT_TRUE(call_manager<StatusResponse>(StatusRequest{}).is_healthy);
   EXPECT_EQ(take_messages<PrefaultHint>().at(transport.find_connection("s4")).total_bytes, 3 * kGiB);
 }
@@ -114,9 +114,9 @@ TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   EXPECT_EQ(call_manager<OpenSessionResponse>(OpenSessionRequest{}).status.code, StatusCode::kUnavailable);
   run_for(2s);
   ClusterMap expected_map = original;
-  expected_map.version += kRecoveryVersionGap;
+  expected_map.version = expected_map.version + kRecoveryVersionGap;
   expected_map.lineage = map.lineage;
-  for (RangeConfig& range : expected_map.ranges) range.epoch = expected_map.version;
+  for (RangeConfig& range : expected_map.ranges) range.epoch = Epoch{to_underlying(expected_map.version)};
   EXPECT_EQ(store.records[kMapKey], encode_record(expected_map));
   EXPECT_GT(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, highest_owner);
   EXPECT_EQ(call_manager<TableResponse>(TableRequest{1, TableAction::kGet, {"item"}}).tables.size(), 1);
@@ -144,7 +144,7 @@ TEST_F(ManagerNodeTest, RollbackReissuesNoEpoch) {
   const auto snapshot = store.records;
   servers[0].id = ServerId{11};
   run_for(1s);
-  EXPECT_EQ(map.ranges[0].epoch, 2);
+  EXPECT_EQ(map.ranges[0].epoch, Epoch{2});
   store.records = snapshot;
   servers[1].id = ServerId{12};
   restart_manager();
@@ -152,12 +152,12 @@ TEST_F(ManagerNodeTest, RollbackReissuesNoEpoch) {
   // The replaced server may have followed a newer map, so only an operator can do without it.
   ServerActionRequest removal{.action = ServerAction::kRemove, .servers = make_ids({2})};
   EXPECT_NE(call_manager<ServerActionResponse>(removal).status.message.find("servers [s2]"), std::string::npos);
-  EXPECT_EQ(map.ranges[0].epoch, 2);
+  EXPECT_EQ(map.ranges[0].epoch, Epoch{2});
   removal.accepts_data_loss = true;
   call_manager<ServerActionResponse>(removal);
   run_for(1s);
   EXPECT_EQ(map.ranges[0].members, make_ids({3}));
-  EXPECT_EQ(map.ranges[0].epoch, fence.min_version + 1);
+  EXPECT_EQ(map.ranges[0].epoch, Epoch{to_underlying(fence.min_version) + 1});
 }
 
 TEST_F(ManagerNodeTest, ReportsStatusWhileTheStoreIsDown) {
@@ -177,7 +177,7 @@ TEST_F(ManagerNodeTest, SwapThatTimedOutIsFoundByTheNextRead) {
   EXPECT_NE(store.records[kMapKey], encode_record(map));
   store.loses_responses = false;
   run_for(1s);
-  EXPECT_EQ(map.ranges[0].epoch, 2);
+  EXPECT_EQ(map.ranges[0].epoch, Epoch{2});
 }
 
 TEST_F(ManagerNodeTest, ClosesAConnectionThatSendsAMalformedFrame) {

@@ -114,7 +114,7 @@ class RandomHistory {
   void check_rebuild(const Rebuild& rebuild) const {
     const auto is_source = [&](ServerId server) { return contains_value(rebuild.sources, server); };
     for (auto range = epochs_.rbegin(); !range->has_member(rebuild.target); ++range) {
-      EXPECT_NE(range->find_standby(rebuild.target), nullptr);
+      EXPECT_NE(range->find_former_member(rebuild.target), nullptr);
       EXPECT_TRUE(range->members.empty() || std::ranges::any_of(range->joiners, is_source));
     }
   }

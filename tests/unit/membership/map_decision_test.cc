@@ -27,7 +27,7 @@ class MapDecisionTest : public testing::Test {
     const RangeConfig& range = get_range();
     std::string text = fmt::format("{}: [{}]", range.epoch, map_.format_names(range.members));
     if (!range.joiners.empty()) text += fmt::format(" joiners [{}]", map_.format_names(range.joiners));
-    for (const auto& [server, epoch] : range.standbys)
+    for (const auto& [server, epoch] : range.former_members)
       text += fmt::format(" {}@{}", map_.format_names({server}), epoch);
     if (range.rebuild) {
       text += fmt::format(" rebuild {} from [{}]", map_.format_names({range.rebuild->target}),
@@ -68,14 +68,14 @@ TEST(Bootstrap, WaitsForEnoughServersAtDistinctAddresses) {
   EXPECT_FALSE(decide_map({}, {.candidates = servers}, settings));
 }
 
-TEST(SoleMember, IsTheMiddleOfItsHealthyChainsUntilTheRepairEnds) {
+TEST(SoleMember, IsTheTailOfItsHealthyChainsUntilTheRepairEnds) {
   ClusterMap map = create_initial_map(make_servers(6, 2), 6, 3);
   const auto settle_map = [&](const Observations& observations) {
     while (auto decision = decide_map(map, observations, {})) map = decision->map;
   };
   settle_map({.failures = {{ServerId{1}, ServerState::kCrashed}, {ServerId{2}, ServerState::kCrashed}}});
   ASSERT_EQ(map.ranges[0].members, make_ids({3}));
-  EXPECT_EQ(map.ranges[2].members, make_ids({4, 3, 5}));
+  EXPECT_EQ(map.ranges[2].members, make_ids({4, 5, 3}));
 
   Observations observations;
   for (const ServerId joiner : map.ranges[0].joiners) {
@@ -97,7 +97,7 @@ TEST_F(MapDecisionTest, SpareTakesTheRoleOfACrashedHead) {
   start_cluster(4, 1);
   EXPECT_EQ(crash_servers({1}), "2: [s2, s3] joiners [s5] s1@2");
   EXPECT_EQ(report_caught_up({5}), "3: [s5, s2, s3]");
-  EXPECT_EQ(get_range().owner, ServerId{5});
+  EXPECT_EQ(get_range().token_holder, ServerId{5});
 }
 
 TEST_F(MapDecisionTest, NextServerFillsInUntilTheEvictedOneReturns) {
@@ -119,7 +119,7 @@ TEST_F(MapDecisionTest, CaughtUpJoinerSurvivesTheLastMember) {
   start_cluster(3, 2);
   crash_servers({1, 3});
   EXPECT_EQ(apply_observations({.failures = {{ServerId{2}, ServerState::kCrashed}},
-                                .reports = {{RangeId{0}, 2, ServerId{4}, ReplicaPhase::kCaughtUp}}}),
+                                .reports = {{RangeId{0}, Epoch{2}, ServerId{4}, ReplicaPhase::kCaughtUp}}}),
             "3: [s4] joiners [s5] s1@2 s3@2 s2@3");
 }
 
@@ -127,7 +127,7 @@ TEST_F(MapDecisionTest, BrokenStreamStartsAnEpochThatIgnoresEarlierReports) {
   start_cluster(4);
   crash_servers({1});
   EXPECT_EQ(report_phase({3}, ReplicaPhase::kStreamBroken), "3: [s2, s3] joiners [s4] s1@2");
-  EXPECT_EQ(apply_observations({.reports = {{RangeId{0}, 2, ServerId{4}, ReplicaPhase::kCaughtUp}}}),
+  EXPECT_EQ(apply_observations({.reports = {{RangeId{0}, Epoch{2}, ServerId{4}, ReplicaPhase::kCaughtUp}}}),
             "3: [s2, s3] joiners [s4] s1@2");
 }
 
@@ -154,10 +154,10 @@ TEST(DiskDurability, NoServerServesAlone) {
   map.durability = Durability::kDisk;
   const Observations observations{
       .failures = {{ServerId{1}, ServerState::kCrashed}, {ServerId{2}, ServerState::kCrashed}}};
-  EXPECT_EQ(decide_map(map, observations, {}).value_or(MapDecision{}).map.ranges.at(0).epoch, 1);
+  EXPECT_EQ(decide_map(map, observations, {}).value_or(MapDecision{}).map.ranges.at(0).epoch, Epoch{1});
 }
 
-TEST_F(MapDecisionTest, CrashedStandbyIsDroppedOnlyWhenAJoinerLogIsFull) {
+TEST_F(MapDecisionTest, CrashedFormerMemberIsDroppedOnlyWhenAJoinerLogIsFull) {
   start_cluster(5);
   evict_servers({1, 2});
   EXPECT_EQ(crash_servers({1}), "2: [s3] joiners [s4, s5] s1@2 s2@2");
@@ -181,7 +181,7 @@ TEST_F(MapDecisionTest, RebuildNeedsAJoinerOfEveryEpoch) {
   EXPECT_EQ(report_caught_up({1}), "5: [s1] joiners [s4, s5] s2@4 s3@4");
 }
 
-TEST_F(MapDecisionTest, FailedRebuildWaitsForALaterStandby) {
+TEST_F(MapDecisionTest, FailedRebuildWaitsForALaterFormerMember) {
   start_cluster(6);
   evict_servers({1});
   evict_servers({2, 3});

@@ -11,7 +11,7 @@ class RebuildFromFiles : public testing::Test {
   RebuildFromFiles() {
     for (const uint64_t id : {1, 2, 3}) {
       add_process(id, id, ServerState::kCrashed);
-      range_.standbys.push_back({ServerId{id}, 6});
+      range_.former_members.push_back({ServerId{id}, Epoch{6}});
     }
   }
 
@@ -35,25 +35,25 @@ class RebuildFromFiles : public testing::Test {
 };
 
 TEST_F(RebuildFromFiles, UsesTheAvailableOneOfSeveralProcessesOnADisk) {
-  return_disk(1, {5, 20});
+  return_disk(1, {Epoch{5}, LogIndex{20}});
   add_process(21, 1, ServerState::kEvicted);
-  return_disk(2, {5, 10});
-  EXPECT_EQ(make_plan().rebuild, (Rebuild{.target = ServerId{11}, .standby = ServerId{1}}));
+  return_disk(2, {Epoch{5}, LogIndex{10}});
+  EXPECT_EQ(make_plan().rebuild, (Rebuild{.target = ServerId{11}, .former_member = ServerId{1}}));
 }
 
 TEST_F(RebuildFromFiles, WaitsForAThirdDiskThatIsBeingRead) {
-  return_disk(1, {5, 10});
-  return_disk(2, {5, 10});
+  return_disk(1, {Epoch{5}, LogIndex{10}});
+  return_disk(2, {Epoch{5}, LogIndex{10}});
   add_process(13, 3, ServerState::kServing);
   EXPECT_TRUE(make_plan().is_reading_files);
   EXPECT_EQ(make_plan().rebuild, std::nullopt);
 }
 
 TEST_F(RebuildFromFiles, ComparesFilesWithoutAnEpochByTheirLastIndex) {
-  return_disk(3, {0, 10});
+  return_disk(3, {Epoch{0}, LogIndex{10}});
   EXPECT_EQ(make_plan().missing_servers, (std::vector{ServerId{1}, ServerId{2}}));
-  return_disk(2, {0, 20});
-  EXPECT_EQ(make_plan().rebuild, (Rebuild{.target = ServerId{12}, .standby = ServerId{2}}));
+  return_disk(2, {Epoch{0}, LogIndex{20}});
+  EXPECT_EQ(make_plan().rebuild, (Rebuild{.target = ServerId{12}, .former_member = ServerId{2}}));
 }
 
 }  // namespace

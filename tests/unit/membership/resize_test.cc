@@ -168,7 +168,7 @@ TEST_F(ResizeTest, ADrainNeedsFewMapsHoweverManyRangesThereAre) {
   EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
   finish_copies();
   EXPECT_EQ(map.count_held_ranges(ServerId{1}), 0);
-  EXPECT_LE(map.version, 2 * kMaxCopyRoundCount);
+  EXPECT_LE(to_underlying(map.version), 2 * kMaxCopyRoundCount);
 }
 
 TEST_F(ResizeTest, GrowthAndSplitsWaitForMemory) {

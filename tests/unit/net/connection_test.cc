@@ -177,7 +177,7 @@ TEST(FrameReaderTest, ReassemblesInterleavedStreamsAtEveryReadSize) {
         const ReceiveRegions regions = readers[index].prepare_read();
         const size_t first_size = bytes.copy(reinterpret_cast<char*>(regions.first.data()), regions.first.size());
         bytes.copy(reinterpret_cast<char*>(regions.second.data()), regions.second.size(), first_size);
-        readers[index].commit_read(bytes.size());
+        readers[index].finish_read(bytes.size());
         for (Buffer frame; !(frame = readers[index].take_frame()).empty();) received[index] += view_as_text(frame);
       }
     }

@@ -39,5 +39,23 @@ TEST_F(ConnectorTest, RepeatsAnUnansweredSynOnNewSockets) {
   EXPECT_EQ(client.close_reasons, std::vector{CloseReason::kBroken});
 }
 
+TEST_F(ConnectorTest, AWorkerOpensManyConnectionsAFewAtATime) {
+  constexpr size_t kConnectionCount = 100;
+  const Endpoint endpoint = start_listener(credentials);
+  EventLoop worker_loop({.secret = credentials.secret, .is_worker = true});
+  const size_t initial_socket_count = list_open_sockets().size();
+  for (size_t index = 0; index < kConnectionCount; ++index) worker_loop.open_connection(endpoint, client);
+  worker_loop.run_iteration({});
+  worker_loop.run_iteration({});
+  // This process has both ends of each connection.
+  EXPECT_LE(list_open_sockets().size() - initial_socket_count, 2 * HandshakeWindow::kSlotCount);
+
+  run_until([&] {
+    worker_loop.run_iteration({});
+    return client.connections.size() == kConnectionCount;
+  });
+  EXPECT_TRUE(client.close_reasons.empty());
+}
+
 }  // namespace
 }  // namespace chainps

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "../wire/request_builder.h"
-#include "store/heap_memory.h"
+#include "rows/heap_memory.h"
 
 namespace chainps {
 namespace {
@@ -113,10 +113,13 @@ TEST_F(RangeStateTest, APartOfASplitNeedsAsManyEntriesForACommitAsTheWholeRange)
 }
 
 TEST_F(RangeStateTest, APreemptedRecovererDoesNotDeleteTheSession) {
-  fence_session(kSecondBallot, 5);
-  resolve_session(kSecondBallot, 0);
-  state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 0), 0));
-  EXPECT_EQ(stage_push(1, kSecondBallot), ReplyCode::kOk);
+  for (const WorkerId worker : {worker_, hash_worker_name("trainer")}) {
+    worker_ = worker;
+    fence_session(kSecondBallot, 5);
+    resolve_session(kSecondBallot, 0);
+    state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 0), 0));
+    EXPECT_EQ(stage_push(1, kSecondBallot), ReplyCode::kOk);
+  }
 }
 
 TEST_F(RangeStateTest, LateMessagesOfACompactedSessionApplyNoPushTwice) {

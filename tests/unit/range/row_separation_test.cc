@@ -4,7 +4,7 @@
 
 #include "../wire/request_builder.h"
 #include "range/table_set.h"
-#include "store/heap_memory.h"
+#include "rows/heap_memory.h"
 
 namespace chainps {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "../store/test_table.h"
+#include "../rows/test_table.h"
 #include "wire/sections.h"
 
 namespace chainps {

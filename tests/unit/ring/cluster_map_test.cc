@@ -12,10 +12,10 @@ namespace {
 /// Validates version 6, as modified by `change`, against version 5.
 StatusCode validate_change(const std::function<void(ClusterMap&)>& change) {
   ClusterMap current = create_initial_map(make_servers(4), 4, 3);
-  current.version = 5;
+  current.version = MapVersion{5};
   current.lineage = {40, 50};
   ClusterMap next = current;
-  next.version = 6;
+  next.version = MapVersion{6};
   next.lineage.push_back(60);
   change(next);
   return validate_successor_map(current, next).code;
@@ -26,15 +26,15 @@ TEST(SuccessorMap, AcceptsNewEpochsAndSkippedVersions) {
               ++map.ranges[0].epoch;
               map.ranges[0].members.pop_back();
             }));
-  EXPECT_EQ(StatusCode::kOk, validate_change([](ClusterMap& map) { map.version = 100; }));
+  EXPECT_EQ(StatusCode::kOk, validate_change([](ClusterMap& map) { map.version = MapVersion{100}; }));
 }
 
 TEST(SuccessorMap, RejectsAnotherHistory) {
   EXPECT_EQ(StatusCode::kWrongCluster, validate_change([](ClusterMap& map) { map.cluster_id = ClusterId{9}; }));
-  EXPECT_EQ(StatusCode::kConflict, validate_change([](ClusterMap& map) { map.version = 5; }));
+  EXPECT_EQ(StatusCode::kConflict, validate_change([](ClusterMap& map) { map.version = MapVersion{5}; }));
   EXPECT_EQ(StatusCode::kConflict, validate_change([](ClusterMap& map) { map.lineage[1] = 51; }));
   EXPECT_EQ(StatusCode::kConflict, validate_change([](ClusterMap& map) { map.ranges[1].members.pop_back(); }));
-  EXPECT_EQ(StatusCode::kConflict, validate_change([](ClusterMap& map) { map.ranges[1].epoch = 0; }));
+  EXPECT_EQ(StatusCode::kConflict, validate_change([](ClusterMap& map) { map.ranges[1].epoch = kNoEpoch; }));
   EXPECT_EQ(StatusCode::kConflict, validate_change([](ClusterMap& map) { map.ranges.clear(); }));
 }
 

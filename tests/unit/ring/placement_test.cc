@@ -59,7 +59,7 @@ TEST(Placement, RolesAreEvenForAnyCounts) {
 TEST(Placement, ArcsAreEvenAndCoverTheRing) {
   for (const uint32_t range_count : {1, 3, 64, 1000}) {
     ClusterMap map = create_initial_map(make_servers(5), range_count, 3);
-    map.version = 1;
+    map.version = MapVersion{1};
     EXPECT_TRUE(validate_successor_map({}, map).is_ok());
     for (const RangeConfig& range : map.ranges) {
       EXPECT_LE(UINT64_MAX / range_count - (range.arc.last - range.arc.first), 1);
@@ -117,7 +117,7 @@ TEST(Placement, TargetChainSkipsUnavailableServers) {
   ClusterMap map = create_initial_map(make_servers(5), 5, 3);
   map.servers[3].state = ServerState::kCrashed;
   map.servers[0].state = ServerState::kEvicted;
-  EXPECT_EQ(get_target_chain(map, {.owner = ServerId{4}}), make_ids({5, 2, 3}));
+  EXPECT_EQ(get_target_chain(map, {.token_holder = ServerId{4}}), make_ids({5, 2, 3}));
 }
 
 }  // namespace

@@ -87,6 +87,17 @@ TEST(RangeGroups, LoadStaysEvenWhileAFailedServerIsReplaced) {
   }
 }
 
+TEST(RangeGroups, ASoleMemberPassesGroupsToItsNeighbour) {
+  ClusterMap map = make_ring_map(63, 63, 2);
+  for (RangeConfig& range : map.ranges) {
+    for (const uint64_t failed_id : {4, 5}) {
+      if (std::erase(range.members, ServerId{failed_id}) > 0) range.joiners.push_back(ServerId{100 + failed_id});
+    }
+  }
+  // A healthy gateway has one request per client. A sole member would have two: 1 + 2/3 + 1/3.
+  EXPECT_THAT(count_gateway_requests(map, true), testing::Each(testing::Pair(testing::_, testing::Lt(1920 * 7 / 4))));
+}
+
 using RangeGroupRoutingTest = SessionTest;
 
 TEST_F(RangeGroupRoutingTest, SendsACallToOneGatewayAndRetriesDirectly) {

@@ -9,7 +9,7 @@ class ReplicaVerifierTest : public ScriptedTest {
  protected:
   void SetUp() override {
     answer_open_request(1);
-    answer_requests(Operation::kBarrier, 2, BarrierReply{UINT64_MAX});
+    answer_requests(Operation::kBarrier, 2, BarrierReply{kMaxLogIndex});
     requests_ = take_requests(Operation::kDigest, 2);
     send_digests(requests_[1], {1, 2, 3}, 0);
   }

@@ -140,7 +140,7 @@ TEST_F(RouterTest, CreatesAnUnknownTableAndRepeatsTheRequest) {
 
 TEST_F(RouterTest, RejectsAPullReplyWithAnOldIndexOrAWrongSize) {
   pull_rows({lower_id_});
-  --log_index_;
+  log_index_ = log_index_ - 1;
   answer_requests(kPull, 1, 3.0F);
   ++log_index_;
   transport_.advance_time(10ms);
@@ -255,6 +255,42 @@ TEST_F(RouterTest, AsksTheLastServerThatRepliedForTheNextMap) {
   EXPECT_EQ(polls[0].connection, answered.connection);
 }
 
+TEST_F(RouterTest, ALateReplyDoesNotPostponeTheSubscriptionOfAStalledRequest) {
+  push_rows({lower_id_, upper_id_}, 1);
+  transport_.advance_time(40ms);
+  send_reply(take_requests(kStage, 2)[0]);
+  transport_.advance_time(10ms);
+  EXPECT_EQ(transport_.take_frames(FrameType::kMapRequest).size(), 1U);
+}
+
+TEST_F(RouterTest, AStalledClientSubscribesAgainOnReceivingAMap) {
+  pull_rows({lower_id_});
+  transport_.advance_time(60ms);
+  transport_.take_frames(FrameType::kMapRequest);
+  for (const size_t expected_count : {1, 0}) {
+    advance_epoch();
+    send_message("s1", MapUpdate{map_});
+    EXPECT_EQ(transport_.take_frames(FrameType::kMapRequest).size(), expected_count);
+  }
+}
+
+TEST_F(RouterTest, PollsOnlyTheServersThatAnswerTheirProbes) {
+  pull_rows({lower_id_});
+  transport_.advance_time(110ms);
+  send_message("s1", MapNotice{map_.version});
+  send_message("s2", MapNotice{map_.version});
+  pull_rows({upper_id_});
+  transport_.advance_time(150ms);
+  send_message("s2", MapNotice{map_.version});
+  transport_.take_frames(FrameType::kMapRequest);
+  transport_.advance_time(200ms);
+  std::set<std::string> polled_servers;
+  for (const auto& sent : transport_.take_frames(FrameType::kMapRequest)) {
+    if (sent.address.starts_with("s")) polled_servers.insert(sent.address);
+  }
+  EXPECT_THAT(polled_servers, ElementsAre("s2"));
+}
+
 TEST_F(RouterTest, StopsPollingAndProbingOnceAHighLatencyIsUsual) {
   std::vector<size_t> frame_counts;
   for (int index = 0; index < 10; ++index) {
@@ -266,6 +302,30 @@ TEST_F(RouterTest, StopsPollingAndProbingOnceAHighLatencyIsUsual) {
   }
   EXPECT_GT(frame_counts.front(), 0U);
   EXPECT_EQ(frame_counts.back(), 0U);
+}
+
+TEST_F(RouterTest, ProbesAFewPeersAtATimeWhenEveryRequestIsOverdue) {
+  constexpr uint64_t kServerCount = 64;
+  map_ = make_test_map(kServerCount);
+  map_.servers.clear();
+  for (uint64_t index = 0; index < kServerCount; ++index) {
+    map_.servers.push_back({{.id = ServerId{index + 1}, .address = "s" + std::to_string(index)}});
+    map_.ranges[index].members = {ServerId{index + 1}};
+  }
+  start_session({});
+  answer_open_request(5);
+  take_requests(kFence, kServerCount);
+
+  transport_.advance_time(200ms);
+  size_t probe_count = 0;
+  for (int round = 0; round < 5; ++round) {
+    const auto probes = transport_.take_frames(FrameType::kClientHeartbeat);
+    EXPECT_LE(probes.size(), 10U);
+    probe_count += probes.size();
+    for (const auto& probe : probes) send_message(probe.address, MapNotice{map_.version});
+    transport_.advance_time(50ms);
+  }
+  EXPECT_EQ(probe_count, 50U) << "each answer permits another probe";
 }
 
 TEST_F(RouterTest, RequestsTheNextMapWhenAnIdleConnectionCloses) {

@@ -13,14 +13,14 @@ namespace chainps {
 /// Returns equal arcs on the servers "s0", "s1" and "s2". `range_count` is a power of two, and doubling it splits
 /// every range. The lower half of the ring has the chain s0, s1, s2 and the upper half s1, s2, s0.
 inline ClusterMap make_test_map(uint32_t range_count = 2) {
-  ClusterMap map{.cluster_id = ClusterId{7}, .version = range_count};
-  map.lineage.assign(map.version, 1);
+  ClusterMap map{.cluster_id = ClusterId{7}, .version = MapVersion{range_count}};
+  map.lineage.assign(range_count, 1);
   for (uint64_t index = 0; index < 3; ++index) {
     map.servers.push_back({{.id = ServerId{index + 1}, .address = "s" + std::to_string(index)}});
   }
   const uint64_t width = UINT64_MAX / range_count + 1;
   for (uint32_t index = 0; index < range_count; ++index) {
-    RangeConfig range{RangeId{index}, {index * width, index * width + width - 1}, range_count};
+    RangeConfig range{RangeId{index}, {index * width, index * width + width - 1}, Epoch{range_count}};
     for (uint64_t offset = 0; offset < 3; ++offset) {
       range.members.push_back(ServerId{(2 * index / range_count + offset) % 3 + 1});
     }
@@ -96,7 +96,7 @@ class ScriptedTest : public testing::Test {
 
   FakeTransport transport_;
   ClusterMap map_ = make_test_map();
-  LogIndex log_index_ = 100;
+  LogIndex log_index_{100};
   uint64_t client_count_ = 1;
 };
 

@@ -46,11 +46,11 @@ TEST_F(SessionTest, CloseFlushesBeforeItDeletesAnonymousRecords) {
 TEST_F(SessionTest, SyncWaitsOnlyForFragmentsStagedBeforeIt) {
   session_->sync(record_outcome());
   const auto barriers = take_requests(kBarrier, 2);
-  send_reply(barriers[0], ReplyCode::kOk, BarrierReply{UINT64_MAX});
+  send_reply(barriers[0], ReplyCode::kOk, BarrierReply{kMaxLogIndex});
   send_reply(barriers[1], ReplyCode::kOk, BarrierReply{log_index_ - 1});
   EXPECT_THAT(outcomes_, IsEmpty());
   transport_.advance_time(10ms);
-  log_index_ += 10;
+  log_index_ = log_index_ + 10;
   answer_requests(kBarrier, 1, BarrierReply{log_index_ - 1});
   EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk));
 }
@@ -73,7 +73,7 @@ TEST_F(SessionTest, PullsAgainUnlessAFusedReplyHasCurrentRows) {
   const Request fragment = start_push_pull(2);
   pull_rows({lower_id_});
   answer_requests(kPull, 1, 7.0F);
-  --log_index_;
+  log_index_ = log_index_ - 1;
   send_reply(fragment, ReplyCode::kOk, 6.0F);  // Older than the pull that has overtaken it.
   EXPECT_THAT(output_, ElementsAre(7));
   take_request(kPull);

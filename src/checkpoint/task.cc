@@ -1,0 +1,166 @@
+#include "checkpoint/task.h"
+
+#include <numeric>
+#include <set>
+
+#include "base/error.h"
+
+namespace chainps {
+namespace {
+constexpr Duration kStepRetryDelay = 500us;
+}
+
+CheckpointTask::CheckpointTask(const CheckpointContext& context, CheckpointRequest request)
+    : context_(context), request_(std::move(request)), step_timer_(context.transport, [this] { take_step(); }) {}
+
+void CheckpointTask::start() {
+  context_.files.list_directory(request_.directory, [weak = weak_from_this()](const Status& status, const auto& names) {
+    if (const auto self = weak.lock()) self->check_directory(status, names);
+  });
+}
+
+void CheckpointTask::check_directory(const Status& status, const std::vector<std::string>& names) {
+  status_ = status;
+  for (const std::string& name : names) {
+    const std::optional<CheckpointId> checkpoint = parse_range_file_name(name);
+    if (!checkpoint) {
+      status_ =
+          make_status(StatusCode::kConflict, "output directory {:?} already contains {:?}", request_.directory, name);
+    } else if (*checkpoint != request_.id) {
+      stale_names_.push_back(name);
+    }
+  }
+  is_waiting_for_disk_ = false;
+  start_phase();
+}
+
+void CheckpointTask::start_phase() {
+  unfinished_indexes_.resize(request_.ranges.size());
+  std::iota(unfinished_indexes_.begin(), unfinished_indexes_.end(), 0);
+  step_timer_.fire_within(0s);
+}
+
+void CheckpointTask::take_step() {
+  if (!status_.is_ok() || unfinished_indexes_.empty()) return;
+  const bool is_scanning = request_.phase == CheckpointPhase::kScan;
+  if (is_scanning && count_queued_bytes() >= context_.limits.window_bytes)
+    return step_timer_.fire_within(kStepRetryDelay);
+  const bool is_finished = advance_range(unfinished_indexes_.front());
+  // Ranges are scanned one at a time, because each file receives all its range's pushes from its start to the cut.
+  if (!is_finished && !is_scanning) unfinished_indexes_.push_back(unfinished_indexes_.front());
+  if (is_finished || !is_scanning) unfinished_indexes_.pop_front();
+  step_timer_.fire_within(is_finished || is_scanning ? 0s : kStepRetryDelay);
+}
+
+bool CheckpointTask::advance_range(size_t index) {
+  const RangeAssignment& assignment = request_.ranges[index];
+  RangeLog* log = find_log(assignment);
+  if (index == writers_.size() && log != nullptr) {
+    auto file = context_.files.create_file(get_path(get_range_file_name(request_.id, describe_file(index))));
+    writers_.push_back(std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_));
+  }
+  if (index >= writers_.size() || !writers_[index]->can_continue(log)) {
+    status_ = make_status(StatusCode::kUnavailable, "range {} has moved, split or merged pushes",
+                          to_underlying(assignment.range));
+    return false;
+  }
+  RangeWriter& writer = *writers_[index];
+  status_ = writer.get_status();
+  if (request_.phase == CheckpointPhase::kScan) return writer.try_scan(context_.limits.chunk_bytes);
+  if (request_.phase == CheckpointPhase::kStop) return writer.try_stop(assignment.barrier_index);
+  return writer.try_sync(assignment.barrier_index);
+}
+
+CheckpointResponse CheckpointTask::answer_request(CheckpointRequest request) {
+  const auto is_done = [this] { return status_.is_ok() && !is_waiting_for_disk_ && unfinished_indexes_.empty(); };
+  if (count_queued_bytes() > context_.limits.max_queued_bytes) {
+    status_ = make_status(StatusCode::kIoError, "the disk of {:?} is slower than the pushes: {} bytes wait for it",
+                          request_.directory, count_queued_bytes());
+  }
+  const std::vector<std::byte> manifest_part = std::exchange(request.manifest_part, {});
+  if (request.phase > request_.phase && request.ranges.size() == request_.ranges.size() && is_done()) {
+    request_ = std::move(request);
+    if (request_.phase != CheckpointPhase::kPublish) {
+      start_phase();
+    } else {
+      is_waiting_for_disk_ = request_.manifest_byte_count > 0;
+    }
+  }
+  if (request_.phase == CheckpointPhase::kPublish) add_manifest_part(manifest_part);
+  CheckpointResponse response{.status = status_, .is_done = is_done()};
+  for (const auto& writer : writers_) response.written_bytes += writer->get_records().get_byte_count();
+  response.written_bytes -= count_queued_bytes();
+  if (response.is_done) add_results(response);
+  return response;
+}
+
+void CheckpointTask::add_results(CheckpointResponse& response) const {
+  if (request_.phase == CheckpointPhase::kStop) response.commits = cut_.list_commits();
+  if (request_.phase != CheckpointPhase::kSync) return;
+  std::set<TableId> table_ids;
+  for (const auto& writer : writers_) {
+    RangeFile& file = response.files.emplace_back(describe_file(response.files.size()));
+    file.byte_count = writer->get_records().get_byte_count();
+    file.checksum = writer->get_records().get_checksum();
+    const RangeSnapshot& snapshot = writer->get_final_snapshot();
+    for (const TableRecord& table : snapshot.tables) {
+      if (table_ids.insert(table.id).second) response.tables.push_back(table);
+    }
+    std::ranges::copy(snapshot.dropped_tables, std::back_inserter(response.dropped_tables));
+  }
+}
+
+void CheckpointTask::add_manifest_part(const std::vector<std::byte>& part) {
+  if (manifest_file_.size() >= request_.manifest_byte_count) return;
+  manifest_file_.insert(manifest_file_.end(), part.begin(), part.end());
+  if (manifest_file_.size() == request_.manifest_byte_count) publish_manifest();
+}
+
+void CheckpointTask::publish_manifest() {
+  for (const std::string& name : stale_names_) context_.files.remove_file(get_path(name));
+  const auto finish_phase = [weak = weak_from_this()](const Status& status) {
+    if (const auto self = weak.lock()) {
+      self->status_ = status;
+      self->is_waiting_for_disk_ = false;
+    }
+  };
+  context_.files.replace_file(get_path(kManifestName), Buffer::copy_from(manifest_file_), finish_phase);
+}
+
+bool CheckpointTask::may_be_published() const {
+  return request_.phase >= CheckpointPhase::kSync && unfinished_indexes_.empty();
+}
+
+void CheckpointTask::remove_files() {
+  if (request_.phase == CheckpointPhase::kPublish && request_.manifest_byte_count > 0)
+    context_.files.remove_file(get_path(kManifestName));
+  for (size_t index = 0; index < writers_.size(); ++index) {
+    context_.files.remove_file(get_path(get_range_file_name(request_.id, describe_file(index))));
+  }
+}
+
+RangeLog* CheckpointTask::find_log(const RangeAssignment& assignment) const {
+  const Replica* replica = context_.node.get_replicas().find_replica(assignment.range);
+  if (replica == nullptr || replica->get_config().arc != assignment.arc ||
+      !replica->get_config().has_member(context_.server.id)) {
+    return nullptr;
+  }
+  RangeLog* log = replica->get_role()->get_log();
+  return log->get_state().tables.is_shared() ? nullptr : log;
+}
+
+RangeFile CheckpointTask::describe_file(size_t index) const {
+  return {request_.ranges[index].range, context_.server.id, context_.server.name};
+}
+
+std::string CheckpointTask::get_path(std::string_view name) const {
+  return fmt::format("{}/{}", request_.directory, name);
+}
+
+size_t CheckpointTask::count_queued_bytes() const {
+  size_t byte_count = 0;
+  for (const auto& writer : writers_) byte_count += writer->get_records().get_file().get_queued_bytes();
+  return byte_count;
+}
+
+}  // namespace chainps

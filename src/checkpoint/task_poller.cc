@@ -1,0 +1,76 @@
+#include "checkpoint/task_poller.h"
+
+#include "base/containers.h"
+#include "base/error.h"
+#include "wire/codec.h"
+
+namespace chainps {
+namespace {
+constexpr Duration kKeepAliveInterval = 250ms;
+}
+
+CheckpointTaskPoller::CheckpointTaskPoller(Transport& transport, std::vector<Peer> peers)
+    : transport_(transport), peers_(std::move(peers)) {
+  for (Peer& peer : peers_)
+    peer.connection = transport.open_connection(make_endpoint(peer.server, peer.thread_index), *this);
+}
+
+CheckpointTaskPoller::~CheckpointTaskPoller() {
+  for (const Peer& peer : peers_) transport_.close_connection(peer.connection);
+}
+
+void CheckpointTaskPoller::start_phase(CheckpointPhase phase, const std::function<void(Peer&)>& edit_request) {
+  for (Peer& peer : peers_) {
+    peer.request.phase = phase;
+    peer.response.is_done = false;
+    edit_request(peer);
+  }
+  send_requests();
+}
+
+void CheckpointTaskPoller::send_requests() {
+  const TimePoint now = transport_.get_time();
+  for (Peer& peer : peers_) {
+    const Duration elapsed = now - peer.send_time;
+    if (peer.unanswered_phase) {
+      if (elapsed > kCheckpointSilenceTimeout) record_failure(peer, {StatusCode::kUnavailable, "it does not answer"});
+    } else if (!peer.response.is_done || elapsed >= kKeepAliveInterval) {
+      const Buffer part = peer.unsent_manifest.slice(0, std::min(peer.unsent_manifest.size(), kTargetRequestBytes));
+      peer.unsent_manifest.remove_prefix(part.size());
+      peer.request.manifest_part.assign(part.data(), part.data() + part.size());
+      transport_.send_frame(peer.connection, encode_message(peer.request));
+      peer.unanswered_phase = peer.request.phase;
+      peer.send_time = now;
+    }
+  }
+}
+
+void CheckpointTaskPoller::send_aborts() {
+  for (Peer& peer : peers_) {
+    peer.request.phase = CheckpointPhase::kAbort;
+    transport_.send_frame(peer.connection, encode_message(peer.request));
+  }
+}
+
+bool CheckpointTaskPoller::is_phase_done() const {
+  return std::ranges::all_of(peers_, &CheckpointResponse::is_done, &Peer::response);
+}
+
+void CheckpointTaskPoller::handle_frame(ConnectionId connection, Buffer frame) {
+  Peer& peer = *find_element(peers_, connection, &Peer::connection);
+  std::optional<CheckpointResponse> response = decode_message<CheckpointResponse>(frame);
+  if (!response) return record_failure(peer, {StatusCode::kInvalidArgument, "its response is malformed"});
+  if (!response->status.is_ok()) record_failure(peer, response->status);
+  if (std::exchange(peer.unanswered_phase, std::nullopt) == peer.request.phase) peer.response = *std::move(response);
+}
+
+void CheckpointTaskPoller::handle_close(ConnectionId connection, CloseReason /*reason*/) {
+  record_failure(*find_element(peers_, connection, &Peer::connection),
+                 {StatusCode::kUnavailable, "the connection failed"});
+}
+
+void CheckpointTaskPoller::record_failure(const Peer& peer, const Status& status) {
+  if (status_.is_ok()) status_ = make_status(status.code, "server {:?}: {}", peer.server.name, status.message);
+}
+
+}  // namespace chainps

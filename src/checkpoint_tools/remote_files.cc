@@ -1,0 +1,165 @@
+#include "checkpoint_tools/remote_files.h"
+
+#include <fmt/ranges.h>
+
+#include "base/error.h"
+#include "checkpoint/messages.h"
+#include "checkpoint_tools/directory.h"
+#include "client/blocking_calls.h"
+#include "os/direct_file.h"
+#include "os/polling.h"
+#include "wire/admin_messages.h"
+
+namespace chainps {
+namespace {
+
+/// A connection to one server's CheckpointService.
+class FileClient final : private ConnectionHandler {
+ public:
+  FileClient(EventLoop& loop, const ServerInfo& server, Duration timeout)
+      : loop_(loop),
+        server_(server),
+        timeout_(timeout),
+        connection_(loop.open_connection(make_endpoint(server), *this)) {}
+  ~FileClient() override { loop_.close_connection(connection_); }
+
+  void download_file(const ReadFileRequest& request, const std::function<void(std::span<const std::byte>)>& sink) {
+    for (FileResponse response; !response.is_done; sink(response.bytes))
+      response = call_server(encode_message(request));
+  }
+
+  void remove_checkpoint(const std::string& directory) {
+    const auto try_remove = [&] { return call_server(encode_message(RemoveCheckpointRequest{directory})).is_done; };
+    if (poll_until(try_remove, timeout_, 10ms)) return;
+    throw_error(StatusCode::kIoError, "server {:?} cannot remove {:?}", server_.name, directory);
+  }
+
+ private:
+  FileResponse call_server(Buffer request) {
+    loop_.send_frame(connection_, std::move(request));
+    const TimePoint deadline = loop_.get_time() + timeout_;
+    while (!response_ && loop_.get_time() < deadline) loop_.run_iteration(deadline - loop_.get_time());
+    FileResponse response =
+        std::exchange(response_, {}).value_or(FileResponse{{StatusCode::kTimeout, "it does not answer"}});
+    if (!response.status.is_ok())
+      throw_error(response.status.code, "server {:?}: {}", server_.name, response.status.message);
+    return response;
+  }
+
+  void handle_frame(ConnectionId /*connection*/, Buffer frame) override {
+    response_ = decode_message<FileResponse>(frame);
+  }
+  void handle_close(ConnectionId /*connection*/, CloseReason /*reason*/) override {
+    response_ = FileResponse{{StatusCode::kUnavailable, "the connection failed"}};
+  }
+
+  EventLoop& loop_;
+  const ServerInfo& server_;
+  Duration timeout_;
+  ConnectionId connection_;
+  std::optional<FileResponse> response_;
+};
+
+std::vector<ServerInfo> list_reachable_servers(const ClusterFile& cluster, Duration timeout) {
+  std::vector<ServerInfo> servers;
+  for (const ServerStatus& server : fetch_status(cluster, timeout).servers) {
+    if (server.is_reachable) servers.push_back(server.info);
+  }
+  if (servers.empty()) throw_error(StatusCode::kUnavailable, "no server is reachable");
+  return servers;
+}
+
+/// One thread's downloads from the same directory on all servers.
+struct Downloader {
+  Manifest download_manifest() {
+    std::string failure;
+    for (const ServerInfo& server : servers) {
+      try {
+        std::vector<std::byte> content;
+        FileClient(loop, server, timeout).download_file({directory, std::string(kManifestName)}, [&](auto bytes) {
+          content.insert(content.end(), bytes.begin(), bytes.end());
+        });
+        return decode_manifest_file(Buffer::copy_from(content), kManifestName);
+      } catch (const Error& error) {
+        failure = error.what();
+      }
+    }
+    throw_error(StatusCode::kNotFound, "no server has a checkpoint in {:?}; {}", directory, failure);
+  }
+
+  void download_range(const CheckpointDirectory& output, const std::vector<RangeFile>& copies) {
+    std::vector<std::string> failures;
+    // The other servers are asked too, because a disk's server may have restarted under another name.
+    for (const bool is_writer : {true, false}) {
+      for (const RangeFile& file : copies) {
+        for (const ServerInfo& server : servers) {
+          if ((server.name == file.server_name) != is_writer) continue;
+          const Status status = download_copy(output, file, server);
+          if (status.is_ok()) return;
+          if (is_writer) failures.push_back("; " + status.message);
+        }
+      }
+    }
+    throw_error(StatusCode::kDataLoss,
+                "no reachable server has an intact copy of range {}, such as {} of server {:?}{}",
+                to_underlying(copies[0].range), output.get_file_path(copies[0]).filename().native(),
+                copies[0].server_name, fmt::join(failures, ""));
+  }
+
+  Status download_copy(const CheckpointDirectory& output, const RangeFile& file, const ServerInfo& server) {
+    const std::filesystem::path path = output.get_file_path(file);
+    try {
+      DirectFile copy(path);
+      FileClient(loop, server, timeout).download_file({directory, path.filename()}, [&](auto bytes) {
+        copy.append_buffers(std::array{Buffer::copy_from(bytes)});
+      });
+      copy.sync_file();
+      std::ignore = output.open_copy(file);
+      return {};
+    } catch (const Error& error) {
+      std::filesystem::remove(path);
+      return error.get_status();
+    }
+  }
+
+  EventLoop loop;
+  std::vector<ServerInfo> servers;
+  std::string directory;
+  Duration timeout;
+};
+
+}  // namespace
+
+Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
+                           const std::filesystem::path& output_directory, Duration timeout) {
+  const auto create_downloader = [&, servers = list_reachable_servers(cluster, timeout)] {
+    return Downloader{EventLoop(cluster.read_credentials()), servers, std::filesystem::absolute(directory), timeout};
+  };
+  const CheckpointDirectory output(output_directory, create_downloader().download_manifest());
+  const Manifest& manifest = output.get_manifest();
+  create_output_directory(output_directory);
+  output.process_ranges([&](const auto& take_index) {
+    Downloader downloader = create_downloader();
+    while (const auto index = take_index()) downloader.download_range(output, manifest.ranges[*index]);
+  });
+  DirectFile manifest_file(output_directory / kManifestName);
+  manifest_file.append_buffers(std::array{encode_manifest_file(manifest)});
+  manifest_file.sync_file();
+  return manifest;
+}
+
+void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {
+  EventLoop loop(cluster.read_credentials());
+  Status status;
+  for (const ServerInfo& server : list_reachable_servers(cluster, kCheckpointSilenceTimeout)) {
+    try {
+      FileClient client(loop, server, kCheckpointSilenceTimeout);
+      for (const std::string& directory : directories) client.remove_checkpoint(directory);
+    } catch (const Error& error) {
+      status = error.get_status();
+    }
+  }
+  throw_if_error(status);
+}
+
+}  // namespace chainps

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "checkpoint_tools/save.h"
+
+// Blocking operations on the checkpoint files of all reachable servers. They throw Error.
+namespace chainps {
+
+/// Copies one intact file of each range, then the manifest, from `directory` on the servers to `output_directory`.
+Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
+                           const std::filesystem::path& output_directory, Duration timeout);
+
+void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories);
+
+}  // namespace chainps

@@ -1,0 +1,66 @@
+#include "checkpoint_tools/save.h"
+
+#include <fmt/chrono.h>
+
+#include "checkpoint/coordinator.h"
+#include "checkpoint_tools/remote_files.h"
+#include "client/blocking_calls.h"
+#include "os/unix_time.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kMaxAttemptDelay = 200ms;
+
+Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Duration timeout,
+                   const std::stop_token& stop_token) {
+  const std::stop_callback wake_loop(stop_token, [&] { loop.post([] {}); });
+  while (!coordinator.get_outcome()) {
+    if (stop_token.stop_requested()) return {StatusCode::kCancelled, "the process is stopping"};
+    run_loop_until(loop, coordinator.get_managers(), timeout, [&, progress = coordinator.get_progress()] {
+      return coordinator.get_outcome() || coordinator.get_progress() != progress || stop_token.stop_requested();
+    });
+  }
+  return *coordinator.get_outcome();
+}
+
+/// A server that failed after writing the manifest cannot remove it, so the others do. An unanswered removal must end
+/// the save, because it could still delete the files of the next attempt. This therefore first waits until the managers
+/// no longer list the failed server as reachable.
+void remove_failed_attempt(const ClusterFile& cluster, const std::filesystem::path& directory) {
+  std::this_thread::sleep_for(2 * std::chrono::milliseconds(kMaxFailureTimeoutMs));
+  remove_checkpoints(cluster, {std::filesystem::absolute(directory)});
+}
+
+}  // namespace
+
+Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
+                         Duration timeout, const std::stop_token& stop_token,
+                         const std::function<void()>& before_publication) {
+  EventLoop loop(cluster.read_credentials());
+  for (TimePoint deadline = TimePoint::max();;) {
+    CheckpointCoordinator coordinator(loop, cluster.managers,
+                                      {.directory = std::filesystem::absolute(directory),
+                                       .is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared,
+                                       .is_final = kind == CheckpointKind::kFinal,
+                                       .unix_time_s = get_unix_time_s(),
+                                       .before_publication = before_publication});
+    const Status status = run_attempt(loop, coordinator, timeout, stop_token);
+    if (status.is_ok()) return coordinator.get_manifest();
+    if (status.code != StatusCode::kResourceExhausted) {
+      deadline = std::min(deadline, loop.get_time() + timeout);
+      if (status.code != StatusCode::kUnavailable || loop.get_time() >= deadline) throw Error(status);
+    }
+    if (!coordinator.get_manifest().ranges.empty()) remove_failed_attempt(cluster, directory);
+    // The delay is random, because two coordinators that start together refuse each other.
+    std::this_thread::sleep_for(Duration(loop.generate_random() % kMaxAttemptDelay.count()));
+  }
+}
+
+std::filesystem::path make_automatic_checkpoint_path(const ClusterFile& cluster) {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return cluster.checkpoint_directory /
+         fmt::format("{}{:%Y%m%dT%H%M%S}.{:06}Z", kAutomaticCheckpointPrefix, fmt::gmtime(time / 1s), time % 1s / 1us);
+}
+
+}  // namespace chainps

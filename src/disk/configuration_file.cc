@@ -1,0 +1,64 @@
+#include "disk/configuration_file.h"
+
+#include "base/log.h"
+#include "wire/codec.h"
+#include "wire/record_file.h"
+
+namespace chainps {
+namespace {
+
+constexpr std::string_view kConfigurationPrefix = "configuration-";
+
+std::optional<StoredConfiguration> decode_configuration(Buffer content) {
+  RecordReader reader;
+  reader.supply_bytes(std::move(content));
+  return reader.read_message<StoredConfiguration>();
+}
+
+}  // namespace
+
+StoredConfiguration load_configuration(const DataDirectoryOptions& directory,
+                                       const std::function<Buffer(const std::string&)>& read_file) {
+  StoredConfiguration newest;
+  // Every process has a thread 0, so the first file names the latest cluster. Others may be left from an earlier one.
+  for (const std::string& name : directory.file_names) {
+    if (!name.starts_with(kConfigurationPrefix) || name.find('.') != std::string::npos) continue;
+    const std::string path = directory.path + "/" + name;
+    std::optional<StoredConfiguration> stored = decode_configuration(read_file(path));
+    if (!stored) {
+      write_warning("ignoring {}: it is corrupt or has another format version", path);
+    } else if (newest.map.version == kNoMapVersion) {
+      newest = *std::move(stored);
+    } else if (stored->map.cluster_id == newest.map.cluster_id) {
+      newest.fence = std::max(newest.fence, stored->fence);
+      if (stored->map.version > newest.map.version) newest.map = std::move(stored->map);
+    }
+  }
+  return newest;
+}
+
+ConfigurationFile::ConfigurationFile(DataDirectory& directory, uint32_t thread_index,
+                                     std::function<void(MapVersion)> on_store)
+    : directory_(directory),
+      path_(fmt::format("{}/{}{}", directory.get_path(), kConfigurationPrefix, thread_index)),
+      on_store_(std::move(on_store)) {}
+
+void ConfigurationFile::store_changes(const ClusterMap& map, const MapFence& fence, const Registry& registry) {
+  const Version version{map.cluster_id, {fence, map.version}, registry.get_version()};
+  if (version == stored_version_ || std::exchange(is_writing_, true)) return;
+  const StoredConfiguration configuration{map, {registry.get_highest_owner(), registry.get_changes()}, fence};
+  directory_.get_file_system().replace_file(path_, encode_record_file(encode_message(configuration)),
+                                            std::bind_front(&ConfigurationFile::handle_write, this, version));
+}
+
+void ConfigurationFile::handle_write(const Version& version, const Status& status) {
+  is_writing_ = false;
+  if (!status.is_ok()) {
+    directory_.record_write_error(status);
+    return;
+  }
+  stored_version_ = version;
+  on_store_(version.promise.map_version);
+}
+
+}  // namespace chainps

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "disk/data_directory.h"
+#include "ring/map_fence.h"
+#include "wire/registry.h"
+
+namespace chainps {
+
+/// A server's copy of etcd's records, from which the managers restore an etcd that was rolled back.
+struct StoredConfiguration {
+  static constexpr FrameType kType = FrameType::kStoredConfiguration;
+  static constexpr std::array kEarlierFieldCounts = {2};
+  ClusterMap map;
+  RegistryUpdate registry;
+  MapFence fence;
+};
+
+/// Returns the newest configuration that the threads of earlier processes stored in `directory`. It logs and skips
+/// corrupt files. `read_file` returns the content of the file at a path.
+StoredConfiguration load_configuration(const DataDirectoryOptions& directory,
+                                       const std::function<Buffer(const std::string&)>& read_file);
+
+/// Keeps one server thread's map, fence and registry in the data directory.
+class ConfigurationFile {
+ public:
+  /// `on_store` receives the version of each map that has become durable.
+  ConfigurationFile(DataDirectory& directory, uint32_t thread_index, std::function<void(MapVersion)> on_store);
+
+  /// Starts a write, unless the file is current or a write is in flight. Call it periodically.
+  void store_changes(const ClusterMap& map, const MapFence& fence, const Registry& registry);
+  [[nodiscard]] const MapPromise& get_stored_promise() const { return stored_version_.promise; }
+
+ private:
+  struct Version {
+    ClusterId cluster{};
+    MapPromise promise;
+    RegistryVersion registry;
+
+    bool operator==(const Version&) const = default;
+  };
+
+  void handle_write(const Version& version, const Status& status);
+
+  DataDirectory& directory_;
+  std::string path_;
+  std::function<void(MapVersion)> on_store_;
+  Version stored_version_;
+  bool is_writing_ = false;
+};
+
+}  // namespace chainps

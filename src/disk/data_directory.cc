@@ -1,0 +1,137 @@
+#include "disk/data_directory.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/containers.h"
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+constexpr std::array<std::string_view, 4> kFileExtensions = {"snapshot", "continuation", "joiner-log", "stopped"};
+constexpr Duration kWriteErrorLifetime = 500ms;
+
+}  // namespace
+
+std::optional<DataFileName> DataFileName::parse_text(std::string_view text) {
+  std::string_view remainder = text;
+  const auto parse_number = [&remainder] {
+    uint64_t number = 0;
+    const char* end = std::from_chars(remainder.data(), remainder.data() + remainder.size(), number, 16).ptr;
+    remainder.remove_prefix(std::min<size_t>(end - remainder.data() + 1, remainder.size()));
+    return number;
+  };
+  DataFileName name{ClusterId{parse_number()},
+                    MapVersion{parse_number()},
+                    parse_number(),
+                    ServerId{parse_number()},
+                    {parse_number(), parse_number()}};
+  const size_t kind_index = std::ranges::find(kFileExtensions, remainder) - kFileExtensions.begin();
+  if (kind_index == kFileExtensions.size()) return std::nullopt;
+  name.kind = static_cast<DataFileKind>(kind_index);
+  return name.format_text() == text ? std::optional(name) : std::nullopt;
+}
+
+std::string DataFileName::format_text() const {
+  return fmt::format("{:x}-{:x}-{:x}-{:016x}-{:016x}-{:016x}.{}", to_underlying(cluster), map_version, number,
+                     to_underlying(server), arc.first, arc.last, kFileExtensions.at(to_underlying(kind)));
+}
+
+std::vector<ServerId> DataDirectoryOptions::list_stopped_servers() const {
+  std::vector<ServerId> servers;
+  for (const std::string& text : file_names) {
+    const auto name = DataFileName::parse_text(text);
+    if (name && name->kind == DataFileKind::kStopMarker) servers.push_back(name->server);
+  }
+  return servers;
+}
+
+bool DataDirectoryOptions::has_saved_cluster() const {
+  return std::ranges::any_of(file_names, [](const std::string& text) {
+    const auto name = DataFileName::parse_text(text);
+    return name && name->kind == DataFileKind::kStopMarker && name->cluster != ClusterId{};
+  });
+}
+
+DataDirectory::DataDirectory(FileSystem& file_system, const DataDirectoryOptions& options, const Transport& transport,
+                             const ClusterMap& map, ServerId server)
+    : file_system_(file_system), transport_(transport), map_(map), server_(server), path_(options.path) {
+  for (const std::string& text : options.file_names) {
+    if (const auto name = DataFileName::parse_text(text)) inherited_files_.push_back(*name);
+  }
+  std::ranges::sort(inherited_files_);
+  update_stop_markers();
+}
+
+void DataDirectory::update_stop_markers() {
+  stop_markers_ = inherited_files_;
+  std::erase_if(stop_markers_, [](const DataFileName& name) { return name.kind != DataFileKind::kStopMarker; });
+}
+
+DataFile DataDirectory::allocate_file(const Arc& arc, DataFileKind kind) {
+  const DataFileName name{map_.cluster_id, map_.version, ++last_number_, server_, arc, kind};
+  return own_files_.emplace_back(std::make_shared<const std::string>(get_path(name)));
+}
+
+std::string DataDirectory::get_path(const DataFileName& name) const { return path_ + "/" + name.format_text(); }
+
+std::vector<DataFileName> DataDirectory::list_inherited_files(const Arc& arc) const {
+  std::vector<DataFileName> names;
+  std::ranges::copy_if(inherited_files_, std::back_inserter(names), [&](const DataFileName& name) {
+    return name.cluster == map_.cluster_id && name.arc.contains(arc) &&
+           (map_.durability == Durability::kDisk ||
+            find_element(stop_markers_, name.server, &DataFileName::server) != nullptr);
+  });
+  return names;
+}
+
+bool DataDirectory::has_inherited_files(ClusterId cluster) const {
+  return find_element(inherited_files_, cluster, &DataFileName::cluster) != nullptr;
+}
+
+bool DataDirectory::has_stop_marker(ClusterId cluster) const {
+  return find_element(stop_markers_, cluster, &DataFileName::cluster) != nullptr;
+}
+
+bool DataDirectory::has_stopped_without_map(ServerId server) const {
+  const DataFileName* marker = find_element(stop_markers_, server, &DataFileName::server);
+  return marker != nullptr && marker->cluster == ClusterId{} &&
+         std::ranges::count(inherited_files_, server, &DataFileName::server) == 1;
+}
+
+void DataDirectory::remove_released_files() {
+  std::erase_if(own_files_, [this](const DataFile& file) {
+    const bool is_released = file.use_count() == 1;
+    if (is_released) file_system_.remove_file(*file);
+    return is_released;
+  });
+}
+
+void DataDirectory::remove_obsolete_inherited_files() {
+  // Only a map that lists this process is known to be as new as every map that the earlier ones adopted.
+  if (map_.find_server(server_) == nullptr) return;
+  std::erase_if(inherited_files_, [this](const DataFileName& name) {
+    const auto needs_file = [&](const RangeConfig& range) {
+      return name.arc.contains(range.arc) && contains_value(range.list_referenced_servers(), name.server);
+    };
+    const bool is_obsolete = (name.cluster == map_.cluster_id || name.cluster == ClusterId{}) &&
+                             std::ranges::none_of(map_.ranges, needs_file);
+    if (is_obsolete) file_system_.remove_file(get_path(name));
+    return is_obsolete;
+  });
+  update_stop_markers();
+}
+
+void DataDirectory::record_write_error(const Status& status) {
+  if (get_write_error().empty()) write_error("{}", status.message);
+  write_error_ = status.message;
+  write_error_time_ = transport_.get_time();
+}
+
+std::string DataDirectory::get_write_error() const {
+  return transport_.get_time() - write_error_time_ < kWriteErrorLifetime ? write_error_ : "";
+}
+
+}  // namespace chainps

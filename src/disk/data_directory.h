@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ring/cluster_map.h"
+#include "wire/file_system.h"
+#include "wire/transport.h"
+
+namespace chainps {
+
+enum class DataFileKind : uint8_t {
+  kSnapshot,      // A copy stream of a replica, and the entries after it.
+  kContinuation,  // The sorted entries of one part of a split range. They continue the file of the whole.
+  kJoinerLog,
+  kStopMarker,  // Empty. Its server has stopped, and its other files hold all that it had. See OrderlyStop.
+};
+
+/// The name of a file in a server's data directory.
+struct DataFileName {
+  ClusterId cluster{};
+  MapVersion map_version{};  // With `number`, orders the files of one range by creation.
+  uint64_t number = 0;
+  ServerId server{};
+  Arc arc;
+  DataFileKind kind{};
+
+  static std::optional<DataFileName> parse_text(std::string_view text);
+  [[nodiscard]] std::string format_text() const;
+
+  auto operator<=>(const DataFileName&) const = default;
+};
+
+/// The path of a file that this process created. The file is removed once nothing holds it.
+using DataFile = std::shared_ptr<const std::string>;
+
+struct DataDirectoryOptions {
+  std::string path;
+  std::vector<std::string> file_names;  // The entries of the directory when the process started.
+
+  /// Returns the earlier processes that have left a stop marker.
+  [[nodiscard]] std::vector<ServerId> list_stopped_servers() const;
+  /// Whether one of those had adopted a map. Otherwise they saved nothing, and their markers have cluster id 0.
+  [[nodiscard]] bool has_saved_cluster() const;
+};
+
+/// One server thread's view of the data directory. It names the files and removes those that nothing needs.
+/// The files that earlier processes left are called inherited. Destroying it removes nothing.
+class DataDirectory {
+ public:
+  /// `map` is the thread's current map.
+  DataDirectory(FileSystem& file_system, const DataDirectoryOptions& options, const Transport& transport,
+                const ClusterMap& map, ServerId server);
+
+  [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
+  DataFile allocate_file(const Arc& arc, DataFileKind kind);
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+  [[nodiscard]] std::string get_path(const DataFileName& name) const;
+  /// Returns this cluster's inherited files whose arcs contain `arc`, oldest first. With durability = "memory", a
+  /// process that crashed has left only a part of its data, so its files are not among them.
+  [[nodiscard]] std::vector<DataFileName> list_inherited_files(const Arc& arc) const;
+  [[nodiscard]] bool has_own_files() const { return !own_files_.empty(); }
+  [[nodiscard]] bool has_inherited_files(ClusterId cluster) const;
+  /// Whether an inherited stop marker remains, so that the next process would start from the stored map.
+  [[nodiscard]] bool has_stop_marker() const { return !stop_markers_.empty(); }
+  [[nodiscard]] bool has_stop_marker(ClusterId cluster) const;
+  /// Whether the earlier process `server` stopped before its first map, and left nothing but its marker.
+  [[nodiscard]] bool has_stopped_without_map(ServerId server) const;
+
+  void remove_released_files();
+  /// Removes the inherited files of the servers that their ranges no longer name. Another cluster's files stay.
+  void remove_obsolete_inherited_files();
+
+  void record_write_error(const Status& status);
+  /// Returns an empty string unless a write has failed recently.
+  [[nodiscard]] std::string get_write_error() const;
+
+ private:
+  void update_stop_markers();
+
+  FileSystem& file_system_;
+  const Transport& transport_;
+  const ClusterMap& map_;
+  ServerId server_;
+  std::string path_;
+  std::vector<DataFileName> inherited_files_;
+  std::vector<DataFileName> stop_markers_;  // Those among `inherited_files_`.
+  std::vector<DataFile> own_files_;
+  uint64_t last_number_ = 0;
+  std::string write_error_;
+  TimePoint write_error_time_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "disk/data_directory.h"
+#include "rows/memory_source.h"
+
+namespace chainps {
+
+/// What the writers and loaders of one server thread's replicas share.
+struct DiskContext {
+  Transport& transport;
+  MemorySource& memory;
+  DataDirectory& directory;
+  // See ServerLimits.
+  size_t separation_step_bytes = 0;
+  size_t snapshot_step_bytes = 0;
+  size_t compaction_slack_bytes = 0;
+  /// A ReplicaWriter holds a copy while it compacts its file, so that only one does at a time.
+  std::shared_ptr<void> compaction_token = std::make_shared<char>();
+};
+
+}  // namespace chainps

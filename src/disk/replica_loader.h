@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "disk/disk_context.h"
+#include "disk/log_reader.h"
+#include "range/range_log.h"
+#include "wire/control_messages.h"
+
+namespace chainps {
+
+/// Reads the replica that the ReplicaWriter of an earlier process left in the data directory: the newest complete
+/// snapshot, then its continuations.
+class ReplicaLoader {
+ public:
+  enum class Mode : uint8_t {
+    kLoad,
+    kFindPosition,  // Verifies the checksums, but allocates no rows.
+  };
+
+  struct Result {
+    Status status;
+    LogPosition position;           // Its epoch is 0 if the files name none, like those of format version 1.
+    std::unique_ptr<RangeLog> log;  // Null after an error, and with kFindPosition.
+  };
+
+  using Callback = std::function<void(Result)>;
+
+  /// `callback` is called once, perhaps from this constructor.
+  ReplicaLoader(const DiskContext& disk, const RangeConfig& config, ServerId writer, Mode mode, Callback callback);
+
+ private:
+  void open_previous_snapshot();
+  void open_next_continuation();
+  void open_file();
+  void read_frames();
+  void handle_frames(const Status& status, const std::vector<Buffer>& frames);
+  /// Returns false if entries before `frame` are missing.
+  bool handle_frame(const Buffer& frame);
+  void restrict_log(const Arc& arc);
+
+  const DiskContext& disk_;
+  RangeId range_;
+  Arc arc_;
+  Mode mode_;
+  Callback callback_;
+  std::vector<DataFileName> files_;
+  size_t file_index_ = 0;
+  std::optional<LogReader> reader_;
+  std::unique_ptr<RangeLog> log_;
+  Arc log_arc_;
+  LogPosition position_;
+  bool is_snapshot_complete_ = false;
+};
+
+}  // namespace chainps

@@ -1,0 +1,159 @@
+#include "disk/replica_writer.h"
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+#include "range/stream_messages.h"
+
+namespace chainps {
+namespace {
+/// A file's name identifies the range, and only its kStreamApply messages carry an epoch.
+constexpr ChainMessageBuilder kStoredMessages;
+}  // namespace
+
+ReplicaWriter::ReplicaWriter(const DiskContext& disk, const Arc& arc, RangeLog& log, const ReplicaWriter* whole)
+    : disk_(disk), arc_(arc), log_(log), epoch_(whole != nullptr ? whole->epoch_ : kFirstEpoch) {
+  if (whole == nullptr || !whole->get_synced_index()) {
+    start_snapshot();
+    return;
+  }
+  // The files of the whole hold every applied entry, but perhaps not the retained ones.
+  retired_files_ = whole->retired_files_;
+  if (whole->current_) retired_files_.push_back(whole->current_->get_file());
+  retired_index_ = log.get_applied_index();
+  current_ = create_writer(DataFileKind::kContinuation);
+  append_retained_entries(*current_);
+}
+
+std::optional<LogIndex> ReplicaWriter::get_durable_index() const {
+  return synced_epoch_ == epoch_ ? get_synced_index() : std::nullopt;
+}
+
+std::optional<LogIndex> ReplicaWriter::get_synced_index() const {
+  const bool is_current_valid = current_ && current_->get_synced_bytes() >= snapshot_bytes_;
+  return is_current_valid ? std::max(retired_index_, current_->get_synced_index()) : retired_index_;
+}
+
+std::unique_ptr<LogWriter> ReplicaWriter::create_writer(DataFileKind kind) {
+  return std::make_unique<LogWriter>(disk_.transport, disk_.directory, disk_.directory.allocate_file(arc_, kind),
+                                     [this](const LogWriter& writer) { handle_sync(writer); });
+}
+
+void ReplicaWriter::append_entry(const Buffer& entry) {
+  record_applied_index();
+  append_frame(entry);
+  if (current_) current_->request_sync(log_.get_last_index());
+}
+
+void ReplicaWriter::record_epoch(Epoch epoch) {
+  CHAINPS_CHECK(epoch >= epoch_);
+  epoch_ = epoch;
+  append_frame(build_apply_message());
+  if (!current_) return;
+  epoch_bytes_ = current_->get_byte_count();
+  current_->request_sync(log_.get_last_index());
+}
+
+Buffer ReplicaWriter::build_apply_message() const {
+  return ChainMessageBuilder{.epoch = epoch_}.build_message(FrameType::kStreamApply, log_.get_applied_index());
+}
+
+void ReplicaWriter::append_frame(const Buffer& frame) {
+  if (current_) current_->append_frame(frame);
+  if (next_) next_->append_frame(frame);
+}
+
+void ReplicaWriter::append_retained_entries(LogWriter& writer) const {
+  for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index) {
+    writer.append_frame(log_.get_entry(index));
+  }
+  writer.request_sync(log_.get_last_index());
+}
+
+void ReplicaWriter::record_applied_index() {
+  if (std::exchange(recorded_applied_index_, log_.get_applied_index()) == log_.get_applied_index()) return;
+  append_frame(build_apply_message());
+}
+
+void ReplicaWriter::suspend_writes() {
+  retire_current_file();
+  retired_index_.reset();
+  next_.reset();
+  compaction_token_.reset();
+}
+
+void ReplicaWriter::start_snapshot() {
+  next_ = create_writer(DataFileKind::kSnapshot);
+  scan_ = {};
+  compensated_bytes_ = log_.get_state().tables.get_created_bytes();
+  for (Buffer& frame : build_snapshot_messages(kStoredMessages, log_)) next_->append_frame(std::move(frame));
+  next_->append_frame(build_apply_message());
+  append_retained_entries(*next_);
+}
+
+void ReplicaWriter::handle_sync(const LogWriter& writer) {
+  if (&writer == current_.get()) {
+    handle_current_sync();
+  } else if (writer.has_failed()) {
+    start_snapshot();
+  } else {
+    continue_snapshot();
+  }
+}
+
+void ReplicaWriter::handle_current_sync() {
+  if (current_->has_failed()) {
+    retire_current_file();
+    if (!next_) start_snapshot();
+  } else if (current_->get_synced_bytes() >= snapshot_bytes_) {
+    if (snapshot_bytes_ > 0) retired_files_.clear();
+    if (current_->get_synced_bytes() >= epoch_bytes_) synced_epoch_ = epoch_;
+    compact_if_due();
+    if (observer_) observer_();
+  }
+}
+
+void ReplicaWriter::continue_snapshot() {
+  record_applied_index();
+  TableSet& tables = log_.get_state().tables;
+  if (tables.separate_rows(disk_.separation_step_bytes)) {
+    next_->append_frame(build_apply_message());
+    next_->request_sync(log_.get_last_index());
+    return;
+  }
+  // Twice the bytes that pushes have created are added to the step, so the scan gains as fast as the table grows.
+  const uint64_t created_bytes = tables.get_created_bytes();
+  const uint64_t step_bytes = disk_.snapshot_step_bytes;
+  const uint64_t due_bytes = step_bytes + 2 * (created_bytes - std::exchange(compensated_bytes_, created_bytes));
+  LogWriter& writer = *next_;
+  for (uint64_t row_bytes = 0; next_ && row_bytes < due_bytes;) {
+    if (const auto chunk = scan_.take_chunk(tables, std::min<size_t>(step_bytes, 32 * kKiB))) {
+      writer.append_frame(build_chunk_message(kStoredMessages, *chunk));
+      row_bytes += chunk->get_byte_count();
+      continue;
+    }
+    // From now on a reader may prefer the new file, so only its syncs make entries durable.
+    writer.append_frame(kStoredMessages.build_message(FrameType::kStreamEnd));
+    retire_current_file();
+    current_ = std::move(next_);
+    epoch_bytes_ = snapshot_bytes_ = writer.get_byte_count();
+    compaction_token_.reset();
+  }
+  writer.request_sync(log_.get_last_index());
+}
+
+void ReplicaWriter::retire_current_file() {
+  retired_index_ = get_synced_index();
+  if (current_) retired_files_.push_back(current_->get_file());
+  current_.reset();
+}
+
+void ReplicaWriter::compact_if_due() {
+  const bool is_due =
+      snapshot_bytes_ == 0 || current_->get_byte_count() > 2 * snapshot_bytes_ + disk_.compaction_slack_bytes;
+  if (!is_due || next_ || disk_.compaction_token.use_count() > 1 || log_.get_state().tables.is_shared()) return;
+  record_probe("compaction");
+  compaction_token_ = disk_.compaction_token;
+  start_snapshot();
+}
+
+}  // namespace chainps

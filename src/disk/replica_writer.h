@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "disk/disk_context.h"
+#include "disk/log_writer.h"
+#include "range/range_log.h"
+#include "range/row_scan.h"
+
+namespace chainps {
+
+/// Keeps a complete replica on disk, for durability = "disk".
+///
+/// The current file holds a snapshot, written like a copy stream while entries keep arriving, and every later entry.
+/// Once it has doubled, or a write has failed, a new snapshot replaces it. At every instant, the newest file whose
+/// snapshot is complete holds all entries up to get_durable_index(), and the replica's epoch.
+class ReplicaWriter final : public LogPersistence {
+ public:
+  /// Starts a snapshot of `log`. If `log` is a part of a split, `whole` is the writer whose files it continues.
+  ReplicaWriter(const DiskContext& disk, const Arc& arc, RangeLog& log, const ReplicaWriter* whole = nullptr);
+
+  [[nodiscard]] std::unique_ptr<LogPersistence> split_off(const Arc& arc, RangeLog& part) const override {
+    return std::make_unique<ReplicaWriter>(disk_, arc, part, this);
+  }
+  void append_entry(const Buffer& entry) override;
+  void record_epoch(Epoch epoch) override;
+  void suspend_writes() override;
+  void start_snapshot() override;
+  [[nodiscard]] std::optional<LogIndex> get_durable_index() const override;
+  void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }
+
+ private:
+  [[nodiscard]] std::optional<LogIndex> get_synced_index() const;
+  [[nodiscard]] Buffer build_apply_message() const;
+  std::unique_ptr<LogWriter> create_writer(DataFileKind kind);
+  void append_frame(const Buffer& frame);
+  void append_retained_entries(LogWriter& writer) const;
+  void record_applied_index();
+
+  void handle_sync(const LogWriter& writer);
+  void handle_current_sync();
+  void continue_snapshot();
+  void retire_current_file();
+  void compact_if_due();
+
+  const DiskContext& disk_;
+  Arc arc_;
+  RangeLog& log_;
+  std::function<void()> observer_;
+  LogIndex recorded_applied_index_{};
+  /// Never kNoEpoch, which marks the files of format version 1. A rebuild assumes that such a file is current.
+  Epoch epoch_{};
+  Epoch synced_epoch_ = kFirstEpoch;
+
+  std::vector<DataFile> retired_files_;  // Needed until a later snapshot is durable.
+  std::optional<LogIndex> retired_index_;
+
+  std::unique_ptr<LogWriter> current_;
+  uint64_t snapshot_bytes_ = 0;  // The offset at which the snapshot of `current_` ends. 0 for a continuation.
+  uint64_t epoch_bytes_ = 0;     // The offset in `current_` at which the record of `epoch_` ends.
+
+  std::unique_ptr<LogWriter> next_;  // Its snapshot is incomplete.
+  RowScan scan_;
+  uint64_t compensated_bytes_ = 0;  // Follows TableSet::get_created_bytes().
+  std::shared_ptr<void> compaction_token_;
+};
+
+}  // namespace chainps

@@ -1,0 +1,97 @@
+#include "etcd/continuity.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kMemberPollInterval = 500ms;
+constexpr Duration kMemberReconnectInterval = 100ms;
+constexpr Duration kMemberPollTimeout = 2s;
+constexpr Duration kOwnProofTimeout = 100ms;
+/// Every running manager reads etcd twice in this time. A later proof only costs an unnecessary recovery.
+constexpr Duration kPeerProofTimeout = 1s;
+
+}  // namespace
+
+EtcdContinuity::EtcdContinuity(const ClusterFile& cluster) : key_prefix_(cluster.etcd_prefix) {
+  for (const std::string& endpoint : cluster.etcd_endpoints) members_.emplace_back(cluster, endpoint);
+  for (Member& member : members_)
+    threads_.emplace_back([this, &member](const std::stop_token& stop_token) { poll_member(member, stop_token); });
+}
+
+void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    EtcdKeyspace keyspace(member.connection, key_prefix_, kMemberPollTimeout);
+    bool is_down = false;
+    try {
+      keyspace.post_request("/v3/kv/range", {{"key", keyspace.encode_key(kEtcdTermKey)}, {"serializable", true}});
+    } catch (const std::exception& error) {
+      // A member refuses requests during an election.
+      is_down = dynamic_cast<const EtcdRefusal*>(&error) == nullptr;
+      if (is_down) member.connection.close();
+    }
+    std::unique_lock lock(mutex_);
+    member.was_down_at_start = member.was_down_at_start.value_or(is_down);
+    member.latest_term = std::max(member.latest_term, keyspace.get_latest_term());
+    if (member.first_term == 0) member.first_term = member.latest_term;
+    if (!member.connection.is_open()) member.first_term = member.latest_term = 0;
+    changed_.notify_all();
+    changed_.wait_for(lock, stop_token, member.first_term == 0 ? kMemberReconnectInterval : kMemberPollInterval,
+                      [&] { return std::exchange(member.is_poll_requested, false); });
+  }
+}
+
+std::vector<std::string> EtcdContinuity::list_silent_endpoints() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> endpoints;
+  for (const Member& member : members_) {
+    if (member.latest_term == 0) endpoints.push_back(member.endpoint);
+  }
+  return endpoints;
+}
+
+bool EtcdContinuity::has_majority_kept_running(uint64_t old_term, uint64_t new_term) {
+  const auto has_kept_running = [&](const Member& member) {
+    return member.first_term <= old_term && member.latest_term >= new_term;
+  };
+  std::unique_lock lock(mutex_);
+  for (Member& member : members_) member.is_poll_requested = true;
+  changed_.notify_all();
+  return changed_.wait_for(lock, kOwnProofTimeout, [&] {
+    return 2 * std::ranges::count_if(members_, has_kept_running) > std::ssize(members_);
+  });
+}
+
+bool EtcdContinuity::may_peer_have_proof() const {
+  const std::scoped_lock lock(mutex_);
+  const auto was_down = [](const Member& member) { return member.was_down_at_start.value_or(false); };
+  return has_confirmed_term_ || 2 * std::ranges::count_if(members_, was_down) <= std::ssize(members_);
+}
+
+std::optional<uint64_t> EtcdContinuity::confirm_term(EtcdKeyspace& keyspace,
+                                                     const std::function<void()>& handle_restart) {
+  while (true) {
+    const std::string record = keyspace.read_value(kEtcdTermKey);
+    const uint64_t recorded_term = std::strtoull(record.c_str(), nullptr, 10);
+    const uint64_t term = keyspace.get_latest_term();
+    if (term == recorded_term) {
+      has_confirmed_term_ = true;
+      return term;
+    }
+    if (record.empty()) {
+      handle_restart();
+    } else if (!has_majority_kept_running(recorded_term, term)) {
+      const TimePoint now = TimePoint::clock::now();
+      if (std::exchange(unproven_term_, term) != term) proof_deadline_ = now + kPeerProofTimeout;
+      if (now < proof_deadline_ && may_peer_have_proof()) return std::nullopt;
+      write_log("most etcd members may have restarted between terms {} and {}", recorded_term, term);
+      handle_restart();
+    }
+    keyspace.compare_and_swap(kEtcdTermKey, record, std::to_string(term));
+  }
+}
+
+}  // namespace chainps

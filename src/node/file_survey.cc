@@ -1,0 +1,70 @@
+#include "node/file_survey.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace chainps {
+
+std::vector<StoredReplicaReport> FileSurvey::list_needed_replicas() const {
+  const ClusterMap& map = server_.map;
+  const ServerRecord* record = map.find_server(server_.id);
+  std::vector<StoredReplicaReport> replicas;
+  if (record == nullptr || !server_.is_durable()) return replicas;
+  for (const RangeConfig& range : map.ranges) {
+    if (range.get_thread_index(record->info) != server_.thread_index) continue;
+    if (std::ranges::any_of(range.members, [&](ServerId member) { return map.is_available(member); })) continue;
+    for (const ServerId writer : range.list_referenced_servers()) {
+      const bool had_replica = range.has_member(writer) || range.find_former_member(writer) != nullptr;
+      if (had_replica && writer != server_.id && map.holds_data(server_.id, writer))
+        replicas.push_back({range.id, writer});
+    }
+  }
+  return replicas;
+}
+
+void FileSurvey::adopt_map() {
+  // Inherited files never change, so a report stays true in every later epoch.
+  const std::vector<StoredReplicaReport> previous_reports = std::exchange(reports_, {});
+  const std::optional<StoredReplicaReport> previous_replica = std::exchange(current_replica_, std::nullopt);
+  unread_replicas_.clear();
+  for (const StoredReplicaReport& replica : list_needed_replicas()) {
+    const auto report = std::ranges::find_if(previous_reports, [&](const StoredReplicaReport& other) {
+      return other.range == replica.range && other.writer == replica.writer;
+    });
+    if (report != previous_reports.end()) {
+      reports_.push_back(*report);
+    } else if (replica == previous_replica) {
+      current_replica_ = replica;
+    } else {
+      unread_replicas_.push_back(replica);
+    }
+  }
+  read_next_replica();
+}
+
+void FileSurvey::read_next_replica() {
+  if (current_replica_) return;
+  loader_.reset();
+  if (unread_replicas_.empty()) return;
+  const StoredReplicaReport replica = unread_replicas_.front();
+  unread_replicas_.pop_front();
+  current_replica_ = replica;
+  loader_.emplace(server_.disk, *server_.map.find_range(replica.range), replica.writer,
+                  ReplicaLoader::Mode::kFindPosition, std::bind_front(&FileSurvey::handle_result, this));
+}
+
+void FileSurvey::handle_result(const ReplicaLoader::Result& result) {
+  StoredReplicaReport& report = reports_.emplace_back(*std::exchange(current_replica_, std::nullopt));
+  if (result.status.is_ok()) {
+    report.position = result.position;
+    write_log("the files of range {} end at index {} of epoch {}", to_underlying(report.range),
+              result.position.last_index, result.position.epoch);
+  } else {
+    write_warning("cannot use the files of range {}: {}", to_underlying(report.range), result.status.message);
+  }
+  server_.report_timer.fire_within(0s);
+  timer_.fire_within(0s);  // The loader must outlive this callback.
+}
+
+}  // namespace chainps

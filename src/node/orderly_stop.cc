@@ -1,0 +1,57 @@
+#include "node/orderly_stop.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace chainps {
+namespace {
+/// Each buffers one step of its file, so this bounds the memory of a stop.
+constexpr ptrdiff_t kMaxActiveSaverCount = 32;
+}  // namespace
+
+OrderlyStop::OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas,
+                         MapVersion map_version)
+    : server_(server),
+      replicas_(std::move(replicas)),
+      map_version_(map_version),
+      saver_timer_(server.transport, [this] { start_savers(); }) {
+  for (const auto& replica : replicas_) replica->stop_serving();
+  if (!server.is_durable()) saver_timer_.fire_within(0s);
+}
+
+void OrderlyStop::start_savers() {
+  auto active_count = std::ranges::count(savers_, false, &ReplicaSaver::is_finished);
+  while (active_count < kMaxActiveSaverCount && savers_.size() < replicas_.size()) {
+    savers_.emplace_back(server_, *replicas_[savers_.size()], [this] { saver_timer_.fire_within(0s); });
+    if (!savers_.back().is_finished()) ++active_count;
+  }
+  are_replicas_saved_ = active_count == 0;
+}
+
+bool OrderlyStop::are_files_durable() const {
+  return server_.is_durable() || (are_replicas_saved_ && server_.stored_map_version >= map_version_);
+}
+
+void OrderlyStop::write_marker() {
+  CHAINPS_CHECK(are_files_durable());
+  if (phase_ == StopPhase::kStopped || std::exchange(is_writing_marker_, true)) return;
+  if (server_.is_durable()) return handle_marker_write({});
+  // Even without a map this server may be a joiner. Its marker then proves to a rebuild that its log is empty.
+  DataDirectory& directory = server_.directory;
+  const DataFileName name{server_.map.cluster_id, server_.map.version,      0, server_.id,
+                          {0, UINT64_MAX},        DataFileKind::kStopMarker};
+  directory.get_file_system().replace_file(directory.get_path(name), {},
+                                           std::bind_front(&OrderlyStop::handle_marker_write, this));
+}
+
+void OrderlyStop::handle_marker_write(const Status& status) {
+  is_writing_marker_ = false;
+  if (!status.is_ok()) return server_.directory.record_write_error(status);
+  phase_ = StopPhase::kStopped;
+  server_.report_timer.fire_within(0s);
+}
+
+StopNotice OrderlyStop::build_notice() const { return {server_.id, phase_, server_.directory.get_write_error()}; }
+
+}  // namespace chainps

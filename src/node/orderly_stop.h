@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "node/replica_saver.h"
+#include "wire/stop_messages.h"
+
+namespace chainps {
+
+/// Carries the data of one server thread to the next process on its data directory.
+///
+/// Each thread ends its roles for good, and then writes its replicas, joiner logs and map. When all have, one of them
+/// writes the stop marker. Files without a marker are never read, so those that are read are the *final* state of their
+/// server id. They are exactly as current as that server would be had it only paused, and are used in the same way: by
+/// a rebuild, while the map names the id, and together with a joiner log of every later epoch.
+///
+/// With durability = "disk", all that was acknowledged is on disk already, and nothing is written.
+class OrderlyStop {
+ public:
+  /// Ends the roles of `replicas`. The caller stores map `map_version` in the data directory, unless that is 0.
+  OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas, MapVersion map_version);
+
+  /// Whether the thread had a role, an idle replica or a joiner log in any range.
+  [[nodiscard]] bool holds_data() const { return !replicas_.empty(); }
+  /// Failed writes are retried until this is true.
+  [[nodiscard]] bool are_files_durable() const;
+  /// Call it on one thread, once the files of all are durable, and repeat it until the phase is kStopped.
+  void write_marker();
+  [[nodiscard]] StopNotice build_notice() const;
+
+ private:
+  void start_savers();
+  void handle_marker_write(const Status& status);
+
+  const ServerContext& server_;
+  std::vector<std::unique_ptr<Replica>> replicas_;
+  MapVersion map_version_;
+  std::deque<ReplicaSaver> savers_;  // Of the first replicas.
+  Timer saver_timer_;
+  bool are_replicas_saved_ = false;
+  bool is_writing_marker_ = false;
+  StopPhase phase_ = StopPhase::kSaving;
+};
+
+}  // namespace chainps

@@ -1,0 +1,51 @@
+#include "node/replica_saver.h"
+
+#include "base/test_hooks.h"
+
+namespace chainps {
+
+ReplicaSaver::ReplicaSaver(const ServerContext& server, const Replica& replica, std::function<void()> on_progress)
+    : server_(server), replica_(replica), on_progress_(std::move(on_progress)) {
+  if (RangeLog* log = replica.get_log())
+    replica_writer_.emplace(server.disk, replica.get_config().arc, *log).set_observer(on_progress_);
+  if (replica.get_joiner_log().get_segment_count() > 0 && !is_bug_seeded("stop_drops_joiner_log")) start_log_file();
+}
+
+void ReplicaSaver::start_log_file() {
+  record_probe("joiner_log_saved");
+  // Files are read in the order of their names, and these frames were received before those that spilled to disk.
+  const DataFileName name{server_.map.cluster_id,
+                          replica_.get_joiner_log().get_first_map_version(),
+                          0,
+                          server_.id,
+                          replica_.get_config().arc,
+                          DataFileKind::kJoinerLog};
+  log_file_.emplace(server_.transport, server_.directory,
+                    std::make_shared<const std::string>(server_.directory.get_path(name)),
+                    [this](const LogWriter&) { handle_log_sync(); });
+  appended_segment_count_ = 0;
+  append_log_segments();
+}
+
+void ReplicaSaver::append_log_segments() {
+  const JoinerLog& log = replica_.get_joiner_log();
+  const uint64_t end_bytes = log_file_->get_byte_count() + server_.limits.snapshot_step_bytes;
+  while (appended_segment_count_ < log.get_segment_count() && log_file_->get_byte_count() < end_bytes) {
+    for (Buffer& frame : log.copy_frames(appended_segment_count_++)) log_file_->append_frame(std::move(frame));
+  }
+  log_file_->request_sync(kNoLogIndex);
+}
+
+void ReplicaSaver::handle_log_sync() {
+  if (log_file_->has_failed()) {
+    server_.directory.get_file_system().remove_file(*log_file_->get_file());
+    start_log_file();
+  } else if (appended_segment_count_ < replica_.get_joiner_log().get_segment_count()) {
+    append_log_segments();
+  } else {
+    log_file_.reset();
+    on_progress_();
+  }
+}
+
+}  // namespace chainps

@@ -1,0 +1,197 @@
+#include "node/replica_set.h"
+
+#include <set>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace chainps {
+namespace {
+
+/// Returns the member index with which `server` can be the gateway of `request`.
+std::optional<uint32_t> find_gateway_index(const RequestHeader& request, const RangeConfig& range, ServerId server) {
+  const auto index = static_cast<uint32_t>(std::ranges::find(range.members, server) - range.members.begin());
+  if (request.arc != range.arc || index >= range.members.size() || index > GatewayAddress::kMaxMemberIndex) {
+    return std::nullopt;
+  }
+  // A request of a newer epoch could be relayed to a deposed head, and no further map would make its client resend it.
+  return request.epoch <= range.epoch ? std::optional(index) : std::nullopt;
+}
+
+}  // namespace
+
+Replica* ReplicaSet::find_replica(RangeId range) const {
+  const auto found = replicas_.find(range);
+  return found == replicas_.end() ? nullptr : found->second.get();
+}
+
+Status ReplicaSet::validate_memberships(const ClusterMap& map) const {
+  const ServerRecord* record = map.find_server(server_.id);
+  if (!has_adopted_ranges_ || record == nullptr) return {};
+  for (const RangeConfig& config : map.ranges) {
+    if (!config.has_member(server_.id) || config.get_thread_index(record->info) != server_.thread_index) continue;
+    const RangeConfig& current = server_.map.ranges[server_.map.find_range_index(config.arc.first)];
+    const Replica* replica = find_replica(current.id);
+    if (replica != nullptr && replica->has_all_rows() && current.arc.contains(config.arc)) continue;
+    return make_status(StatusCode::kConflict,
+                       "map version {}, which etcd has lost, dropped or split its replica of range {}",
+                       server_.map.version, to_underlying(config.id));
+  }
+  return {};
+}
+
+void ReplicaSet::adopt_map(const ClusterMap& previous_map) {
+  const ServerRecord* record = server_.map.find_server(server_.id);
+  Replicas previous = std::exchange(replicas_, {});
+  for (const RangeConfig& config : server_.map.ranges) {
+    if (record == nullptr || config.get_thread_index(record->info) != server_.thread_index) continue;
+    if (!Replica::is_needed(config, server_.id)) continue;
+    const auto& replica = replicas_[config.id] = obtain_replica(previous, previous_map, config);
+    replica->adopt_config(config);
+  }
+  for (const auto& [id, replica] : previous) {
+    if (!replica) continue;
+    replica->leave_chain();
+    if (!replicas_.contains(id))
+      write_log("range {}: this server drops its data in map {}", to_underlying(id), server_.map.version);
+  }
+  has_adopted_ranges_ = !server_.map.ranges.empty();
+  separation_timer_.fire_within(0s);
+}
+
+std::vector<std::unique_ptr<Replica>> ReplicaSet::release_replicas() {
+  std::vector<std::unique_ptr<Replica>> replicas;
+  for (auto& [id, replica] : std::exchange(replicas_, {})) replicas.push_back(std::move(replica));
+  return replicas;
+}
+
+std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const ClusterMap& previous_map,
+                                                    const RangeConfig& config) const {
+  if (const auto found = previous.find(config.id);
+      found != previous.end() && found->second && found->second->get_config().arc == config.arc) {
+    return std::move(found->second);
+  }
+  for (auto& [id, replica] : previous) {
+    if (!replica || !replica->get_config().arc.contains(config.arc)) continue;
+    return replica->get_config().arc == config.arc ? std::move(replica) : replica->split_off(config);
+  }
+  if (has_adopted_ranges_) {
+    return std::make_unique<Replica>(server_,
+                                     previous_map.ranges[previous_map.find_range_index(config.arc.first)].epoch);
+  }
+  // A promotion needs this thread's report, so a member in its first map has been one since the cluster started,
+  // and the range acknowledged nothing while it was.
+  auto log = std::make_unique<RangeLog>(server_.memory, server_.limits.initial_index);
+  return std::make_unique<Replica>(server_, std::move(log));
+}
+
+void ReplicaSet::separate_rows() {
+  // In ring order, so that the parts of one range release their shared tables before the next range is copied.
+  for (const RangeConfig& config : server_.map.ranges) {
+    if (Replica* replica = find_replica(config.id); replica != nullptr && replica->separate_rows()) {
+      separation_timer_.fire_within(0s);
+      return;
+    }
+  }
+}
+
+void ReplicaSet::route_gateway_request(Buffer request, uint32_t gateway_thread_index) {
+  auto& header = get_header<RequestHeader>(request);
+  const Replica* replica = find_replica(header.range);
+  const auto index = replica != nullptr ? find_gateway_index(header, replica->get_config(), server_.id) : std::nullopt;
+  if (!index) {
+    const Buffer refusal = server_.clients.build_refusal(request, {ReplyCode::kWrongRoute, server_.map.version});
+    return server_.gateway.send_reply(gateway_thread_index, refusal);
+  }
+  header.set_gateway(GatewayAddress{*index, gateway_thread_index});
+  header.epoch = replica->get_config().epoch;
+  header.index = kNoLogIndex;
+  replica->get_role()->relay_request(std::move(request));
+}
+
+void ReplicaSet::route_request(Buffer request) {
+  const auto& header = get_header<RequestHeader>(request);
+  if (const auto gateway = header.get_gateway())
+    return route_gateway_request(std::move(request), gateway->thread_index);
+  const Replica* replica = find_replica(header.range);
+  if (replica != nullptr && replica->get_head() != nullptr && replica->get_config().arc == header.arc) {
+    replica->get_head()->handle_request(std::move(request));
+  } else if (is_bug_seeded("pull_straight_to_tail") && header.operation == Operation::kPull && replica != nullptr &&
+             replica->get_config().has_member(server_.id)) {
+    server_.clients.try_send_reply(replica->get_role()->get_log()->get_state().tables.answer_pull(request));
+  } else {
+    server_.clients.refuse_request(request, {ReplyCode::kWrongRoute, server_.map.version});
+  }
+}
+
+void ReplicaSet::route_commit(CommitNotice notice) {
+  if (notice.ranges.size() > kMaxRangesPerNotice) return;
+  for (; !notice.ranges.empty(); notice.ranges.erase(notice.ranges.begin())) {
+    const Replica* replica = find_replica(notice.ranges.front());
+    if (replica == nullptr || replica->get_role() == nullptr) continue;
+    if (replica->get_head() == nullptr) return replica->get_role()->relay_commit(notice);
+    const RequestHeader header{.range = replica->get_config().id,
+                               .operation = Operation::kCommit,
+                               .flags = kNoReply,
+                               .arc = replica->get_config().arc,
+                               .worker = notice.worker,
+                               .commit = notice.commit};
+    replica->get_head()->handle_request(allocate_frame(header, 0));
+  }
+}
+
+void ReplicaSet::route_link_frame(Link& link, Buffer frame) {
+  static_assert(offsetof(RequestHeader, range) == offsetof(ChainHeader, range) &&
+                offsetof(RequestHeader, epoch) == offsetof(ChainHeader, epoch));
+  const FrameType type = get_frame_type(frame);
+  const bool is_request = type == FrameType::kRequest || type == FrameType::kCachedRequest;
+  if (is_request ? frame.size() < sizeof(RequestHeader) : !is_valid_chain_message(frame)) return;
+  const auto& header = get_header<ChainHeader>(frame);
+  const Replica* replica = find_replica(header.range);
+  if (replica == nullptr || replica->get_role() == nullptr) return;
+  if (replica->get_config().epoch != header.epoch && !is_bug_seeded("no_epoch_check")) return;
+  replica->get_role()->handle_link_frame(link, std::move(frame));
+}
+
+void ReplicaSet::notify_roles(void (LinkObserver::*handler)(Link&), Link& link) {
+  for (const auto& [id, replica] : replicas_) {
+    if (Role* role = replica->get_role()) (role->*handler)(link);
+  }
+}
+
+void ReplicaSet::handle_tick() {
+  for (const auto& [id, replica] : replicas_) replica->handle_tick();
+}
+
+std::vector<WorkerId> ReplicaSet::sweep_fragments() {
+  std::set<WorkerId> workers;
+  for (const auto& [id, replica] : replicas_) {
+    for (const SessionRecord& session : replica->sweep_fragments()) {
+      if (!server_.clients.is_active(ClientId{session.owner})) workers.insert(session.worker);
+    }
+  }
+  return {workers.begin(), workers.end()};
+}
+
+std::vector<WorkerId> ReplicaSet::sweep_sessions() {
+  const SessionTable* largest = nullptr;
+  Arc arc;
+  for (const auto& [id, replica] : replicas_) {
+    if (replica->get_head() == nullptr) continue;
+    const SessionTable& sessions = replica->get_head()->get_log()->get_state().sessions;
+    if (largest != nullptr && sessions.get_record_count() <= largest->get_record_count()) continue;
+    largest = &sessions;
+    arc = replica->get_config().arc;
+  }
+  return largest != nullptr ? session_expiry_.sweep_sessions(*largest, arc) : std::vector<WorkerId>{};
+}
+
+std::vector<ReplicaReport> ReplicaSet::build_reports() const {
+  std::vector<ReplicaReport> reports;
+  reports.reserve(replicas_.size());
+  for (const auto& [id, replica] : replicas_) reports.push_back(replica->build_report());
+  return reports;
+}
+
+}  // namespace chainps

@@ -1,0 +1,321 @@
+#include "node/server_node.h"
+
+#include "base/error.h"
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace chainps {
+namespace {
+
+constexpr Duration kSweepInterval = 250ms;
+/// The eviction of a silent neighbour waits for the heartbeat in which this thread reports the whole timeout.
+constexpr Duration kSilenceReportInterval = 10ms;
+
+Status make_malformed_status(const Buffer& frame) {
+  return make_status(StatusCode::kInvalidArgument, "frame of type {} and size {} is malformed or unexpected",
+                     to_underlying(get_frame_type(frame)), frame.size());
+}
+
+void log_availability_change(ServerId server, const ClusterMap& previous_map, const ClusterMap& map) {
+  const ServerRecord* record = map.find_server(server);
+  if (record == nullptr || record->is_available() == previous_map.is_available(server)) return;
+  if (record->is_available()) {
+    write_log("this server is admitted in map {}", map.version);
+  } else {
+    write_warning("this server is out of service in map {}: {}", map.version,
+                  record->state == ServerState::kRemoved ? "an operator has removed it" : record->failure_reason);
+  }
+}
+
+}  // namespace
+
+ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& file_system, ServerNodeOptions options)
+    : transport_(transport),
+      options_(std::move(options)),
+      map_(std::move(options_.inherited_configuration.map)),
+      map_frame_(encode_message(MapUpdate{map_})),
+      fence_(options_.inherited_configuration.fence),
+      is_map_inherited_(map_.version != kNoMapVersion),
+      registry_(options_.inherited_configuration.registry),
+      file_system_(file_system, transport),
+      directory_(file_system_, options_.data_directory, transport, map_, options_.info.id),
+      configuration_file_(directory_, options_.thread_index, std::bind_front(&ServerNode::handle_stored_map, this)),
+      links_(transport, *this, options_.info.id, options_.thread_index),
+      clients_(transport, options_.limits.client_queue_bytes),
+      siblings_(transport, options_.info.thread_count, options_.limits.retained_bytes, options_.post_batch),
+      gateway_(transport, clients_, siblings_, options_.thread_index,
+               [this](Buffer request) { replicas_.route_request(std::move(request)); }),
+      managers_(transport, options_.manager_addresses, std::bind_front(&ServerNode::handle_manager_frame, this)),
+      tick_timer_(transport, [this] { handle_tick(); }),
+      last_tick_time_(transport.get_time()),
+      context_{options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, links_, clients_,
+               gateway_,         tick_timer_,           directory_} {
+  tick_timer_.fire_within(0s);
+}
+
+void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
+  if (links_.has_connection(connection)) {
+    links_.handle_frame(connection, std::move(frame));
+    return;
+  }
+  if (excludes_workers_ && is_from_worker(connection, frame)) {
+    transport_.close_connection(connection);
+    return handle_close(connection, CloseReason::kOrderly);
+  }
+  const bool is_client = clients_.record_activity(connection);
+  if (!is_client && service_ != nullptr && service_->try_handle_frame(connection, frame)) return;
+  const Status status = is_client ? handle_client_frame(connection, std::move(frame)) : handle_hello(connection, frame);
+  if (status.is_ok()) return;
+  transport_.send_frame(connection, encode_message(ConnectionError{status}));
+  transport_.close_connection(connection);
+  clients_.remove_connection(connection);
+}
+
+bool ServerNode::is_from_worker(ConnectionId connection, const Buffer& frame) const {
+  const auto hello = decode_message<ClientHello>(frame);
+  const std::optional<ClientId> client = hello ? hello->client : clients_.find_client(connection);
+  return client && is_worker_client(*client);
+}
+
+void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
+  if (service_ != nullptr) service_->handle_close(connection);
+  if (links_.has_connection(connection)) links_.handle_close(connection, reason);
+  map_subscriptions_.remove_subscription(connection);
+  // The client may have replaced this connection long ago, and then does not know that replies were lost on it.
+  if (reason == CloseReason::kBroken) clients_.disconnect_client(connection);
+  clients_.remove_connection(connection);
+}
+
+void ServerNode::handle_sibling_frames(const FrameBatch& batch) {
+  for (const Buffer& frame : batch.frames) {
+    if (get_frame_type(frame) == FrameType::kRequest) {
+      replicas_.route_request(frame);
+    } else {
+      gateway_.send_reply(options_.thread_index, frame);
+    }
+  }
+}
+
+OrderlyStop& ServerNode::begin_stop() {
+  if (stop_) return *stop_;
+  stop_.emplace(context_, replicas_.release_replicas(), is_map_inherited_ ? kNoMapVersion : map_.version);
+  clients_.close_connections();
+  tick_timer_.fire_within(0s);
+  return *stop_;
+}
+
+Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
+  if (stop_) return {StatusCode::kUnavailable, "the server is stopping"};
+  if (const auto hello = decode_message<LinkHello>(frame)) {
+    if (links_.accept_link(connection, *hello)) return {};
+    return {StatusCode::kUnavailable, "the link is stale, or is meant for another server incarnation"};
+  }
+  const auto hello = decode_message<ClientHello>(frame);
+  if (!hello) return make_malformed_status(frame);
+  if (map_.version == kNoMapVersion || is_map_inherited_)
+    return {StatusCode::kUnavailable, "the server has no cluster map yet"};
+  if (hello->cluster_id != map_.cluster_id) {
+    return make_status(StatusCode::kWrongCluster, "server '{}' has cluster id {:x}, but the client has {:x}",
+                       options_.info.name, to_underlying(map_.cluster_id), to_underlying(hello->cluster_id));
+  }
+  clients_.add_connection(connection, *hello);
+  transport_.send_frame(connection, encode_message(MapNotice{map_.version}));
+  return {};
+}
+
+Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
+  if (get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader)) {
+    gateway_.handle_request(connection, std::move(frame));
+  } else if (const auto request = decode_message<MapRequest>(frame)) {
+    if (request->known_version >= map_.version) map_subscriptions_.add_subscription(connection);
+    answer_map_request(connection, *request);
+  } else if (auto notice = decode_message<CommitNotice>(frame)) {
+    replicas_.route_commit(*std::move(notice));
+  } else if (auto report = decode_message<WorkerReport>(frame); report && report->latencies.is_valid()) {
+    clients_.record_report(connection, *std::move(report));
+  } else if (decode_message<ClientHeartbeat>(frame)) {
+    // The answer shows the client that it can reach this thread, as any queued frame does.
+    if (transport_.get_queued_bytes(connection) == 0) {
+      transport_.send_frame(connection, encode_message(MapNotice{map_.version}));
+    }
+  } else {
+    return make_malformed_status(frame);
+  }
+  return {};
+}
+
+void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& frame) {
+  if (decode_message<StopRequest>(frame)) {
+    options_.on_stop_request();
+  } else if (const auto request = decode_message<MapRequest>(frame)) {
+    answer_map_request(connection, *request);
+  } else if (const auto fence_request = decode_message<MapFenceRequest>(frame)) {
+    accept_fence(*fence_request);
+  } else if (const auto survey = decode_message<SurveyRequest>(frame)) {
+    peer_survey_.handle_request(*survey);
+  } else if (const auto hint = decode_message<PrefaultHint>(frame)) {
+    context_.memory.set_prefault_hint(hint->total_bytes);
+  } else if (const auto update = decode_message<RegistryUpdate>(frame)) {
+    registry_.apply_update(*update);
+  } else if (const auto query = decode_message<RegistryRequest>(frame)) {
+    for (Buffer& reply : registry_.encode_updates(query->known)) transport_.send_frame(connection, std::move(reply));
+  } else {
+    adopt_map(frame);
+  }
+}
+
+void ServerNode::answer_map_request(ConnectionId connection, const MapRequest& request) {
+  const bool is_congested = transport_.get_queued_bytes(connection) > options_.limits.client_queue_bytes;
+  if (map_.version > request.known_version && !is_congested) transport_.send_frame(connection, map_frame_);
+}
+
+void ServerNode::handle_link_open(Link& link) {
+  if (map_.version != kNoMapVersion) link.send_frame(map_frame_);
+  replicas_.notify_roles(&LinkObserver::handle_link_open, link);
+}
+
+void ServerNode::handle_link_close(Link& link) {
+  replicas_.notify_roles(&LinkObserver::handle_link_close, link);
+  tick_timer_.fire_within(0s);  // If the peer has crashed, its eviction waits for this server's report.
+}
+
+void ServerNode::handle_link_frame(Link& link, Buffer frame) {
+  if (get_frame_type(frame) == FrameType::kMapUpdate) {
+    adopt_map(frame);
+  } else if (auto notice = decode_message<CommitNotice>(frame)) {
+    replicas_.route_commit(*std::move(notice));
+  } else {
+    replicas_.route_link_frame(link, std::move(frame));
+  }
+}
+
+bool ServerNode::replaces_cluster(const ClusterMap& map) const {
+  return is_map_inherited_ && map.cluster_id != map_.cluster_id;
+}
+
+Status ServerNode::validate_map(const ClusterMap& map) const {
+  if ((map.durability == Durability::kDisk) != (options_.info.disk_id != DiskId{})) {
+    return make_status(StatusCode::kConflict,
+                       "the cluster was created with durability '{}', but the cluster file differs",
+                       kDurabilityNames.at(map.durability == Durability::kDisk));
+  }
+  if (!replaces_cluster(map)) {
+    const Status status = validate_successor_map(map_, map);
+    return status.is_ok() ? replicas_.validate_memberships(map) : status;
+  }
+  if (directory_.has_inherited_files(map.cluster_id)) {
+    return make_status(StatusCode::kWrongCluster,
+                       "etcd was rolled back to cluster {:x}, which {:x} has replaced in '{}'",
+                       to_underlying(map.cluster_id), to_underlying(map_.cluster_id), directory_.get_path());
+  }
+  return validate_successor_map({}, map);
+}
+
+void ServerNode::adopt_map(const Buffer& frame) {
+  if (stop_) return;  // A new role could acknowledge an entry that the saved files lack.
+  auto update = decode_message<MapUpdate>(frame);
+  // Invariant: no map from below the fence takes effect, because the managers continue as if it had never existed.
+  const MapVersion min_version =
+      std::max(map_.version + 1, is_bug_seeded("no_map_fence") ? kNoMapVersion : fence_.min_version);
+  if (!update || (update->map.version < min_version && !replaces_cluster(update->map))) return;
+  if (const Status status = validate_map(update->map); !status.is_ok()) {
+    map_error_ = status.message;
+    if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
+      write_error("refused cluster map version {}: {}", update->map.version, status.message);
+    }
+    return;
+  }
+  if (replaces_cluster(update->map)) {
+    registry_ = {};
+    fence_ = {};
+  }
+  const bool is_eviction = map_.is_available(options_.info.id) && !update->map.is_available(options_.info.id);
+  const ClusterMap previous_map = std::exchange(map_, std::move(update->map));
+  if (options_.thread_index == 0) log_availability_change(options_.info.id, previous_map, map_);
+  prefetch_server_addresses(transport_, map_);
+  map_frame_ = frame.compact();
+  is_map_inherited_ = false;
+  map_error_.clear();
+  // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
+  links_.broadcast_frame(map_frame_);
+  replicas_.adopt_map(previous_map);
+  gateway_.adopt_map(map_, options_.info);
+  file_survey_.adopt_map();
+  map_subscriptions_.publish_map(map_.version, map_frame_);
+  // The clients have closed their ends, but a partition may have hidden that. Later replies must not be sent there.
+  if (is_eviction) clients_.close_connections();
+  directory_.remove_obsolete_inherited_files();
+  tick_timer_.fire_within(0s);
+}
+
+void ServerNode::accept_fence(const MapFenceRequest& request) {
+  if (request.cluster_id != map_.cluster_id || request.fence.min_version <= fence_.min_version) return;
+  fence_ = request.fence;
+  tick_timer_.fire_within(0s);
+}
+
+void ServerNode::handle_stored_map(MapVersion version) {
+  context_.stored_map_version = version;
+  tick_timer_.fire_within(0s);  // Resumes the members that wait for it.
+}
+
+bool ServerNode::stores_configuration() const { return context_.is_durable() || stop_ || directory_.has_stop_marker(); }
+
+void ServerNode::handle_tick() {
+  const TimePoint now = transport_.get_time();
+  const Duration pause = now - std::exchange(last_tick_time_, now) - kHeartbeatInterval;
+  tick_timer_.fire_within(kHeartbeatInterval);
+  loop_monitor_.record_delay(pause, now);
+  links_.handle_tick(std::max<Duration>(pause, 0s));
+  if (links_.has_newly_silent_link()) tick_timer_.fire_within(kSilenceReportInterval);
+  load_meter_.handle_tick(transport_);
+  file_system_.handle_tick();
+  replicas_.handle_tick();
+  gateway_.handle_tick();
+  peer_survey_.handle_tick();
+  directory_.remove_released_files();
+  // A manager whose map was refused may belong to another cluster, and so may its registry.
+  const bool has_new_registry = registry_.get_version() != inherited_registry_version_ && map_error_.empty();
+  if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{} || has_new_registry)) {
+    configuration_file_.store_changes(map_, fence_, registry_);
+  }
+
+  if (stop_) return managers_.send_heartbeat(encode_message(stop_->build_notice()));
+
+  ServerHeartbeat heartbeat = build_heartbeat();
+  if (now - last_sweep_time_ >= kSweepInterval) {
+    last_sweep_time_ = now;
+    heartbeat.abandoned_workers = replicas_.sweep_fragments();
+    heartbeat.expired_workers = replicas_.sweep_sessions();
+  }
+  managers_.send_heartbeat(encode_message(heartbeat));
+}
+
+ServerHeartbeat ServerNode::build_heartbeat() const {
+  const MapPromise promise =
+      stores_configuration() ? configuration_file_.get_stored_promise() : MapPromise{fence_, map_.version};
+  // Without disk durability, the managers take a write error for a full joiner log, and may give up a former member for
+  // it.
+  const bool writes_data = context_.is_durable() || directory_.has_own_files();
+  return {.server = options_.info,
+          .thread_index = options_.thread_index,
+          .cluster_id = map_.cluster_id,
+          .map_version = map_.version,
+          .allocated_bytes = context_.memory.get_allocated_bytes(),
+          .memory_limit_bytes = context_.memory.get_limit_bytes(),
+          .replicas = replicas_.build_reports(),
+          .links = links_.build_reports(),
+          .registry = registry_.get_version(),
+          .write_error = writes_data ? directory_.get_write_error() : "",
+          .is_map_inherited = is_map_inherited_,
+          .stored_replicas = file_survey_.get_reports(),
+          .disk_delay = file_system_.get_delay(),
+          .map_error = map_error_,
+          .map_tag = map_.lineage.empty() ? 0 : map_.lineage.back(),
+          .promise = promise,
+          .survey_results = peer_survey_.list_results(),
+          .repair_traffic = context_.repair_traffic,
+          .load = load_meter_.get_load()};
+}
+
+}  // namespace chainps

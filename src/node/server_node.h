@@ -1,0 +1,112 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "disk/configuration_file.h"
+#include "disk/timed_file_system.h"
+#include "node/file_survey.h"
+#include "node/loop_delay_monitor.h"
+#include "node/manager_connections.h"
+#include "node/map_subscriptions.h"
+#include "node/node_service.h"
+#include "node/orderly_stop.h"
+#include "node/peer_survey.h"
+#include "node/replica_set.h"
+#include "node/thread_load_meter.h"
+
+namespace chainps {
+
+struct ServerNodeOptions {
+  ServerInfo info;
+  uint32_t thread_index = 0;
+  std::vector<std::string> manager_addresses;
+  ServerLimits limits;
+  DataDirectoryOptions data_directory;
+  StoredConfiguration inherited_configuration;
+  std::function<void()> on_stop_request = [] {};
+  BatchPoster post_batch;  // Required if the server has several threads.
+};
+
+/// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,
+/// reports to the managers and dispatches frames. The threads of a server share only `memory`, and pass frames to each
+/// other.
+class ServerNode final : public ConnectionHandler, private LinkObserver {
+ public:
+  ServerNode(Transport& transport, MemorySource& memory, FileSystem& file_system, ServerNodeOptions options);
+
+  void handle_frame(ConnectionId connection, Buffer frame) override;
+  void handle_close(ConnectionId connection, CloseReason reason) override;
+  [[nodiscard]] size_t get_max_frame_bytes() const override { return kMaxRequestBytes; }
+  void handle_sibling_frames(const FrameBatch& batch);
+
+  /// `service` must exist as long as the thread receives frames.
+  void set_service(NodeService& service) { service_ = &service; }
+  /// While it is set, a worker's next frame closes its connection. The managers then recover its staged pushes, as if
+  /// it had died.
+  void set_excludes_workers(bool excludes_workers) { excludes_workers_ = excludes_workers; }
+
+  /// The first call makes the thread stop for good: it ends its roles, and adopts no further map.
+  OrderlyStop& begin_stop();
+  [[nodiscard]] bool is_stopping() const { return stop_.has_value(); }
+
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
+  [[nodiscard]] const ClientRegistry& get_clients() const { return clients_; }
+  [[nodiscard]] const LatencyHistogram& get_loop_delays() const { return loop_monitor_.get_delays(); }
+  [[nodiscard]] const LatencyHistogram& get_disk_latencies() const { return file_system_.get_latencies(); }
+  [[nodiscard]] ServerHeartbeat build_heartbeat() const;
+
+ private:
+  void handle_link_open(Link& link) override;
+  void handle_link_close(Link& link) override;
+  void handle_link_frame(Link& link, Buffer frame) override;
+
+  [[nodiscard]] bool is_from_worker(ConnectionId connection, const Buffer& frame) const;
+  Status handle_hello(ConnectionId connection, const Buffer& frame);
+  Status handle_client_frame(ConnectionId connection, Buffer frame);
+  void handle_manager_frame(ConnectionId connection, const Buffer& frame);
+  void answer_map_request(ConnectionId connection, const MapRequest& request);
+  [[nodiscard]] bool replaces_cluster(const ClusterMap& map) const;
+  [[nodiscard]] Status validate_map(const ClusterMap& map) const;
+  void adopt_map(const Buffer& frame);
+  void accept_fence(const MapFenceRequest& request);
+  void handle_stored_map(MapVersion version);
+  /// Whether the next process on the data directory would start from the stored configuration.
+  [[nodiscard]] bool stores_configuration() const;
+  void handle_tick();
+
+  Transport& transport_;
+  ServerNodeOptions options_;
+  NodeService* service_ = nullptr;
+  bool excludes_workers_ = false;
+  ClusterMap map_;
+  Buffer map_frame_;
+  MapFence fence_;
+  bool is_map_inherited_;  // An earlier process adopted `map_`, perhaps in a cluster that has been replaced since.
+  MapSubscriptions map_subscriptions_{transport_};
+  MapVersion refused_map_version_{};
+  std::string map_error_;
+  Registry registry_;
+  const RegistryVersion inherited_registry_version_ = registry_.get_version();
+  TimedFileSystem file_system_;
+  DataDirectory directory_;
+  ConfigurationFile configuration_file_;
+  LinkSet links_;
+  ClientRegistry clients_;
+  SiblingThreads siblings_;
+  Gateway gateway_;
+  ManagerConnections managers_;
+  PeerSurvey peer_survey_{transport_};
+  ThreadLoadMeter load_meter_;
+  Timer tick_timer_;
+  TimePoint last_tick_time_;
+  TimePoint last_sweep_time_;
+  LoopDelayMonitor loop_monitor_{options_.thread_index};
+  ServerContext context_;
+  ReplicaSet replicas_{context_};
+  std::optional<OrderlyStop> stop_;
+  FileSurvey file_survey_{context_};
+};
+
+}  // namespace chainps

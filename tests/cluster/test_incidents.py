@@ -1,0 +1,85 @@
+"""What `status`, the logs and the metrics tell an operator about a failure after it was repaired."""
+
+import re
+import time
+
+import numpy as np
+from harness import list_servers, read_metrics, wait_until
+
+import chainps
+
+
+def read_log(cluster, node_name):
+    return (cluster.data_directory / "logs" / f"{node_name}.log").read_text()
+
+
+def sum_server_samples(cluster, name):
+    return sum(read_metrics(server["metrics_address"]).get(name, 0) for server in cluster.get_status()["servers"])
+
+
+def count_slow_samples(cluster, histogram):
+    """Counts the observations of over 50 ms."""
+    pages = [read_metrics(server["metrics_address"]) for server in cluster.get_status()["servers"]]
+    return sum(page[f"{histogram}_count"] - page[f'{histogram}_bucket{{le="0.05"}}'] for page in pages)
+
+
+def wait_for_ended_failure(cluster, server_name, state):
+    def list_ended_failures():
+        failures = cluster.get_status()["recent_failures"]
+        return [
+            failure
+            for failure in failures
+            if (failure["server"], failure["state"]) == (server_name, state) and failure["downtime_s"] is not None
+        ]
+
+    return wait_until(list_ended_failures)[-1]
+
+
+def test_pause_is_explained(cluster):
+    cluster.start(spares=1)
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 4)
+        cluster.control_nodes("pause", "server-1")
+        table.push(np.arange(1000), np.ones((1000, 4)))
+    assert "server-1 is out of service: it was evicted (" in cluster.run_command("status").stdout
+    time.sleep(0.2)  # Makes the pause long enough for the server to log it.
+    cluster.control_nodes("resume", "server-1")
+
+    failure = wait_for_ended_failure(cluster, "server-1", "evicted")
+    assert re.search(r"evicted +server-1 .*" + re.escape(failure["reason"]), cluster.run_command("status").stdout)
+    for manager in cluster.get_status()["managers"]:
+        assert "warning server server-1 is evicted in map" in read_log(cluster, manager["name"])
+        assert read_metrics(manager["metrics_address"])['chainps_server_failures_total{state="evicted"}'] >= 1
+    wait_until(lambda: failure["reason"] in read_log(cluster, "server-1"))
+    assert "the process was paused" in read_log(cluster, "server-1")
+    assert count_slow_samples(cluster, "chainps_server_loop_delay_seconds") >= 1
+
+
+def test_crash_is_listed_after_the_restart(cluster):
+    cluster.start()
+    cluster.control_nodes("kill", "server-2")
+    cluster.wait_for_status(lambda status: list_servers(status, "crashed"))
+    cluster.control_nodes("restart", "server-2")
+    assert "its port refuses" in wait_for_ended_failure(cluster, "server-2", "crashed")["reason"]
+
+
+def test_servers_export_the_steps_and_latencies_of_workers(cluster):
+    cluster.start()
+    step_metric = r'chainps_worker_last_step{worker="a\"} 1\nb"}'
+    server_names = list_servers(cluster.get_status(), "serving")
+    with chainps.connect(cluster.file, worker_id='a"} 1\nb') as client:
+        table = client.create_table("item", 4)
+        table.pull([1])
+        cluster.control_nodes("pause", *server_names)
+        push = client.push_async({table: ([1], np.ones((1, 4)))}, step=6)
+        time.sleep(0.1)
+        cluster.control_nodes("resume", *server_names)
+        push.result()
+        cluster.wait_for_status(lambda status: status["healthy"])
+        time.sleep(2)  # The next call then sends a report.
+        client.push({table: ([1], np.ones((1, 4)))}, step=7)
+        wait_until(lambda: sum_server_samples(cluster, step_metric) == 7)
+    wait_until(lambda: sum_server_samples(cluster, step_metric) == 0)
+    assert sum_server_samples(cluster, "chainps_worker_pull_seconds_count") == 1
+    assert sum_server_samples(cluster, "chainps_worker_push_seconds_count") == 2
+    assert count_slow_samples(cluster, "chainps_worker_push_seconds") >= 1

@@ -1,0 +1,92 @@
+#include "faults/slowdown.h"
+#include "scenarios/scenario.h"
+#include "workload/operations.h"
+
+// Servers that make progress, but more slowly than their peers.
+namespace chainps::simulation {
+namespace {
+
+SimulationOptions make_slow_server_options(uint32_t spare_count, uint32_t server_count = 5) {
+  return {.cluster = {.server_count = server_count, .spare_count = spare_count, .range_count = server_count},
+          .workload = {.operation_mask = kPushAndPullMask}};
+}
+
+ServerState get_listed_state(Scenario& scenario, const SimulatedServer& server) {
+  return scenario.cluster.get_map().find_server(server.info.id)->state;
+}
+
+SimulatedServer& replace_slow_member(Scenario& scenario, Slowdown slowdown) {
+  scenario.train_for(1s);
+  SimulatedServer& server = scenario.get_member(kMiddle);
+  slow_down_server(scenario, server, slowdown);
+  // The workers send so few packets that a loss rate takes longer to show.
+  scenario.train_for(slowdown == Slowdown::kLoss ? 15s : 5s);
+  EXPECT_EQ(get_listed_state(scenario, server), ServerState::kEvicted);
+  return server;
+}
+
+void expect_no_replacement(Scenario& scenario) {
+  scenario.train_for(3s);  // The start of a delay is a silence, which may cause a short absence.
+  const MapVersion version = scenario.cluster.get_map().version;
+  scenario.train_for(6s);
+  EXPECT_EQ(scenario.cluster.get_map().version, version);
+  EXPECT_TRUE(std::ranges::all_of(scenario.cluster.get_map().servers, &ServerRecord::is_available));
+}
+
+TEST(SlowServer, IsReplacedAndStaysOut) {
+  for (const Slowdown slowdown : {Slowdown::kDelay, Slowdown::kLoss, Slowdown::kCpu}) {
+    const auto script = [&](Scenario& scenario) {
+      const SimulatedServer& server = replace_slow_member(scenario, slowdown);
+      scenario.expect_progress(20ms);
+      scenario.train_for(5s);
+      EXPECT_EQ(get_listed_state(scenario, server), ServerState::kEvicted);
+      EXPECT_TRUE(scenario.cluster.is_repaired());
+    };
+    run_scenario(make_slow_server_options(1), script, 2);
+  }
+}
+
+TEST(SlowServer, ReturnsOnceARangeLacksAReplica) {
+  const auto script = [](Scenario& scenario) {
+    const SimulatedServer& server = replace_slow_member(scenario, Slowdown::kDelay);
+    scenario.get_member(kHead).crash();
+    scenario.train_for(1s);
+    EXPECT_EQ(get_listed_state(scenario, server), ServerState::kServing);
+  };
+  SimulationOptions options = make_slow_server_options(1, 3);
+  options.cluster.min_failure_timeout = 200ms;  // On an idle link, the start of the delay is a silence of 110 ms.
+  run_scenario(options, script, 2);
+}
+
+TEST(SlowServer, BecomesTheSpareOfLastResort) {
+  const auto script = [](Scenario& scenario) {
+    const SimulatedServer& server = replace_slow_member(scenario, Slowdown::kDelay);
+    scenario.wait_until("the readmission", [&] { return get_listed_state(scenario, server) == ServerState::kSpare; });
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_repair();
+    EXPECT_EQ(get_listed_state(scenario, server), ServerState::kSpare);
+  };
+  run_scenario(make_slow_server_options(2), script, 2);
+}
+
+TEST(SlowServer, StaysWithoutASpare) {
+  const auto script = [](Scenario& scenario) {
+    slow_down_server(scenario, scenario.get_member(kMiddle), Slowdown::kDelay);
+    expect_no_replacement(scenario);
+  };
+  run_scenario(make_slow_server_options(0), script, 2);
+}
+
+TEST(SlowServer, StaysInAClusterThatIsSlowEverywhere) {
+  for (const Slowdown slowdown : {Slowdown::kDelay, Slowdown::kLoss, Slowdown::kCpu}) {
+    const auto script = [&](Scenario& scenario) {
+      for (SimulatedServer* server : scenario.cluster.list_live_servers())
+        slow_down_server(scenario, *server, slowdown);
+      expect_no_replacement(scenario);
+    };
+    run_scenario(make_slow_server_options(1), script, 2);
+  }
+}
+
+}  // namespace
+}  // namespace chainps::simulation

@@ -1,0 +1,165 @@
+#include "base/test_hooks.h"
+#include "cluster/operator_actions.h"
+#include "cluster/power.h"
+#include "membership/map_recovery.h"
+#include "scenarios/scenario.h"
+#include "workload/operations.h"
+
+// Restarts of etcd, in which block-level images may replace its disks.
+namespace chainps::simulation {
+namespace {
+
+SimulationOptions make_store_restart_options(uint32_t server_count, Durability durability) {
+  return {.cluster = {.server_count = server_count, .range_count = 1, .max_thread_count = 1, .durability = durability},
+          .workload = {.operation_mask = kPushAndPullMask}};
+}
+
+/// Afterwards no manager knows a later map, and no worker can report one.
+void revert_manager_disks(Scenario& scenario, const VirtualStore::Records& image) {
+  for (const VirtualProcess* worker : scenario.workload.list_live_workers()) scenario.isolate_process(*worker);
+  restore_store(scenario, image, RecoveryCause::kRestart);
+  scenario.cluster.restart_managers();
+}
+
+void expect_wait_for_servers(Scenario& scenario, const std::vector<SimulatedServer*>& servers) {
+  const MapVersion version = scenario.cluster.get_map().version;
+  scenario.scheduler.run_for(10s);
+  EXPECT_EQ(scenario.cluster.get_map().version, version);
+  const std::string message = scenario.cluster.get_manager(0).node.get_status().store_status.message;
+  for (const SimulatedServer* server : servers)
+    EXPECT_NE(message.find(fmt::format("{:016x}", to_underlying(server->info.id))), std::string::npos) << message;
+}
+
+TEST(StoreRestart, AnEvictedServerServesNothingAfterTheManagersReturnToOldImages) {
+  run_scenario(make_store_restart_options(3, Durability::kMemory), [](Scenario& scenario) {
+    const VirtualStore::Records image = scenario.cluster.get_store().records;
+    const std::vector current_servers = {&scenario.get_member(kHead), &scenario.get_member(kMiddle)};
+    SimulatedServer& stale_server = scenario.get_member(kTail);
+    const RuleId isolation = scenario.isolate_process(stale_server, RuleEffect::kRefuse);
+    scenario.wait_for_eviction(stale_server);
+    scenario.expect_progress();
+
+    for (const SimulatedServer* server : current_servers) scenario.isolate_process(*server, RuleEffect::kRefuse);
+    revert_manager_disks(scenario, image);
+    scenario.network.remove_rule(isolation);
+    for (int count = 0; count < 2; ++count) scenario.cluster.add_server();
+    expect_wait_for_servers(scenario, current_servers);
+  });
+}
+
+TEST(StoreRestart, AMajorityOfStaleDisksServesNothingAfterTheManagersReturnToOldImages) {
+  run_scenario(make_store_restart_options(5, Durability::kDisk), [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    const VirtualStore::Records image = cluster.get_store().records;
+    std::vector stale_servers = {&scenario.get_member(kMiddle), &scenario.get_member(kTail)};
+    for (SimulatedServer* server : cluster.list_live_servers()) {
+      if (stale_servers.size() < 3 && !scenario.get_range().has_member(server->info.id))
+        stale_servers.push_back(server);
+    }
+    for (SimulatedServer* server : stale_servers) server->crash();
+    scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+
+    const std::vector<SimulatedServer*> current_servers = cluster.list_live_servers();
+    cut_power(cluster, scenario.scheduler.get_random());
+    revert_manager_disks(scenario, image);
+    for (SimulatedServer* server : stale_servers) cluster.restart_server(*server);
+    expect_wait_for_servers(scenario, current_servers);
+  });
+}
+
+// The other two servers are a quorum of the old map, so faults/rollback_limit.h keeps random seeds from checking this.
+TEST(StoreRestart, AnyReachableHolderRevealsAnEpochOfOneListedServer) {
+  enum class Holder : uint8_t { kListedServer, kUnlistedServer, kWorker };
+  for (const Holder holder : {Holder::kListedServer, Holder::kUnlistedServer, Holder::kWorker}) {
+    SCOPED_TRACE(static_cast<int>(holder));
+    run_scenario(make_store_restart_options(3, Durability::kMemory), [&](Scenario& scenario) {
+      Cluster& cluster = scenario.cluster;
+      const VirtualStore::Records image = cluster.get_store().records;
+      const SimulatedServer& head = scenario.get_member(kHead);
+      const std::array stale_servers = {&scenario.get_member(kMiddle), &scenario.get_member(kTail)};
+      const std::array stale_isolations = {scenario.isolate_process(*stale_servers[0], RuleEffect::kRefuse),
+                                           scenario.isolate_process(*stale_servers[1], RuleEffect::kRefuse)};
+      const SimulatedServer& new_server = cluster.add_server();
+      scenario.wait_until("the promotion", [&] { return scenario.get_range().has_member(new_server.info.id); });
+      scenario.expect_progress();
+
+      const MapVersion version = cluster.get_map().version;
+      const RuleId head_isolation = scenario.isolate_process(head, RuleEffect::kRefuse);
+      const RuleId new_server_isolation = scenario.isolate_process(new_server, RuleEffect::kRefuse);
+      if (holder == Holder::kWorker) {
+        restore_store(scenario, image, RecoveryCause::kRestart);
+        cluster.restart_managers();
+      } else {
+        revert_manager_disks(scenario, image);
+      }
+      for (const RuleId isolation : stale_isolations) scenario.network.remove_rule(isolation);
+      for (SimulatedServer* server : stale_servers) {
+        ServerNode& node = server->nodes[0];
+        scenario.wait_until("the promise", [&] { return node.build_heartbeat().promise.fence != MapFence{}; });
+        ASSERT_LT(node.get_map().version, version);
+      }
+      scenario.scheduler.run_for(500ms);
+      if (holder == Holder::kListedServer) scenario.network.remove_rule(head_isolation);
+      if (holder == Holder::kUnlistedServer) scenario.network.remove_rule(new_server_isolation);
+      scenario.train_for(10s);
+      EXPECT_EQ(cluster.get_map().version, version);
+    });
+  }
+}
+
+TEST(StoreRestart, NeedsNoOperatorIfOneServerIsGoneOrTwoReturnEmpty) {
+  for (const bool is_gone : {false, true}) {
+    run_scenario(make_store_restart_options(4, Durability::kMemory), [&](Scenario& scenario) {
+      scenario.cluster.get_store().restart_members();
+      scenario.cluster.restart_managers();
+      scenario.get_member(kHead).crash(CrashKind::kPowerLoss);
+      if (!is_gone) {
+        for (const ChainPosition position : {kHead, kTail})
+          scenario.cluster.restart_server(scenario.get_member(position));
+      }
+      scenario.wait_for_repair();
+      EXPECT_TRUE(take_probe_counts().contains("map_recovered_without_witness"));
+    });
+  }
+}
+
+TEST(StoreRestart, TheEarlierProcessOfASilentServerDoesNotCountAsItsReturn) {
+  run_scenario(make_store_restart_options(3, Durability::kMemory), [](Scenario& scenario) {
+    std::vector servers = {&scenario.get_member(kHead), &scenario.get_member(kTail)};
+    for (SimulatedServer*& server : servers) {
+      server->crash(CrashKind::kPowerLoss);
+      server = &scenario.cluster.restart_server(*server);
+      scenario.train_for(2s);
+    }
+    for (SimulatedServer* server : servers) server->pause();
+    scenario.cluster.get_store().restart_members();
+    expect_wait_for_servers(scenario, servers);
+  });
+}
+
+TEST(StoreRestart, TheMissingServerRejoinsAfterItHasFollowedALostSplit) {
+  run_scenario(make_store_restart_options(3, Durability::kMemory), [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    const VirtualStore::Records image = cluster.get_store().records;
+    SimulatedServer& server = scenario.get_member(kHead);
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.get_manager(index).pause();
+    for (const ChainPosition position : {kMiddle, kTail})
+      scenario.isolate_process(scenario.get_member(position), RuleEffect::kRefuse);
+    ASSERT_TRUE(try_split_range(scenario, UINT64_MAX / 2));
+    cluster.get_store().is_available = false;
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.get_manager(index).resume();
+    scenario.wait_until("the split", [&] { return server.nodes[0].get_map().ranges.size() == 2; });
+
+    scenario.network.remove_all_rules();
+    const RuleId isolation = scenario.isolate_process(server, RuleEffect::kRefuse);
+    revert_manager_disks(scenario, image);
+    cluster.get_store().is_available = true;
+    scenario.wait_until("the recovered map", [&] { return cluster.get_map().ranges.size() == 1; });
+    cluster.get_store().is_available = false;
+    scenario.network.remove_rule(isolation);
+    scenario.wait_until("the refusal", [&] { return !server.nodes[0].build_heartbeat().map_error.empty(); });
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation

@@ -1,0 +1,30 @@
+# These bugs cost time or copies but never a right answer, so no checker of random runs sees them.
+
+# Requires the test `filter` of `executable` to fail under each of the seeded bugs that follow.
+function(chainps_require_failure executable filter)
+  foreach(bug ${ARGN})
+    add_test(NAME seeded_${bug} COMMAND ${executable} --gtest_filter=${filter})
+    set_tests_properties(seeded_${bug} PROPERTIES
+      ENVIRONMENT CHAINPS_SEEDED_BUG=${bug} PASS_REGULAR_EXPRESSION "FAILED  . ${filter}")
+  endforeach()
+endfunction()
+
+add_dependencies(simulation_test chain_test membership_test session_test)
+
+chainps_require_failure(membership_test AdaptiveTimeoutTest.*
+  own_jitter_is_ignored median_jitter_is_ignored jitter_never_decays no_timeout_backoff backoff_never_decays
+  sole_member_gets_short_timeout costly_eviction_gets_short_timeout evicted_server_stays_heard
+  silent_server_is_quarantined one_eviction_per_map)
+chainps_require_failure(simulation_test Suspicion.* silence_is_reported_late)
+chainps_require_failure(membership_test FormerMemberReturnTest.*
+  tokens_never_return tokens_return_after_copy long_replay_log_wins)
+chainps_require_failure(chain_test PathMonitorTest.* backlog_counts_as_delay loss_burst_counts_as_rate delay_waits_for_ping)
+chainps_require_failure(membership_test SlowServerDetectorTest.*
+  slowness_needs_no_outlier harmless_cpu_wait_is_slow overload_is_slow hot_range_is_slow one_path_blames_server
+  slow_time_never_falls slow_eviction_during_repair no_exclusion_backoff no_slow_server_exclusion
+  severe_lag_is_ignored slow_catch_up_continues network_buffers_are_slow)
+chainps_require_failure(simulation_test SlowServer.StaysWithoutASpare slow_eviction_without_spare)
+chainps_require_failure(simulation_test SlowServer.ReturnsOnceARangeLacksAReplica exclusion_blocks_repair)
+chainps_require_failure(simulation_test SlowServer.BecomesTheSpareOfLastResort slow_spare_is_forgotten)
+chainps_require_failure(chain_test CopyWindow.* copy_never_drains copy_has_no_min_share saturated_sole_member_yields)
+chainps_require_failure(session_test RangeGroups.* sole_member_keeps_groups)

@@ -1,0 +1,192 @@
+#include "membership/slow_servers.h"
+
+#include <gmock/gmock.h>
+
+#include "base/units.h"
+#include "membership/link_faults.h"
+#include "unit/ring/test_maps.h"
+
+namespace chainps {
+namespace {
+
+/// Servers 1 to 8 are neighbours in a ring, and server 9 is a spare.
+class SlowServerDetectorTest : public testing::Test {
+ protected:
+  /// Both ends of a link report the worse of their conditions.
+  struct Condition {
+    Duration delay = 1ms;
+    uint32_t loss_ppm = 0;
+    Duration lag = 1ms;
+    ThreadLoad load{.busy_percent = 50, .cpu_percent = 48};
+    uint64_t bytes_per_second = 50 * kMiB;
+  };
+
+  static constexpr uint64_t kServerCount = 8;
+  static constexpr ServerId kSuspect{2};
+  static constexpr ThreadLoad kStarvedLoad{.busy_percent = 100, .cpu_percent = 30};
+
+  SlowServerDetectorTest() {
+    for (const ServerRecord& record : map_.servers) {
+      const ServerHeartbeat heartbeat{.server = record.info, .memory_limit_bytes = kGiB};
+      servers_[record.info.id] = {.info = record.info, .threads = {{.heartbeat = heartbeat}}, .state = record.state};
+    }
+  }
+
+  /// Returns the reason for the first eviction within `duration`, or an empty string.
+  std::string run_for(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += kHeartbeatInterval;
+      for (uint64_t number = 1; number <= kServerCount; ++number) record_heartbeat(number);
+      update_link_health(servers_, 500ms, now_);
+      detector_.handle_tick(now_);
+      if (const auto failure = detector_.find_failure()) {
+        EXPECT_EQ(failure->server, kSuspect);
+        return failure->reason;
+      }
+    }
+    return {};
+  }
+
+  void record_heartbeat(uint64_t number) {
+    const ServerId server{number};
+    ThreadView& thread = servers_[server].threads.front();
+    const Condition& own = server == kSuspect ? suspect_ : others_;
+    thread.receive_time = now_;
+    thread.heartbeat.load = own.load;
+    thread.heartbeat.links.clear();
+    for (const uint64_t offset : {uint64_t{0}, kServerCount - 2}) {
+      const ServerId peer{(number + offset) % kServerCount + 1};
+      const bool is_suspect = (server == kSuspect || peer == kSuspect) && server != fast_peer_ && peer != fast_peer_;
+      const Condition& link = is_suspect ? suspect_ : others_;
+      thread.heartbeat.links.push_back({.peer = peer,
+                                        .lag = link.lag,
+                                        .bytes_per_second = own.bytes_per_second,
+                                        .path_delay = link.delay,
+                                        .loss_ppm = link.loss_ppm});
+    }
+  }
+
+  /// Lets the spare replace the suspect, and returns for how long that is excluded. Then restores the map.
+  Duration measure_exclusion() {
+    suspect_.delay = 60ms;
+    EXPECT_NE(run_for(3s), "");
+    const ClusterMap original_map = map_;
+    for (RangeConfig& range : map_.ranges) std::ranges::replace(range.members, kSuspect, ServerId{kServerCount + 1});
+    servers_[kSuspect].state = map_.find_server(kSuspect)->state = ServerState::kEvicted;
+    const TimePoint start_time = now_;
+    while (!detector_.describe_exclusion(kSuspect).empty()) run_for(kHeartbeatInterval);
+    map_ = original_map;
+    servers_[kSuspect].state = ServerState::kServing;
+    return now_ - start_time;
+  }
+
+  ClusterMap map_ = create_initial_map(make_servers(kServerCount, 1), kServerCount, 3);
+  ServerViews servers_;
+  SlowServerDetector detector_{map_, servers_, 250ms};
+  TimePoint now_{1h};
+  Condition suspect_;
+  Condition others_;
+  ServerId fast_peer_{};  // Its link to the suspect is like the others.
+};
+
+TEST_F(SlowServerDetectorTest, EvictsOnlyForPersistentDelay) {
+  for (int episode = 0; episode < 5; ++episode) {
+    suspect_.delay = 60ms;
+    EXPECT_EQ(run_for(1500ms), "");
+    suspect_ = others_;
+    EXPECT_EQ(run_for(1500ms), "");
+  }
+  suspect_.delay = 60ms;
+  EXPECT_EQ(run_for(2s), "it is slow: its round trips take 60.0 ms, and those of its peers 1.0 ms");
+}
+
+TEST_F(SlowServerDetectorTest, EvictsSoonerIfCallsStall) {
+  suspect_ = {.delay = 60ms, .lag = 300ms};
+  EXPECT_EQ(run_for(950ms), "");
+  EXPECT_NE(run_for(50ms), "");
+}
+
+TEST_F(SlowServerDetectorTest, EvictsAServerThatIsCatchingUp) {
+  RangeConfig& range = map_.ranges[0];
+  std::erase(range.members, kSuspect);
+  range.joiners = {kSuspect};
+  suspect_.delay = 60ms;
+  EXPECT_EQ(run_for(20s), "");  // A copy would have to start again.
+  range.former_members = {{kSuspect, range.epoch}};
+  EXPECT_NE(run_for(2s), "");
+}
+
+TEST_F(SlowServerDetectorTest, EvictsForLoss) {
+  suspect_.loss_ppm = 1000;
+  EXPECT_EQ(run_for(20s), "");
+  suspect_.loss_ppm = 10'000;
+  EXPECT_THAT(run_for(2s), testing::HasSubstr("loses 1.0% of its packets"));
+}
+
+TEST_F(SlowServerDetectorTest, EvictsForCpuWaitOnlyIfItDoesHarm) {
+  suspect_.load = {.busy_percent = 70, .cpu_percent = 30};
+  EXPECT_EQ(run_for(20s), "");
+  suspect_.load = kStarvedLoad;
+  EXPECT_THAT(run_for(2s), testing::HasSubstr("waits for a CPU 70% of the time"));
+}
+
+TEST_F(SlowServerDetectorTest, EvictsNobodyIfAllAreSlow) {
+  suspect_ = {.delay = 90ms, .loss_ppm = 15'000, .load = kStarvedLoad};
+  others_ = {.delay = 30ms, .loss_ppm = 5000, .load = {.busy_percent = 60, .cpu_percent = 30}};
+  EXPECT_EQ(run_for(20s), "");
+}
+
+TEST_F(SlowServerDetectorTest, EvictsNobodyForAQueue) {
+  suspect_.lag = 150ms;
+  EXPECT_EQ(run_for(20s), "");
+}
+
+TEST_F(SlowServerDetectorTest, ToleratesMoreDelayInASaturatedNetwork) {
+  suspect_ = {.delay = 17ms, .lag = 150ms};
+  EXPECT_EQ(run_for(20s), "");
+  suspect_.lag = 17ms;
+  EXPECT_NE(run_for(20s), "");
+}
+
+TEST_F(SlowServerDetectorTest, EvictsNobodyUnderOverload) {
+  suspect_.delay = 60ms;
+  others_.load = {.busy_percent = 92, .cpu_percent = 90};
+  EXPECT_EQ(run_for(20s), "");
+}
+
+TEST_F(SlowServerDetectorTest, EvictsNobodyForAHotRange) {
+  suspect_ = {.delay = 60ms, .bytes_per_second = 100 * kMiB};
+  EXPECT_EQ(run_for(20s), "");
+  suspect_ = {.delay = 60ms, .load = {.busy_percent = 80, .cpu_percent = 78}};
+  EXPECT_EQ(run_for(20s), "");
+  suspect_.load = {.busy_percent = 100, .cpu_percent = 98};
+  others_.load = {.busy_percent = 72, .cpu_percent = 70};
+  EXPECT_EQ(run_for(20s), "");
+}
+
+TEST_F(SlowServerDetectorTest, EvictsNobodyForOneSlowPath) {
+  suspect_.delay = 60ms;
+  fast_peer_ = ServerId{3};
+  EXPECT_EQ(run_for(20s), "");
+}
+
+TEST_F(SlowServerDetectorTest, WaitsForARepair) {
+  suspect_.delay = 60ms;
+  const RangeConfig repaired_range = map_.ranges[4];
+  map_.ranges[4].members.pop_back();
+  EXPECT_EQ(run_for(20s), "");
+  map_.ranges[4] = repaired_range;
+  EXPECT_NE(run_for(2s), "");
+}
+
+TEST_F(SlowServerDetectorTest, RepeatedEvictionsLengthenTheExclusion) {
+  EXPECT_EQ(measure_exclusion(), 30s);
+  EXPECT_GT(measure_exclusion(), 50s);
+  EXPECT_GT(measure_exclusion(), 100s);
+  suspect_ = others_;
+  run_for(30min);
+  EXPECT_EQ(measure_exclusion(), 30s);
+}
+
+}  // namespace
+}  // namespace chainps

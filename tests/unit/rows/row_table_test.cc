@@ -1,0 +1,166 @@
+#include "rows/row_table.h"
+
+#include <gtest/gtest.h>
+
+#include <unordered_map>
+
+#include "test_table.h"
+
+namespace chainps {
+namespace {
+
+TEST(RowTableTest, ReadsCreateNothing) {
+  const TestTable table({"item", 2, Optimizer::make_ftrl(1), Initializer::make_constant(3)});
+  EXPECT_EQ(table.read_rows({0, UINT64_MAX}), Values(4, 3));
+  EXPECT_EQ(table.read_states({0}), (Values{0.1F, 0.1F, 0, 0}));
+  EXPECT_EQ(table.rows.get_row_count(), 0U);
+  EXPECT_EQ(table.memory.get_allocated_bytes(), 0U);
+}
+
+TEST(RowTableTest, PredictsItsGrowthExactly) {
+  const TableSpec spec{"item", 3, Optimizer::make_sgd(1)};
+  const TestTable empty_table(spec);
+  TestTable table(spec);
+  for (uint64_t row_count = 1; row_count <= 200'000; ++row_count) {
+    const size_t expected_bytes = table.memory.get_allocated_bytes() + table.rows.compute_growth_bytes(1);
+    table.apply_gradients({row_count}, {1, 1, 1});
+    ASSERT_EQ(table.memory.get_allocated_bytes(), expected_bytes) << row_count;
+    ASSERT_EQ(empty_table.rows.compute_growth_bytes(row_count), expected_bytes) << row_count;
+  }
+}
+
+TEST(RowTableTest, RepeatedIdTakesOneStepPerOccurrence) {
+  TestTable table({"item", 1, Optimizer::make_adagrad(1)});
+  table.apply_gradients(Ids(100, 7), Values(100, -1));
+  EXPECT_EQ(table.read_states({7, 8}), (Values{100, 0}));
+  EXPECT_EQ(table.rows.get_row_count(), 1U);
+}
+
+TEST(RowTableTest, AssignmentResetsTheOptimizerState) {
+  TestTable table({"item", 1, Optimizer::make_adam(1, 0.5, 0.75)});
+  table.apply_gradients({1}, {4});
+  EXPECT_EQ(table.read_states({1}), (Values{2, 4, 1}));
+  table.rows.assign_rows(Ids{1, 2}, Values{5, 6}.data(), MissingRows::kCreate);
+  EXPECT_EQ(table.read_rows({1, 2}), (Values{5, 6}));
+  EXPECT_EQ(table.read_states({1, 2}), Values(6, 0));
+}
+
+TEST(RowTableTest, SkipWritesOnlyExistingRows) {
+  TestTable table({"item", 1, Optimizer::make_sgd(1)});
+  table.apply_gradients({2}, {1});
+  table.rows.assign_rows(Ids{1, 2}, Values{10, 20}.data(), MissingRows::kSkip);
+  table.apply_gradients({1, 2, 3}, {1, 2, 3}, MissingRows::kSkip);
+  EXPECT_EQ(table.read_rows({1, 2, 3}), (Values{0, 18, 0}));
+  EXPECT_EQ(table.rows.get_row_count(), 1U);
+}
+
+TEST(RowTableTest, KeepsRowsOfEveryWidthAcrossChunks) {
+  for (const uint32_t dim : {1U, 3U, 64U, 65U, 1023U, kMaxDim}) {
+    TestTable table({"item", dim});
+    const Ids ids = make_sequential_ids(2'500'000 / (dim + 2));
+    const Values values = make_random_values(ids.size() * dim, dim);
+    table.rows.assign_rows(ids, values.data(), MissingRows::kCreate);
+    EXPECT_EQ(table.read_rows(ids), values) << "dim " << dim;
+  }
+}
+
+TEST(RowTableTest, DistinguishesIdsWithTheSameIndexHash) {
+  std::unordered_map<uint32_t, uint64_t> ids_by_hash;
+  uint64_t id = 0;
+  while (ids_by_hash.emplace(mix_bits(id) >> 32, id).second) ++id;
+  const Ids ids{id, ids_by_hash.at(mix_bits(id) >> 32)};
+  TestTable table({"item", 1, Optimizer::make_sgd(1)});
+  table.apply_gradients({id}, {-1});
+  EXPECT_EQ(table.read_rows(ids), (Values{1, 0}));
+  EXPECT_FALSE(table.rows.contains_rows(ids));
+  table.apply_gradients(ids, {-10, -20});
+  EXPECT_EQ(table.read_rows(ids), (Values{11, 20}));
+  EXPECT_TRUE(table.rows.contains_rows(ids));
+}
+
+/// Creates the even elements of `ids` in batches, and after each reads some rows that exist and some that do not.
+void check_lookups_during_growth(const Ids& ids) {
+  constexpr size_t kBatchSize = 150;
+  TestTable table({"item", 1, Optimizer::make_sgd(1)});
+  for (size_t end = kBatchSize; end <= ids.size(); end += kBatchSize) {
+    Ids new_ids;
+    Values gradients;
+    Ids read_ids;
+    Values expected;
+    for (size_t index = end - kBatchSize; index < end; index += 2) {
+      new_ids.push_back(ids[index]);
+      gradients.push_back(-static_cast<float>(index + 1));
+      const size_t read_index = mix_bits(index) % end;
+      read_ids.push_back(ids[read_index]);
+      expected.push_back(read_index % 2 == 0 ? static_cast<float>(read_index + 1) : 0);
+    }
+    table.apply_gradients(new_ids, gradients);
+    ASSERT_EQ(table.rows.get_row_count(), end / 2);
+    ASSERT_EQ(table.read_rows(read_ids), expected);
+  }
+}
+
+TEST(RowTableTest, FindsRowsThroughoutTheGrowthOfTheIndex) {
+  check_lookups_during_growth(make_sequential_ids(300'000));
+}
+
+TEST(RowTableTest, FindsRowsWhoseHashesOverflowOneSegment) {
+  Ids ids;
+  for (uint64_t id = 0; ids.size() < 24'000; ++id) {
+    if (mix_bits(id) >> 60 == 0) ids.push_back(id);
+  }
+  check_lookups_during_growth(ids);
+}
+
+TEST(RowTableTest, RecordsAreUnpaddedAndInCreationOrder) {
+  TestTable table({"item", 1, Optimizer::make_sgd(1)});
+  table.apply_gradients({9, 4}, {-1, -2});
+  const std::vector<uint32_t> expected{9, 0, std::bit_cast<uint32_t>(1.0F), 4, 0, std::bit_cast<uint32_t>(2.0F)};
+  EXPECT_TRUE(std::ranges::equal(table.export_records(0, 2), std::as_bytes(std::span(expected))));
+}
+
+TEST(RowTableTest, ImportOverwritesExistingRows) {
+  const TableSpec spec{"item", 1, Optimizer::make_adam(1)};
+  TestTable source(spec);
+  TestTable target(spec);
+  source.apply_gradients({1, 2}, {1, 2});
+  target.apply_gradients({1}, {-5});
+  target.rows.import_records(source.export_records(0, 2));
+  EXPECT_EQ(target.hash_records(), source.hash_records());
+}
+
+TEST(RowTableTest, CopyInterleavedWithUpdatesEndsIdentical) {
+  const TableSpec spec{"item", 5, Optimizer::make_adam(0.1F), Initializer::make_normal(0, 1)};
+  TestTable source(spec);
+  TestTable target(spec);
+  source.apply_gradients(make_sequential_ids(20'000), make_random_values(20'000 * spec.dim, 0));
+  uint64_t counter = 0;
+  for (uint64_t copied_count = 0; copied_count < source.rows.get_row_count();
+       copied_count = target.rows.get_row_count()) {
+    Ids ids(70);
+    for (uint64_t& id : ids) id = mix_bits(++counter) % 40'000;
+    const Values gradients = make_random_values(ids.size() * spec.dim, counter);
+    source.apply_gradients(ids, gradients);
+    target.apply_gradients(ids, gradients, MissingRows::kSkip);
+    const size_t row_count = std::min<size_t>(100, source.rows.get_row_count() - copied_count);
+    target.rows.import_records(source.export_records(copied_count, row_count));
+  }
+  EXPECT_EQ(target.hash_records(), source.hash_records());
+}
+
+TEST(RowTableTest, MemoryIsProportionalToTheRowCountAndIsFreed) {
+  HeapMemory memory;
+  {
+    RowTable table({"item", 64}, memory);
+    const Values row(64);
+    for (uint64_t id = 1; id <= 400'000; ++id) {
+      table.assign_rows({&id, 1}, row.data(), MissingRows::kCreate);
+      const double ratio = static_cast<double>(memory.get_allocated_bytes()) / (id * row.size() * sizeof(float));
+      ASSERT_LE(ratio, id < 100'000 ? 1.3 : 1.11) << id << " rows";
+    }
+  }
+  EXPECT_EQ(memory.get_allocated_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace chainps
