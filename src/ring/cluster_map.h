@@ -76,7 +76,7 @@ struct ServerRecord {
   bool is_drain_requested = false;  // Unlike kDraining, it outlasts an eviction.
   std::string failure_reason;       // For operators: the evidence for kEvicted, kCrashed or kStopped.
 
-  static constexpr std::array kEarlierFieldCounts = {3};
+  static constexpr std::array kEarlierFieldCounts = {3, 3};
 
   [[nodiscard]] bool is_available() const { return chainps::is_available(state); }
   /// False if an operator has removed the server, or if it is presumed to have crashed without leaving files.

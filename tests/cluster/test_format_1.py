@@ -23,10 +23,10 @@ CRASHED_CLUSTER_ROWS = {
 }
 
 
-def copy_local_cluster(name, directory):
+def copy_local_cluster(name, directory, fixture_directory=FIXTURE_DIRECTORY):
     """Copies a stored data directory, and supplies the paths and credentials that it lacks."""
     run_chainps("init", "--output", directory, "--managers", "127.0.0.1,b,c", "--servers", 3)
-    shutil.copytree(FIXTURE_DIRECTORY / name, directory, dirs_exist_ok=True)
+    shutil.copytree(fixture_directory / name, directory, dirs_exist_ok=True)
     (directory / "logs").mkdir()
     for path in directory.glob("*.json"):
         template = string.Template(path.read_text())

@@ -63,6 +63,17 @@ TEST(StoredLayout, Version1) {
   EXPECT_EQ(describe_layout<RestoreRecord>(1), "{(8)881}");
 }
 
+TEST(StoredLayout, Version2) {
+  EXPECT_EQ((describe_layout<RangeSnapshot, TableRecord>(2)), "{[*][4][{88{88}{88}1}]8{88}}");
+  EXPECT_EQ(describe_layout<ServerRecord>(2), "{{8[1][1][1][1]4418[8]}41}");
+  EXPECT_EQ(describe_layout<RangeConfig>(2), "{4{88}8841[8][8][{88}][{8[8]}]({8[8]8})14[{8(8)}]}");
+  EXPECT_EQ((describe_layout<ClusterMap, ServerRecord, RangeConfig>(2)), "{88[8]4[*][*][8]111}");
+  EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(2)), "{*{8[{*1}]}{88}}");
+  EXPECT_EQ((describe_layout<Manifest, TableRecord>(2)), "{88[*][{8{88}}][[{48[1]88}]]}");
+  EXPECT_EQ(describe_layout<CheckpointHistory>(2), "{[{[1]4}][1]8}");
+  EXPECT_EQ(describe_layout<RestoreRecord>(2), "{(8)881}");
+}
+
 struct ExtendedRecord {
   static constexpr std::array kEarlierFieldCounts = {1};
   uint32_t original = 0;
