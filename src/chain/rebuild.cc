@@ -71,7 +71,7 @@ void RebuildTarget::plan_steps() {
   first_epoch_ = config_.find_former_member(rebuild.former_member)->eviction_epoch;
   // Files may be older than the eviction. Their epoch is known only once they are loaded.
   Epoch first_epoch = former_log_ ? first_epoch_ : config_.former_members.front().eviction_epoch;
-  for (const auto& [epoch, joiners] : config_.joiner_history) {
+  for (const auto& [epoch, joiners, synced_members] : config_.joiner_history) {
     if (epoch < first_epoch) continue;
     for (const ServerId source : rebuild.sources) {
       // Crash verdicts do not matter here, because they may be withdrawn within the epoch.

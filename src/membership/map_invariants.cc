@@ -52,7 +52,7 @@ void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) 
   CHAINPS_CHECK(former_member != nullptr && map.holds_data(target, former_member_server));
   // With disk durability, the members' files may show instead that an epoch acknowledged nothing.
   if (map.durability == Durability::kDisk) return;
-  for (const auto& [epoch, joiners] : next.joiner_history) {
+  for (const auto& [epoch, joiners, synced_members] : next.joiner_history) {
     const auto source = std::ranges::find_first_of(sources, joiners, std::bind_front(&ClusterMap::holds_data, &map));
     CHAINPS_CHECK(epoch < former_member->eviction_epoch || source != sources.end());
   }

@@ -48,6 +48,8 @@ struct Observations {
   std::set<ServerId> slow_servers;       // They were replaced for that, so other spares are used first.
   StoredReplicas stored_replicas;
   CatchUpCandidates catch_up_candidates;
+  std::set<ServerId> witnessed_crashes;      // They ended too soon after a heartbeat for an orderly stop.
+  std::map<RangeId, Epoch> snapshot_epochs;  // Every member has a snapshot of this synced epoch or a later one.
 
   bool operator==(const Observations&) const = default;
 };

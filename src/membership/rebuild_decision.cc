@@ -92,7 +92,7 @@ class RebuildPlanner {
       return wait_for_quorum(replicas);
     bool has_absent_copy = has_state(replicas, CopyState::kAbsent);
     Rebuild rebuild{.target = base->holder, .former_member = base->writer};
-    for (const auto& [epoch, joiners] : range_.joiner_history) {
+    for (const auto& [epoch, joiners, synced_members] : range_.joiner_history) {
       if (epoch < first_epoch) continue;
       std::vector<Copy> copies;
       copies.reserve(joiners.size());

@@ -71,6 +71,22 @@ Status validate_epochs(const ClusterMap& current, const ClusterMap& next) {
 
 }  // namespace
 
+bool RangeConfig::is_synced() const {
+  return !members.empty() && !joiner_history.empty() && !joiner_history.back().synced_members.empty();
+}
+
+bool RangeConfig::has_synced_participant(ServerId server) const {
+  return std::ranges::any_of(joiner_history, [&](const EpochJoiners& entry) {
+    return !entry.synced_members.empty() &&
+           (contains_value(entry.synced_members, server) || contains_value(entry.joiners, server));
+  });
+}
+
+Epoch RangeConfig::get_first_logged_epoch() const {
+  const Epoch first_epoch = former_members.empty() ? epoch + 1 : former_members.front().eviction_epoch;
+  return snapshot_epoch == kNoEpoch ? first_epoch : std::min(first_epoch, snapshot_epoch);
+}
+
 bool RangeConfig::has_member(ServerId server) const { return contains_value(members, server); }
 
 bool RangeConfig::has_joiner(ServerId server) const { return contains_value(joiners, server); }
@@ -94,6 +110,7 @@ std::vector<ServerId> RangeConfig::list_referenced_servers() const {
   }
   for (const EpochJoiners& entry : joiner_history) {
     servers.insert(servers.end(), entry.joiners.begin(), entry.joiners.end());
+    servers.insert(servers.end(), entry.synced_members.begin(), entry.synced_members.end());
   }
   std::ranges::sort(servers);
   servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
@@ -126,6 +143,12 @@ bool ClusterMap::is_removed(ServerId server) const {
 bool ClusterMap::is_stopped(ServerId server) const {
   const ServerRecord* record = find_server(server);
   return record != nullptr && record->state == ServerState::kStopped;
+}
+
+bool ClusterMap::may_have_stopped(ServerId server) const {
+  const ServerRecord* record = find_server(server);
+  return is_stopped(server) ||
+         (record != nullptr && record->state == ServerState::kCrashed && record->may_have_stopped);
 }
 
 bool ClusterMap::share_failure_domain(ServerId first, ServerId second) const {
@@ -169,6 +192,13 @@ const RangeConfig* ClusterMap::find_range(RangeId range) const { return find_ele
 size_t ClusterMap::find_range_index(RingPosition position) const {
   const auto get_token = [](const RangeConfig& range) { return range.arc.last; };
   return std::ranges::lower_bound(ranges, position, {}, get_token) - ranges.begin();
+}
+
+void ClusterMap::record_serving_epoch(RangeConfig& range) const {
+  std::vector<EpochJoiners>& history = range.joiner_history;
+  EpochJoiners entry{range.epoch, range.joiners};
+  if (!history.empty() && history.back().joiners == entry.joiners) history.pop_back();
+  if (range.get_first_logged_epoch() <= range.epoch) history.push_back(std::move(entry));
 }
 
 Status validate_successor_map(const ClusterMap& current, const ClusterMap& next) {

@@ -18,6 +18,8 @@ namespace chainps {
 inline constexpr uint32_t kMaxRangeCount = 4096;
 inline constexpr uint32_t kMaxReplicaCount = 3;
 inline constexpr uint32_t kMaxServerThreadCount = 256;
+/// Bounds the map while joiners keep failing: beyond it the members write snapshots, which replace the earlier epochs.
+inline constexpr size_t kMaxJoinerHistorySize = 16;
 
 enum class Durability : uint8_t {
   kMemory = 0,
@@ -42,13 +44,19 @@ struct ServerInfo {
   DiskId disk_id{};  // 0 unless the durability is kDisk.
   /// The earlier processes that saved all their data to its data directory when they stopped.
   std::vector<ServerId> stopped_predecessors;
+  /// With durability kMemory, the earlier processes that started on its data directory, however they ended.
+  std::vector<ServerId> predecessors;
 
-  static constexpr std::array kEarlierFieldCounts = {9};
+  static constexpr std::array kEarlierFieldCounts = {9, 10};
 
-  /// Whether this process is `other`, or has the same data directory.
+  /// Whether this process is `other`, or has a data directory to which `other` wrote all its data.
   [[nodiscard]] bool has_data_of(const ServerInfo& other) const {
     return id == other.id || (disk_id != DiskId{} && disk_id == other.disk_id) ||
            contains_value(stopped_predecessors, other.id);
+  }
+  /// Unlike has_data_of(), also true if `other` wrote only the entries of its synced epochs there.
+  [[nodiscard]] bool has_directory_of(const ServerInfo& other) const {
+    return has_data_of(other) || contains_value(predecessors, other.id);
   }
 
   bool operator==(const ServerInfo&) const = default;
@@ -75,13 +83,16 @@ struct ServerRecord {
   ServerState state = ServerState::kServing;
   bool is_drain_requested = false;  // Unlike kDraining, it outlasts an eviction.
   std::string failure_reason;       // For operators: the evidence for kEvicted, kCrashed or kStopped.
+  /// Only with kCrashed: no manager heard it just before it ended, so it may have stopped and saved its data.
+  bool may_have_stopped = false;
 
   static constexpr std::array kEarlierFieldCounts = {3, 3};
 
   [[nodiscard]] bool is_available() const { return chainps::is_available(state); }
   /// False if an operator has removed the server, or if it is presumed to have crashed without leaving files.
   [[nodiscard]] bool may_have_data() const {
-    return state != ServerState::kRemoved && (state != ServerState::kCrashed || info.disk_id != DiskId{});
+    return state != ServerState::kRemoved &&
+           (state != ServerState::kCrashed || info.disk_id != DiskId{} || may_have_stopped);
   }
 
   bool operator==(const ServerRecord&) const = default;
@@ -99,6 +110,9 @@ struct FormerMember {
 struct EpochJoiners {
   Epoch epoch{};
   std::vector<ServerId> joiners;
+  std::vector<ServerId> synced_members;  // Sorted. Empty unless the epochs are synced: see RangeConfig::is_synced().
+
+  static constexpr std::array kEarlierFieldCounts = {2, 2};
 
   bool operator==(const EpochJoiners&) const = default;
 };
@@ -130,19 +144,32 @@ struct RangeConfig {
   bool is_reversed = false;       // The target chain runs counterclockwise, and ends at the token holder.
   std::vector<ServerId> members;  // Head first. Empty in a rebuild epoch.
   std::vector<ServerId> joiners;
-  std::vector<FormerMember> former_members;  // Joiners keep their logs while this is not empty.
-  std::vector<EpochJoiners> joiner_history;  // Each serving epoch since the oldest former member's eviction.
+  std::vector<FormerMember> former_members;
+  /// Each serving epoch since get_first_logged_epoch(). Joiners keep their logs while this is not empty.
+  std::vector<EpochJoiners> joiner_history;
   std::optional<Rebuild> rebuild;
   bool is_lost = false;      // It cannot serve again unless a crash verdict is withdrawn.
   uint32_t crash_count = 0;  // Confirmed crashes among its participants since it last had replica_count members.
   std::vector<RebuildInput> failed_inputs;  // No further rebuild uses these.
+  /// If not 0, a rebuild may start from the snapshot that a member wrote in this synced epoch or a later one.
+  Epoch snapshot_epoch{};
 
+  static constexpr std::array kEarlierFieldCounts = {14, 14};
+
+  /// Whether the participants sync each entry to their data directories before it is acknowledged, although the
+  /// durability is kMemory. Constant within an epoch.
+  [[nodiscard]] bool is_synced() const;
+  /// Whether `server` took part in a synced epoch that a rebuild may need.
+  [[nodiscard]] bool has_synced_participant(ServerId server) const;
+  /// Returns the first epoch whose entries a rebuild may need.
+  [[nodiscard]] Epoch get_first_logged_epoch() const;
   [[nodiscard]] bool has_member(ServerId server) const;
   [[nodiscard]] bool has_joiner(ServerId server) const;
   [[nodiscard]] const FormerMember* find_former_member(ServerId server) const;
   /// Returns the members, then the joiners.
   [[nodiscard]] std::vector<ServerId> list_participants() const;
-  /// Returns the participants, former members, past joiners and servers of the rebuild, sorted and without duplicates.
+  /// Returns the participants, former members, servers of the history and of the rebuild, sorted and without
+  /// duplicates.
   [[nodiscard]] std::vector<ServerId> list_referenced_servers() const;
   [[nodiscard]] uint32_t get_thread_index(const ServerInfo& server) const { return thread_key % server.thread_count; }
 
@@ -170,6 +197,8 @@ struct ClusterMap {
   [[nodiscard]] bool has_crashed(ServerId server) const;
   [[nodiscard]] bool is_removed(ServerId server) const;
   [[nodiscard]] bool is_stopped(ServerId server) const;
+  /// Whether it has stopped, or has a crash verdict that an orderly stop would explain as well.
+  [[nodiscard]] bool may_have_stopped(ServerId server) const;
   /// An empty failure domain is distinct from all.
   [[nodiscard]] bool share_failure_domain(ServerId first, ServerId second) const;
   /// Returns the number of ranges of which `server` may hold a replica or a joiner log.
@@ -185,6 +214,8 @@ struct ClusterMap {
   [[nodiscard]] const RangeConfig* find_range(RangeId range) const;
   /// Returns the index in `ranges` of the range that contains `position`.
   [[nodiscard]] size_t find_range_index(RingPosition position) const;
+  /// Decides whether the new serving epoch of `range` is synced, and adds it to the joiner history.
+  void record_serving_epoch(RangeConfig& range) const;
 
   bool operator==(const ClusterMap&) const = default;
 };
