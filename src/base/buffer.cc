@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <future>
 #include <mutex>
 #include <new>
+#include <system_error>
 #include <thread>
 
 #include "base/huge_page_arena.h"
@@ -38,12 +40,18 @@ bool is_pooled_capacity(size_t capacity) {
 /// It never waits for its mutex, which makes it safe in a child forked while another thread held it.
 class Buffer::BlockPool {
  public:
-  /// The arena is never destroyed.
+  /// The arena is never destroyed. Without a thread or memory for it, all blocks come from the heap.
   static void request_arena(size_t byte_count) {
     if (is_arena_requested_.test_and_set()) return;
-    std::thread([byte_count] {
+    // A packaged_task keeps std::bad_alloc from ending the process.
+    std::packaged_task<void()> create_arena([byte_count] {
       arena_ = new HugePageArena(sizeof(Block) + kBlockBytes, byte_count / (sizeof(Block) + kBlockBytes));
-    }).detach();
+    });
+    try {
+      std::thread(std::move(create_arena)).detach();
+    } catch (const std::system_error&) {
+      return;
+    }
   }
 
   static Block* acquire_block(size_t capacity) {

@@ -15,7 +15,8 @@ namespace chainps {
 /// behind those of another path unless all threads are busy. Thread-safe. The destructor runs the remaining jobs.
 class FileJobPool {
  public:
-  /// `job` must not throw.
+  /// `job` must not throw. If the operating system refuses a thread, the existing ones take its jobs, and without any
+  /// the caller does: all replicas meet a task limit at the same moment, so it must not keep them from being saved.
   void submit_job(const std::string& path, std::function<void()> job);
 
  private:
@@ -24,6 +25,7 @@ class FileJobPool {
   using JobQueues = std::map<std::string, std::deque<std::function<void()>>>;
 
   void run_jobs(const std::stop_token& stop_token);
+  void run_next_job(std::unique_lock<std::mutex>& lock);
 
   std::mutex mutex_;
   std::condition_variable_any condition_;

@@ -28,13 +28,17 @@ bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) 
 std::jthread start_polling_thread(const char* activity, std::function<void(const std::stop_token&)> poll) {
   return std::jthread([activity, poll = std::move(poll)](const std::stop_token& stop_token) {
     StatusCode last_code = StatusCode::kOk;
+    const auto report_error = [&](StatusCode code, const std::exception& error) {
+      if (std::exchange(last_code, code) != code) write_warning("cannot {}: {}", activity, error.what());
+    };
     while (sleep_unless_stopped(stop_token, 500ms)) {
       try {
         poll(stop_token);
         last_code = StatusCode::kOk;
       } catch (const Error& error) {
-        if (std::exchange(last_code, error.get_code()) != error.get_code())
-          write_warning("cannot {}: {}", activity, error.what());
+        report_error(error.get_code(), error);
+      } catch (const std::exception& error) {  // Libraries report a lack of threads or descriptors in this way.
+        report_error(StatusCode::kResourceExhausted, error);
       }
     }
   });

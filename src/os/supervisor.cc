@@ -2,7 +2,6 @@
 
 #include <csignal>
 
-#include "base/error.h"
 #include "base/log.h"
 #include "os/polling.h"
 
@@ -23,8 +22,8 @@ std::jthread supervise_process(std::string name, ProcessSpec spec, std::function
           process = spawn_process(spec, ProcessLifetime::kEndsWithCaller);
           write_log("started {} with pid {}", name, process.pid);
         }
-      } catch (const Error& error) {
-        write_error("{}", error.what());
+      } catch (const std::exception& error) {
+        write_error("cannot supervise {}: {}", name, error.what());
       }
       sleep_unless_stopped(stop_token, kCheckInterval);
     }

@@ -5,6 +5,8 @@
 #include <future>
 #include <numeric>
 
+#include "unit/os/thread_refusal.h"
+
 namespace chainps {
 namespace {
 
@@ -34,6 +36,19 @@ TEST(FileJobPool, BlockedPathsDoNotDelayAnother) {
     });
   }
   pool.submit_job("last", [&] { last_job.set_value(); });
+}
+
+TEST(FileJobPool, RunsEveryJobIfNoThreadCanStart) {
+  for (const bool has_thread : {false, true}) {
+    std::atomic<int> job_count = 0;
+    {
+      FileJobPool pool;
+      if (has_thread) pool.submit_job("first", [] {});
+      const ThreadRefusal refusal;
+      for (int index = 0; index < 100; ++index) pool.submit_job(std::to_string(index % 10), [&] { ++job_count; });
+    }
+    EXPECT_EQ(job_count, 100);
+  }
 }
 
 }  // namespace
