@@ -12,19 +12,24 @@ std::vector<Buffer> JoinerLog::Segment::copy_frames() const {
 }
 
 bool JoinerLog::try_append_to_memory(const Buffer& frame) {
+  const size_t free_bytes =
+      segments_.empty() ? 0 : Buffer::kBlockBytes - std::min(segments_.back().used_bytes, Buffer::kBlockBytes);
+  // The unused end of a full segment takes memory too, and can be half of it.
+  const size_t wasted_bytes = frame.size() > free_bytes ? free_bytes : 0;
   if (!files_.empty() || server_.is_durable() ||
-      server_.joiner_log_bytes + frame.size() > server_.limits.joiner_log_bytes) {
+      server_.joiner_log_bytes + wasted_bytes + frame.size() > server_.limits.joiner_log_bytes) {
     return false;
   }
   if (segments_.empty()) first_map_version_ = server_.map.version;
-  if (segments_.empty() || segments_.back().used_bytes + frame.size() > Buffer::kBlockBytes) {
+  if (frame.size() > free_bytes) {
+    if (!segments_.empty()) segments_.back().wasted_bytes = wasted_bytes;
     segments_.push_back({server_.memory.allocate_log_segment(std::max(frame.size(), Buffer::kBlockBytes))});
   }
   Segment& segment = segments_.back();
   std::ranges::copy(frame.get_bytes(), segment.storage.get() + segment.used_bytes);
   segment.used_bytes += frame.size();
   segment.last_epoch = get_header<ChainHeader>(frame).epoch;
-  server_.joiner_log_bytes += frame.size();
+  server_.joiner_log_bytes += wasted_bytes + frame.size();
   return true;
 }
 
@@ -39,7 +44,7 @@ void JoinerLog::mark_file_synced(Epoch epoch) {
 
 void JoinerLog::discard_before(Epoch epoch) {
   for (; !segments_.empty() && segments_.front().last_epoch < epoch; segments_.pop_front()) {
-    server_.joiner_log_bytes -= segments_.front().used_bytes;
+    server_.joiner_log_bytes -= segments_.front().used_bytes + segments_.front().wasted_bytes;
   }
   std::erase_if(files_, [epoch](const EpochFile& file) { return file.epoch < epoch; });
   if (first_complete_epoch_ <= epoch) first_complete_epoch_.reset();

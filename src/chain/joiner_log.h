@@ -43,6 +43,7 @@ class JoinerLog {
   struct Segment {
     std::shared_ptr<std::byte[]> storage;
     size_t used_bytes = 0;
+    size_t wasted_bytes = 0;  // The rest, once another segment follows.
     Epoch last_epoch{};
 
     [[nodiscard]] std::vector<Buffer> copy_frames() const;

@@ -7,6 +7,8 @@ namespace chainps {
 // The entry is copied, because a reference would retain the whole block in which it was received.
 void ReplayLog::append_entry(const Buffer& entry) {
   if (entry.size() > free_bytes_.size()) {
+    wasted_bytes_ += free_bytes_.size();
+    total_bytes_ += free_bytes_.size();
     const size_t segment_bytes = std::max(entry.size(), Buffer::kBlockBytes);
     free_bytes_ = {segments_.emplace_back(memory_.allocate_log_segment(segment_bytes)).get(), segment_bytes};
   }

@@ -15,11 +15,11 @@ namespace chainps {
 /// these instead of the rows. It is only an optimization, so it is kept in memory and may be dropped at any time.
 class ReplayLog {
  public:
-  /// All entries that the replica has applied so far were acknowledged before `first_epoch`. The log adds its size to
+  /// All entries that the replica has applied so far were acknowledged before `first_epoch`. The log adds its memory to
   /// `total_bytes`, which outlives it.
   ReplayLog(MemorySource& memory, size_t& total_bytes, Epoch first_epoch, TimePoint start_time)
       : memory_(memory), total_bytes_(total_bytes), first_epoch_(first_epoch), start_time_(start_time) {}
-  ~ReplayLog() { total_bytes_ -= byte_count_; }
+  ~ReplayLog() { total_bytes_ -= byte_count_ + wasted_bytes_; }
   ReplayLog(const ReplayLog&) = delete;
   ReplayLog& operator=(const ReplayLog&) = delete;
 
@@ -45,6 +45,7 @@ class ReplayLog {
   std::span<std::byte> free_bytes_;  // Of the last segment.
   std::deque<std::span<const std::byte>> entries_;
   size_t byte_count_ = 0;
+  size_t wasted_bytes_ = 0;  // The unused ends of the segments before the last.
 };
 
 }  // namespace chainps

@@ -10,6 +10,13 @@ namespace chainps {
 namespace {
 /// Over the whole ring. Rehashing or releasing many more ids at once would block an event loop until it is evicted.
 constexpr double kMaxTrackedIdCount = 1 << 20;
+
+bool assigns_optimizer_state(const Buffer& fragment) {
+  bool is_found = false;
+  for_each_section(fragment, [&](const Section& section) { is_found |= is_optimizer_state(section.header.kind); });
+  return is_found;
+}
+
 }  // namespace
 
 RowReservation& RowReservation::operator=(Reservation&& other) noexcept {
@@ -35,7 +42,8 @@ RowReservations::~RowReservations() { CHAINPS_CHECK(reserved_rows_.empty()); }
 bool RowReservations::is_memory_ample(const Buffer& fragment) const {
   const MemoryUsage allocation{memory_.get_allocated_bytes(), memory_.get_limit_bytes()};
   return memory_.get_reserved_bytes() + estimate_growth_bytes(fragment) <=
-         allocation.get_free_bytes() / kAmpleMemoryDivisor;
+             allocation.get_free_bytes() / kAmpleMemoryDivisor &&
+         !assigns_optimizer_state(fragment);
 }
 
 RowReservation RowReservations::reserve_rows(const Buffer& entry) {

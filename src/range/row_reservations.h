@@ -14,7 +14,8 @@ namespace chainps {
 inline constexpr size_t kAmpleMemoryDivisor = 16;
 
 /// A bound on the memory of the rows of `fragment` that needs no lookup. The worst case is a new row of Adam or FTRL
-/// for each id, from bfloat16 gradients.
+/// for each id, from bfloat16 gradients. It does not hold for a fragment that assigns optimizer state, which can create
+/// a row of any size with 12 bytes.
 inline size_t estimate_growth_bytes(const Buffer& fragment) { return 6 * fragment.size(); }
 
 /// Reserves memory for the rows that one replica's retained and staged fragments will create. Applying a fragment

@@ -45,6 +45,21 @@ Extent ExtentSet::take_whole_page() {
   return take_part({offset, size}, {((offset + size) / kHugePageBytes - 1) * kHugePageBytes, kHugePageBytes});
 }
 
+std::optional<Extent> ExtentSet::take_next_gap(size_t offset) {
+  auto entry = sizes_by_offset_.lower_bound(offset);
+  if (entry != sizes_by_offset_.begin()) --entry;
+  for (; entry != sizes_by_offset_.end(); ++entry) {
+    const Extent whole{entry->first, entry->second};
+    const size_t head_end = std::min(whole.get_end(), round_up(whole.offset, kHugePageBytes));
+    const size_t tail_offset = std::max(head_end, whole.get_end() / kHugePageBytes * kHugePageBytes);
+    for (const Extent gap :
+         {Extent{whole.offset, head_end - whole.offset}, Extent{tail_offset, whole.get_end() - tail_offset}}) {
+      if (gap.size > 0 && gap.offset >= offset) return take_part(whole, gap);
+    }
+  }
+  return std::nullopt;
+}
+
 Extent ExtentSet::take_part(Extent whole, Extent part) {
   erase_entry(whole);
   insert_entry({whole.offset, part.offset - whole.offset});

@@ -29,6 +29,9 @@ class ExtentSet {
   std::optional<Extent> take_bytes(size_t size);
   /// Removes one aligned huge page. get_whole_page_count() must not be 0.
   Extent take_whole_page();
+  /// Removes the first gap that starts at or after `offset`. A gap is a maximal extent of the set within one huge page
+  /// that is partly in use.
+  std::optional<Extent> take_next_gap(size_t offset);
 
   /// The number of aligned huge pages that lie entirely in the set.
   [[nodiscard]] size_t get_whole_page_count() const { return whole_page_count_; }

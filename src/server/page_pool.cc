@@ -1,6 +1,7 @@
 #include "server/page_pool.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -22,6 +23,8 @@ constexpr size_t kPagesPerPrefaultThread = 32;
 constexpr size_t kHysteresisPages = kMaxPrefaultThreads;
 /// Bounds the time for which coalescing holds the mutex.
 constexpr size_t kCoalesceBatchSize = 64;
+/// Resident gaps take the pool past its limit by at most this fraction of it.
+constexpr size_t kMaxGapDivisor = 64;
 
 /// Reserves twice the physical memory, so that neither fragmentation nor overshooting the limit exhausts the range.
 std::span<std::byte> reserve_address_range() {
@@ -90,7 +93,7 @@ std::byte* PagePool::allocate_extent(size_t byte_count, std::atomic<size_t>& cou
     extent = free_.take_bytes(size);
   }
   counter += size;
-  if (get_missing_page_count() > 0 || has_surplus_pages()) work_available_.notify_one();
+  if (get_missing_page_count() > 0 || has_surplus_pages() || has_surplus_gaps()) work_available_.notify_one();
   return base_ + extent->offset;
 }
 
@@ -111,8 +114,16 @@ void PagePool::set_prefault_hint(size_t total_bytes) {
 size_t PagePool::get_target_free_page_count() const {
   const size_t reserve_bytes = get_reserve_bytes(allocated_bytes_ + log_bytes_);
   // The gaps in partly used pages count toward the hint, or prefaulting could take the pool past its limit.
-  const size_t used_page_bytes = resident_bytes_ - free_.get_whole_page_count() * kHugePageBytes;
-  return std::max(reserve_bytes, subtract_saturating(hint_bytes_ + log_bytes_, used_page_bytes)) / kHugePageBytes;
+  return std::max(reserve_bytes, subtract_saturating(hint_bytes_ + log_bytes_, get_used_page_bytes())) / kHugePageBytes;
+}
+
+size_t PagePool::get_used_page_bytes() const { return resident_bytes_ - free_.get_whole_page_count() * kHugePageBytes; }
+
+// Releasing a gap splits its huge page, which slows the rows in it, so gaps stay while the limit has room for them.
+bool PagePool::has_surplus_gaps() const {
+  const size_t max_gap_bytes = std::max(limit_bytes_ / kMaxGapDivisor, kHugePageBytes);
+  return recently_freed_bytes_ > max_gap_bytes &&
+         get_used_page_bytes() > std::max<size_t>(limit_bytes_, allocated_bytes_ + max_gap_bytes) + log_bytes_;
 }
 
 size_t PagePool::get_missing_page_count() const {
@@ -137,6 +148,7 @@ void PagePool::add_resident_pages(Extent pages) {
 void PagePool::coalesce_freed_extents() {
   for (size_t count = 0; count < kCoalesceBatchSize && !freed_.empty(); ++count) {
     free_.add_extent(freed_.front());
+    recently_freed_bytes_ += freed_.front().size;
     freed_.pop_front();
   }
 }
@@ -149,6 +161,8 @@ void PagePool::run_maintenance() {
       lock.unlock();
       std::this_thread::sleep_for(50us);  // The mutex is not fair: relocking at once would starve the event loops.
       lock.lock();
+    } else if (sweep_offset_ || has_surplus_gaps()) {
+      release_next_gap(lock);
     } else if (get_missing_page_count() > 0) {
       prefault_in_parallel(lock);
     } else if (has_surplus_pages()) {
@@ -163,7 +177,10 @@ void PagePool::prefault_in_parallel(Lock& lock) {
   const size_t thread_count = std::min(get_missing_page_count() / kPagesPerPrefaultThread, kMaxPrefaultThreads);
   lock.unlock();
   std::vector<std::jthread> extra_threads;
-  for (size_t index = 1; index < thread_count; ++index) extra_threads.emplace_back([this] { prefault_pages(); });
+  try {
+    for (size_t index = 1; index < thread_count; ++index) extra_threads.emplace_back([this] { prefault_pages(); });
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the other threads take over the pages.
+  }
   prefault_pages();
   extra_threads.clear();
   lock.lock();
@@ -188,6 +205,26 @@ void PagePool::release_page(Lock& lock) {
   lock.lock();
   unbacked_.add_extent(page);
   resident_bytes_ -= page.size;
+}
+
+void PagePool::release_next_gap(Lock& lock) {
+  if (!sweep_offset_) recently_freed_bytes_ = 0;
+  const std::optional<Extent> gap = free_.take_next_gap(sweep_offset_.value_or(0));
+  sweep_offset_ = gap ? std::optional(gap->get_end()) : std::nullopt;
+  if (!gap) return;
+  lock.unlock();
+  const size_t page_bytes = getpagesize();
+  const size_t offset = round_up(gap->offset, page_bytes);
+  if (const size_t end = gap->get_end() / page_bytes * page_bytes; offset < end) {
+    // khugepaged would fill the gap again. Advising one prefix, instead of each page, keeps the mappings few.
+    if (end > base_page_end_) {
+      base_page_end_ = round_up(end, kHugePageBytes);
+      madvise(base_, base_page_end_, MADV_NOHUGEPAGE);
+    }
+    madvise(base_ + offset, end - offset, MADV_DONTNEED);
+  }
+  lock.lock();
+  free_.add_extent(*gap);
 }
 
 }  // namespace chainps

@@ -16,6 +16,9 @@ namespace chainps {
 ///
 /// A background thread does everything slow. It faults in free pages ahead of demand, coalesces freed memory and
 /// returns surplus pages to the operating system. A caller takes a page fault only if it outruns that thread.
+///
+/// A dropped table leaves gaps that other tables' chunks may not fit. Once they would take the pool past its limit,
+/// their memory is returned too.
 class PagePool final : public MemorySource {
  public:
   /// Throws kResourceExhausted if the address range cannot be reserved.
@@ -31,7 +34,7 @@ class PagePool final : public MemorySource {
   [[nodiscard]] size_t get_limit_bytes() const override { return limit_bytes_; }
   void set_prefault_hint(size_t total_bytes) override;
 
-  /// The physical memory that the pool holds, allocated or free.
+  /// The huge pages that the pool holds, allocated or free. It includes the gaps that were returned.
   [[nodiscard]] size_t get_resident_bytes() const { return resident_bytes_; }
 
  private:
@@ -46,11 +49,14 @@ class PagePool final : public MemorySource {
   [[nodiscard]] size_t get_target_free_page_count() const;
   [[nodiscard]] size_t get_missing_page_count() const;
   [[nodiscard]] bool has_surplus_pages() const;
+  [[nodiscard]] bool has_surplus_gaps() const;
+  [[nodiscard]] size_t get_used_page_bytes() const;
   Extent take_unbacked_pages(size_t byte_count);
   void add_resident_pages(Extent pages);
   void coalesce_freed_extents();
   void prefault_in_parallel(Lock& lock);
   void release_page(Lock& lock);
+  void release_next_gap(Lock& lock);
 
   size_t limit_bytes_;
   std::span<std::byte> mapping_;
@@ -65,6 +71,9 @@ class PagePool final : public MemorySource {
   ExtentSet unbacked_;        // Whole pages without physical memory.
   std::deque<Extent> freed_;  // Deallocated, but not yet in free_.
   size_t hint_bytes_ = 0;
+  size_t recently_freed_bytes_ = 0;     // Since the last sweep of the gaps began. It bounds those that are resident.
+  std::optional<size_t> sweep_offset_;  // Set during a sweep.
+  size_t base_page_end_ = 0;            // The pages below it have had gaps released.
   bool is_stopping_ = false;
 
   std::thread maintenance_thread_;

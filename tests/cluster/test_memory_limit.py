@@ -59,3 +59,13 @@ def test_full_cluster_recovers_from_a_power_loss(cluster, new_limit_bytes):
     status = cluster.wait_for_status(lambda status: status["healthy"] and count_rows(status) == 3 * row_count)
     serving = [server for server in status["servers"] if server["state"] == "serving"]
     assert {server["memory_limit_bytes"] for server in serving} == {new_limit_bytes}
+
+
+def test_optimizer_state_cannot_create_rows_beyond_the_limit(cluster):
+    cluster.start("--memory-limit", LIMIT_BYTES, ranges=64)
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 4096, chainps.RowWiseAdagrad())
+        table.assign_optimizer_state(np.arange(100), np.ones((100, 1), np.float32))
+        with pytest.raises(chainps.ResourceExhaustedError, match="memory limit of server 'server-"):
+            table.assign_optimizer_state(np.arange(10_000), np.ones((10_000, 1), np.float32))
+        assert table.count_rows() == 100

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "os/polling.h"
+#include "unit/os/thread_refusal.h"
 
 namespace chainps {
 namespace {
@@ -97,6 +98,40 @@ TEST(PagePoolTest, ConcurrentBlocksOfMixedSizesKeepTheirContent) {
   threads.clear();
   EXPECT_EQ(pool.get_allocated_bytes(), 0U);
   EXPECT_TRUE(wait_until([&] { return pool.get_resident_bytes() <= kIdleBytes; }));
+}
+
+TEST(PagePoolTest, PrefaultsAHintIfNoThreadCanStart) {
+  PagePool pool(256 * kMiB);
+  const ThreadRefusal refusal;
+  pool.set_prefault_hint(SIZE_MAX);
+  EXPECT_TRUE(wait_until([&] { return pool.get_resident_bytes() >= pool.get_limit_bytes(); }));
+}
+
+TEST(PagePoolTest, ReleasesTheGapsThatWouldExceedTheLimit) {
+  constexpr size_t kLimitBytes = 64 * kMiB;
+  constexpr size_t kChunkBytes = 264 * kKiB;
+  constexpr size_t kLargerChunkBytes = 400 * kKiB;
+  PagePool pool(kLimitBytes);
+  const auto fill_pool = [&](size_t chunk_bytes) {
+    std::vector<std::span<std::byte>> chunks;
+    while (pool.get_allocated_bytes() < kLimitBytes) {
+      std::ranges::fill(chunks.emplace_back(pool.allocate(chunk_bytes), chunk_bytes), std::byte{1});
+    }
+    return chunks;
+  };
+  const auto chunks = fill_pool(kChunkBytes);
+  std::vector<std::byte*> gap_centers;
+  for (size_t index = 1; index + 1 < chunks.size(); index += 2) {
+    pool.deallocate(chunks[index].data(), kChunkBytes);
+    gap_centers.push_back(&chunks[index][kChunkBytes / 2]);
+  }
+  fill_pool(kLargerChunkBytes);
+  // A sixty-fourth of the limit may remain, or one huge page if that is more.
+  EXPECT_TRUE(
+      wait_until([&] { return std::ranges::count_if(gap_centers, is_resident) * kChunkBytes <= kHugePageBytes; }));
+  for (size_t index = 0; index < chunks.size(); index += 2) {
+    EXPECT_EQ(std::ranges::count(chunks[index], std::byte{1}), kChunkBytes);
+  }
 }
 
 }  // namespace
