@@ -62,7 +62,9 @@ std::optional<ServerFailure> find_write_failure(const ServerView& server) {
 std::optional<ServerFailure> find_stop(const ServerView& server) {
   if (server.stop.phase == StopPhase::kSaving && server.is_available())
     return ServerFailure{server.info.id, ServerState::kEvicted, kStoppingReason};
-  if (server.stop.phase == StopPhase::kStopped && server.state && server.state != ServerState::kStopped)
+  // No map can record the stop of a removed server, and a failure that stays pending suspends the other detectors.
+  if (server.stop.phase == StopPhase::kStopped && server.state && server.state != ServerState::kStopped &&
+      server.state != ServerState::kRemoved)
     return ServerFailure{server.info.id, ServerState::kStopped, "its data directory has all that it held"};
   return std::nullopt;
 }

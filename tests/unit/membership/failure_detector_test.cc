@@ -301,5 +301,15 @@ TEST_F(FailureDetectorTest, OnlyAHeartbeatFromAfterTheVerdictWithdrawsIt) {
   EXPECT_EQ(get_observations().false_crashes, make_ids({2}));
 }
 
+TEST_F(FailureDetectorTest, ARemovedServerThatHadStoppedHidesNoBrokenLink) {
+  unheard.insert(7);
+  set_state(7, ServerState::kStopped);
+  set_state(7, ServerState::kRemoved);
+  EXPECT_THAT(run_for(2s), IsEmpty());
+  cut_link(1, 2);
+  cut_link(3, 2);
+  EXPECT_THAT(run_for(2s), ElementsAre(2));
+}
+
 }  // namespace
 }  // namespace chainps
