@@ -5,7 +5,6 @@
 #include <tuple>
 
 #include "base/test_hooks.h"
-#include "range/stream_messages.h"
 
 namespace chainps {
 namespace {
@@ -48,6 +47,11 @@ void CopyStream::advance_stream() {
   if (is_broken_ || !link_->is_open()) return;
   if (!std::exchange(is_started_, true)) send_snapshot();
   send_entries();
+  send_fragments();
+  if (!fragments_.empty()) {
+    compensated_bytes_ = get_creation_credit(log_);  // Credit that accumulated would be sent in one burst.
+    return record_probe("fragments_await_window");
+  }
   if (announced_applied_index_ < log_.get_applied_index()) {
     announced_applied_index_ = log_.get_applied_index();
     link_->send_frame(messages_.build_message(FrameType::kStreamApply, announced_applied_index_));
@@ -72,7 +76,9 @@ void CopyStream::send_snapshot() {
   window_ = std::make_unique<CopyWindow>(link_->get_copy_queue(), rank_, max_window_bytes_, epoch_start_time_);
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
   compensated_bytes_ = get_creation_credit(log_);
-  for (Buffer& message : build_snapshot_messages(messages_, log_)) link_->send_frame(std::move(message));
+  link_->send_frame(build_begin_message(messages_, log_));
+  fragments_ = FragmentBacklog(log_);
+  fragments_.add_credit(window_->get_chunk_bytes());
   const ReplayLog* replay_log = log_.get_replay_log();
   if (replay_log == nullptr || replay_log->get_first_epoch() > eviction_epoch_) return;
   replay_end_ = replay_log->get_entry_count();
@@ -106,7 +112,23 @@ void CopyStream::end_stream() {
 }
 
 void CopyStream::send_entries() {
-  while (sent_index_ < log_.get_last_index()) link_->send_frame(log_.stamp_entry(++sent_index_, messages_.epoch));
+  while (sent_index_ < log_.get_last_index()) {
+    fragments_.add_credit(log_.get_entry(++sent_index_).size());
+    link_->send_frame(log_.stamp_entry(sent_index_, messages_.epoch));
+  }
+}
+
+void CopyStream::send_fragments() {
+  // A fragment may be far larger than the window, so only one copy of the link uses its window for them.
+  while (fragments_.has_credit() || (!fragments_.empty() && window_->is_first() && !window_->is_full())) {
+    const bool uses_window = !fragments_.has_credit();
+    Buffer message = fragments_.take_message(messages_);
+    for (size_t offset = 0; uses_window && offset < message.size(); offset += window_->get_chunk_bytes()) {
+      window_->record_chunk(transport_.get_time());
+    }
+    get_header<ChainHeader>(message).index = LogIndex{window_->get_sent_chunk_number()};
+    link_->send_frame(std::move(message));
+  }
 }
 
 void CopyStream::send_rows() {

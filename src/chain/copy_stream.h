@@ -2,12 +2,12 @@
 
 #include "chain/copy_window.h"
 #include "chain/server_context.h"
-#include "range/row_scan.h"
+#include "range/stream_messages.h"
 
 namespace chainps {
 
-/// The tail's end of the stream to one joiner: a snapshot of the sessions, then chunks of rows interleaved with every
-/// log entry. Each chunk holds its rows as of the preceding kStreamApply.
+/// The tail's end of the stream to one joiner: a snapshot of the sessions, then the staged fragments and chunks of
+/// rows, interleaved with every log entry. Each chunk holds its rows as of the preceding kStreamApply.
 ///
 /// A joiner that is a former member gets the ReplayLog instead of the rows, if that has all that it lacks. While such a
 /// former member may still return, the rows for another joiner are delayed by ServerLimits::copy_delay.
@@ -29,6 +29,7 @@ class CopyStream {
  private:
   void send_snapshot();
   void send_entries();
+  void send_fragments();
   void send_replay_log();
   [[nodiscard]] bool is_copy_delayed() const;
   void send_rows();
@@ -59,6 +60,7 @@ class CopyStream {
   size_t replay_cursor_ = 0;
   std::optional<size_t> replay_end_;
 
+  FragmentBacklog fragments_;
   RowScan scan_;
   uint64_t compensated_bytes_ = 0;  // The used part of the credit for created rows.
 };

@@ -48,6 +48,7 @@ class CopyWindow {
   [[nodiscard]] size_t get_chunk_bytes() const;
   [[nodiscard]] uint64_t get_sent_chunk_number() const { return sent_chunk_number_; }
   [[nodiscard]] bool is_full() const;
+  [[nodiscard]] bool is_first() const { return position_ == queue_.ranks.begin(); }
 
   void record_chunk(TimePoint now);
   void record_echo(uint64_t chunk_number, TimePoint now);
@@ -68,7 +69,6 @@ class CopyWindow {
   };
 
   [[nodiscard]] bool has_sole_member() const { return position_->first == 1; }
-  [[nodiscard]] bool is_first() const { return position_ == queue_.ranks.begin(); }
   [[nodiscard]] size_t get_window_bytes() const;
   /// Returns the factor by which the window should change to meet the target delay.
   double record_round_trip(Duration round_trip);

@@ -61,6 +61,7 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
     case FrameType::kStreamReplay:
       handle_replay_message(frame);
       [[fallthrough]];
+    case FrameType::kStreamFragment:
     case FrameType::kStreamChunk:
       received_chunk_number_ = to_underlying(get_header<ChainHeader>(frame).index);
       echo_timer_.fire_within(0s);

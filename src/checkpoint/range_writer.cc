@@ -3,8 +3,8 @@
 namespace chainps {
 
 RangeWriter::RangeWriter(RangeId range, RangeLog& log, std::unique_ptr<OutputFile> file, Cut& cut)
-    : messages_{range}, log_(&log), records_(std::move(file)), cut_(cut) {
-  for (Buffer& message : build_snapshot_messages(messages_, log)) records_.append_frame(std::move(message));
+    : messages_{range}, log_(&log), records_(std::move(file)), fragments_(log), cut_(cut) {
+  records_.append_frame(build_begin_message(messages_, log));
   log.set_follower(this);
 }
 
@@ -23,13 +23,30 @@ void RangeWriter::handle_applied_entry(const Buffer& entry) {
     cut_.add_commits(
         {{header.worker, is_closing ? header.commit : log_->get_state().sessions.get_commit(header.worker)}});
   }
-  if (header.operation != Operation::kPull) return records_.append_frame(entry);
+  if (header.operation != Operation::kPull) return append_entry(entry);
   header.operation = Operation::kCommit;
-  records_.append_frame(allocate_frame(header, 0));
+  append_entry(allocate_frame(header, 0));
+}
+
+void RangeWriter::append_entry(Buffer entry) {
+  if (fragments_.empty() && waiting_entries_.empty()) return records_.append_frame(std::move(entry));
+  append_backlog(waiting_entries_.emplace_back(std::move(entry)).size());
+}
+
+void RangeWriter::append_backlog(size_t byte_count) {
+  fragments_.add_credit(byte_count);
+  while (fragments_.has_credit()) records_.append_frame(fragments_.take_message(messages_));
+  const uint64_t end_offset = records_.get_byte_count() + byte_count;
+  for (; fragments_.empty() && !waiting_entries_.empty() && records_.get_byte_count() < end_offset;
+       waiting_entries_.pop_front()) {
+    records_.append_frame(std::move(waiting_entries_.front()));
+  }
 }
 
 bool RangeWriter::try_scan(size_t chunk_bytes) {
   if (is_scanned_) return true;
+  append_backlog(chunk_bytes);
+  if (!fragments_.empty() || !waiting_entries_.empty()) return false;
   const std::optional<RowChunk> chunk = scan_.take_chunk(log_->get_state().tables, chunk_bytes);
   is_scanned_ = !chunk;
   records_.append_frame(chunk ? build_chunk_message(messages_, *chunk)

@@ -31,10 +31,15 @@ class RangeWriter final : private LogFollower {
   void handle_applied_entry(const Buffer& entry) override;
   void handle_log_end() override { log_ = nullptr; }
   void detach_log();
+  void append_entry(Buffer entry);
+  /// Appends about `byte_count` of the fragments and the entries behind them.
+  void append_backlog(size_t byte_count);
 
   ChainMessageBuilder messages_;
   RangeLog* log_;
   RecordWriter records_;
+  FragmentBacklog fragments_;
+  std::deque<Buffer> waiting_entries_;  // They follow `fragments_`, and precede all rows.
   RowScan scan_;
   Cut& cut_;
   RangeSnapshot final_snapshot_;

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
-#include "range/stream_messages.h"
 
 namespace chainps {
 namespace {
@@ -59,7 +58,17 @@ Buffer ReplicaWriter::build_apply_message() const {
 
 void ReplicaWriter::append_frame(const Buffer& frame) {
   if (current_) current_->append_frame(frame);
-  if (next_) next_->append_frame(frame);
+  if (!next_) return;
+  if (fragments_.empty() || get_frame_type(frame) != FrameType::kStreamApply) next_->append_frame(frame);
+  append_fragments(frame.size());
+}
+
+void ReplicaWriter::append_fragments(size_t credit_bytes) {
+  fragments_.add_credit(credit_bytes);
+  while (fragments_.has_credit()) {
+    next_->append_frame(fragments_.take_message(kStoredMessages));
+    if (fragments_.empty()) next_->append_frame(build_apply_message());
+  }
 }
 
 void ReplicaWriter::append_retained_entries(LogWriter& writer) const {
@@ -78,6 +87,7 @@ void ReplicaWriter::suspend_writes() {
   retire_current_file();
   retired_index_.reset();
   next_.reset();
+  fragments_ = {};
   compaction_token_.reset();
 }
 
@@ -85,8 +95,10 @@ void ReplicaWriter::start_snapshot() {
   next_ = create_writer(DataFileKind::kSnapshot);
   scan_ = {};
   compensated_bytes_ = log_.get_state().tables.get_created_bytes();
-  for (Buffer& frame : build_snapshot_messages(kStoredMessages, log_)) next_->append_frame(std::move(frame));
-  next_->append_frame(build_apply_message());
+  next_->append_frame(build_begin_message(kStoredMessages, log_));
+  fragments_ = FragmentBacklog(log_);
+  if (fragments_.empty()) next_->append_frame(build_apply_message());
+  append_fragments(disk_.snapshot_step_bytes);
   append_retained_entries(*next_);
 }
 
@@ -115,8 +127,12 @@ void ReplicaWriter::handle_current_sync() {
 void ReplicaWriter::continue_snapshot() {
   record_applied_index();
   TableSet& tables = log_.get_state().tables;
-  if (tables.separate_rows(disk_.separation_step_bytes)) {
-    next_->append_frame(build_apply_message());
+  append_fragments(disk_.snapshot_step_bytes);
+  if (!fragments_.empty() || tables.separate_rows(disk_.separation_step_bytes)) {
+    compensated_bytes_ = tables.get_created_bytes();  // Credit that accumulated would be written in one step.
+    // A sync is reported only if it covers new bytes. This message applies nothing while fragments are missing.
+    next_->append_frame(fragments_.empty() ? build_apply_message()
+                                           : kStoredMessages.build_message(FrameType::kStreamApply));
     next_->request_sync(log_.get_last_index());
     return;
   }

@@ -7,7 +7,7 @@
 #include "disk/disk_context.h"
 #include "disk/log_writer.h"
 #include "range/range_log.h"
-#include "range/row_scan.h"
+#include "range/stream_messages.h"
 
 namespace chainps {
 
@@ -36,6 +36,7 @@ class ReplicaWriter final : public LogPersistence {
   [[nodiscard]] Buffer build_apply_message() const;
   std::unique_ptr<LogWriter> create_writer(DataFileKind kind);
   void append_frame(const Buffer& frame);
+  void append_fragments(size_t credit_bytes);
   void append_retained_entries(LogWriter& writer) const;
   void record_applied_index();
 
@@ -62,6 +63,7 @@ class ReplicaWriter final : public LogPersistence {
   uint64_t epoch_bytes_ = 0;     // The offset in `current_` at which the record of `epoch_` ends.
 
   std::unique_ptr<LogWriter> next_;  // Its snapshot is incomplete.
+  FragmentBacklog fragments_;
   RowScan scan_;
   uint64_t compensated_bytes_ = 0;  // Follows TableSet::get_created_bytes().
   std::shared_ptr<void> compaction_token_;

@@ -2,16 +2,24 @@
 
 namespace chainps {
 
-std::vector<Buffer> build_snapshot_messages(const ChainMessageBuilder& messages, const RangeLog& log) {
+FragmentBacklog::FragmentBacklog(const RangeLog& log) {
+  std::ranges::move(log.get_state().sessions.list_fragments(), std::back_inserter(fragments_));
+}
+
+Buffer FragmentBacklog::take_message(const ChainMessageBuilder& messages) {
+  if (has_credit()) credit_bytes_ -= fragments_.front().size();
+  Buffer message = messages.build_message(FrameType::kStreamFragment, kNoLogIndex, fragments_.front().get_bytes());
+  fragments_.pop_front();
+  return message;
+}
+
+Buffer build_begin_message(const ChainMessageBuilder& messages, const RangeLog& log) {
   const RangeSnapshot snapshot = log.get_state().take_snapshot();
-  std::vector frames{
-      messages.allocate_message(FrameType::kStreamBegin, log.get_applied_index(), get_encoded_size(snapshot))};
-  get_header<ChainHeader>(frames.front()).format_version = kStoredFormatVersion;
-  encode_value(snapshot, get_chain_body(frames.front()).data());
-  for (const Buffer& fragment : log.get_state().sessions.list_fragments()) {
-    frames.push_back(messages.build_message(FrameType::kStreamFragment, kNoLogIndex, fragment.get_bytes()));
-  }
-  return frames;
+  Buffer message =
+      messages.allocate_message(FrameType::kStreamBegin, log.get_applied_index(), get_encoded_size(snapshot));
+  get_header<ChainHeader>(message).format_version = kStoredFormatVersion;
+  encode_value(snapshot, get_chain_body(message).data());
+  return message;
 }
 
 Buffer build_chunk_message(const ChainMessageBuilder& messages, const RowChunk& chunk, uint64_t chunk_number) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <deque>
 
 #include "range/range_log.h"
 #include "range/row_scan.h"
@@ -9,8 +9,31 @@
 // The frames that copy a range's state, to a joiner or to a file.
 namespace chainps {
 
-/// Returns a kStreamBegin, then a kStreamFragment for each staged fragment: all but the rows, as of the applied index.
-std::vector<Buffer> build_snapshot_messages(const ChainMessageBuilder& messages, const RangeLog& log);
+/// The staged fragments that a stream has yet to send. They can amount to gigabytes, and copying them in one loop
+/// iteration would get the server evicted, so they are only referenced until they are taken.
+///
+/// Invariant: the reader applies no entry before it has all of them, because an entry may commit one. The entries wait
+/// in memory meanwhile, so the writer adds their size to the credit, which bounds them by the size of the fragments.
+class FragmentBacklog {
+ public:
+  FragmentBacklog() = default;
+  /// Takes the fragments as of the applied index.
+  explicit FragmentBacklog(const RangeLog& log);
+
+  [[nodiscard]] bool empty() const { return fragments_.empty(); }
+  void add_credit(size_t byte_count) { credit_bytes_ += byte_count; }
+  /// Whether the credit covers the next fragment.
+  [[nodiscard]] bool has_credit() const { return !empty() && fragments_.front().size() <= credit_bytes_; }
+  /// Returns the next kStreamFragment, and deducts it from the credit if that covers it.
+  Buffer take_message(const ChainMessageBuilder& messages);
+
+ private:
+  std::deque<Buffer> fragments_;
+  size_t credit_bytes_ = 0;
+};
+
+/// Returns a kStreamBegin: all but the staged fragments and the rows, as of the applied index.
+Buffer build_begin_message(const ChainMessageBuilder& messages, const RangeLog& log);
 Buffer build_chunk_message(const ChainMessageBuilder& messages, const RowChunk& chunk, uint64_t chunk_number = 0);
 
 /// Applies one message or entry of a stream to the copy `log`, which kStreamBegin creates.

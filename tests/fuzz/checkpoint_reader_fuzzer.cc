@@ -70,7 +70,7 @@ std::vector<FuzzInput> generate_seeds() {
   for (const uint64_t sequence : {1, 2}) log.get_state().apply_entry(build_push(sequence));
 
   const ChainMessageBuilder messages;
-  std::vector<Buffer> frames = build_snapshot_messages(messages, log);
+  std::vector frames{build_begin_message(messages, log), FragmentBacklog(log).take_message(messages)};
   frames.insert(frames.begin(),
                 encode_message(Manifest{.tables = {table}, .cut = {{kWorker, {3}}}, .ranges = {{RangeFile{}}}}));
   frames.insert(frames.end(), {build_chunk_message(messages, *RowScan().take_chunk(log.get_state().tables, kKiB)),

@@ -27,6 +27,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "durable_catch_up",
                             "early_suspicion",
                             "empty_disk",
+                            "fragments_await_window",
                             "entry_committed_during_catch_up",
                             "entry_from_relay_cache",
                             "entry_from_successor",
