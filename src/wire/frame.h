@@ -57,9 +57,10 @@ enum class FrameType : uint32_t {
   kStreamReplay = 70,
   kReplayRefusal = 71,
 
-  // disk/log_writer.h, disk/configuration_file.h
+  // disk/log_writer.h, disk/configuration_file.h, disk/stop_marker.h
   kSyncMarker = 88,
   kStoredConfiguration = 89,
+  kStopMarker = 90,
 
   // wire/manager_messages.h
   kOpenSessionRequest = 96,
