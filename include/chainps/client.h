@@ -37,12 +37,22 @@ struct TablePull {
   std::span<float> output;        // ids.size() rows of dim values.
 };
 
+/// What one table's part of a push does. Parts of different kinds are applied together, atomically.
+enum class WriteKind : uint8_t {
+  kDefault,  // What the method does, such as an optimizer step for Client::push().
+  kAssign,   // As for Client::assign().
+  /// Replaces each value by scale * value + offset, and keeps the optimizer state. For each id, `values` holds dim
+  /// scales and then dim offsets. A tensor needs explicit `ids`. Of duplicate ids, the last is used.
+  kTransform,
+};
+
 /// One table's part of a push.
 struct TablePush {
   Table table;
   std::span<const uint64_t> ids;       // The gradients of duplicates are summed, in this order.
   std::span<const float> values;       // ids.size() rows of dim values.
   std::optional<float> learning_rate;  // Replaces the optimizer's for this push.
+  WriteKind kind = WriteKind::kDefault;
 };
 
 struct PushOptions {

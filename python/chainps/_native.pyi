@@ -8,7 +8,7 @@ MAX_DIM: int
 VERSION: str
 
 Pull: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32]]
-Push: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32], float | None]
+Push: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32], float | WriteKind | None]
 
 def find_distinct_ids(ids: NDArray[np.int64], /) -> tuple[NDArray[np.int64], NDArray[np.int64]]: ...
 def get_default_memory_limit() -> int: ...
@@ -54,6 +54,11 @@ class TableSpec:
 
 class Table:
     def get_spec(self) -> TableSpec: ...
+    def get_id(self) -> int: ...
+
+class WriteKind:
+    ASSIGN: WriteKind
+    TRANSFORM: WriteKind
 
 class Future:
     def is_ready(self) -> bool: ...

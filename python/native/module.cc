@@ -7,7 +7,10 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <variant>
+
 #include "chainps/client.h"
+#include "client/arguments.h"
 #include "gil.h"
 #include "logging.h"
 #include "net/openssl_setup.h"
@@ -22,7 +25,9 @@ namespace py = pybind11;
 template <class Element>
 using Array = py::array_t<Element, py::array::c_style>;
 using Pulls = std::vector<std::tuple<Table, Array<uint64_t>, Array<float>>>;
-using Pushes = std::vector<std::tuple<Table, Array<uint64_t>, Array<float>, std::optional<float>>>;
+/// The learning rate of a part of a push, or its kind.
+using PushSetting = std::variant<std::monostate, WriteKind, float>;
+using Pushes = std::vector<std::tuple<Table, Array<uint64_t>, Array<float>, PushSetting>>;
 using WithoutGil = py::call_guard<GilRelease>;
 
 /// A future that owns the outputs of its call, and cancels the call before it releases them.
@@ -60,9 +65,10 @@ std::unique_ptr<OwningFuture> call_pull_async(Client& client, Pulls pulls) {
 
 std::vector<TablePush> convert_pushes(const Pushes& pushes) {
   std::vector<TablePush> result;
-  for (const auto& [table, ids, values, learning_rate] : pushes) {
-    result.push_back(
-        {table, std::span(ids.data(), ids.size()), std::span(values.data(), values.size()), learning_rate});
+  for (const auto& [table, ids, values, setting] : pushes) {
+    result.push_back({table, std::span(ids.data(), ids.size()), std::span(values.data(), values.size())});
+    if (const auto* learning_rate = std::get_if<float>(&setting)) result.back().learning_rate = *learning_rate;
+    if (const auto* kind = std::get_if<WriteKind>(&setting)) result.back().kind = *kind;
   }
   return result;
 }
@@ -205,7 +211,12 @@ void bind_tables(py::module_& module) {
       .def("compute_initial_rows", &compute_initial_rows)
       .def("compute_initial_state", &compute_initial_state)
       .def("get_state_dim", &get_state_dim);
-  py::class_<Table>(module, "Table").def("get_spec", &Table::get_spec);
+  py::class_<Table>(module, "Table").def("get_spec", &Table::get_spec).def("get_id", [](const Table& table) {
+    return to_underlying(table.get_handle()->record.id);
+  });
+  py::enum_<WriteKind>(module, "WriteKind")
+      .value("ASSIGN", WriteKind::kAssign)
+      .value("TRANSFORM", WriteKind::kTransform);
 }
 
 void bind_client(py::module_& module) {

@@ -44,7 +44,7 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
                                      std::string_view parameter, size_t element_count) {
   const TableSpec& spec = table.record.spec;
   const bool is_tensor = !spec.tensor_shape.empty();
-  if (is_tensor && ids.empty() && !is_optimizer_state(kind)) {
+  if (is_tensor && ids.empty() && !is_optimizer_state(kind) && kind != SectionKind::kTransform) {
     if (element_count == count_elements(spec.tensor_shape)) return get_block_ids(table);
     throw_error(kInvalid, "tensor {:?}: {} has {} elements, expected {}", spec.name, parameter, element_count,
                 count_elements(spec.tensor_shape));
@@ -61,6 +61,11 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
   if (element_count == ids.size() * dim) return ids;
   throw_error(kInvalid, "table {:?}: {} has {} elements, expected {} ({} ids times dim {})", spec.name, parameter,
               element_count, ids.size() * dim, ids.size(), dim);
+}
+
+SectionKind select_section_kind(WriteKind kind, SectionKind default_kind) {
+  if (kind == WriteKind::kDefault) return default_kind;
+  return kind == WriteKind::kAssign ? SectionKind::kAssign : SectionKind::kTransform;
 }
 
 }  // namespace
@@ -98,8 +103,9 @@ std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<Ta
     const TableHandle& table = get_handle(cluster_id, push.table);
     const float learning_rate = push.learning_rate.value_or(table.record.spec.optimizer.learning_rate);
     throw_if_error(validate_learning_rate(learning_rate));
-    const auto ids = select_ids(table, kind, push.ids, "values", push.values.size());
-    parts.push_back({&table.record, ids, push.values, kind, learning_rate});
+    const SectionKind part_kind = select_section_kind(push.kind, kind);
+    const auto ids = select_ids(table, part_kind, push.ids, "values", push.values.size());
+    parts.push_back({&table.record, ids, push.values, part_kind, learning_rate});
   }
 
   const auto get_table_id = [](const PushPart& part) { return part.table->id; };

@@ -36,7 +36,8 @@ void preview_write(const RowTable& table, uint64_t id, const RowWrite& write, fl
                    std::vector<float>& scratch_row) {
   const TableSpec& spec = table.get_spec();
   if (write.section->kind == SectionKind::kAssignState) return;
-  if (!write.section->has_gradients()) {
+  const bool is_transform = write.section->kind == SectionKind::kTransform;
+  if (!write.section->has_gradients() && !is_transform) {
     std::copy_n(write.values, spec.dim, values);
     return;
   }
@@ -44,7 +45,11 @@ void preview_write(const RowTable& table, uint64_t id, const RowWrite& write, fl
   float* const row = scratch_row.data();
   std::copy_n(values, spec.dim, row);
   table.read_states({&id, 1}, row + spec.dim);
-  apply_optimizer_steps(spec.optimizer, write.section->learning_rate, spec.dim, {&row, 1}, write.values);
+  if (is_transform) {
+    transform_row(spec, row, write.values);
+  } else {
+    apply_optimizer_steps(spec.optimizer, write.section->learning_rate, spec.dim, {&row, 1}, write.values);
+  }
   std::copy_n(row, spec.dim, values);
 }
 

@@ -42,6 +42,8 @@ void write_slice(const RequestHeader& fragment, const SectionSlice& slice, Missi
     }
   } else if (header.kind == SectionKind::kAssignState) {
     table.assign_states(found.ids, values, missing);
+  } else if (header.kind == SectionKind::kTransform) {
+    table.transform_found_rows(found, values, missing);
   } else {
     table.assign_rows(found.ids, values, missing);
     // The replay of a log must produce the rows that its writer served.

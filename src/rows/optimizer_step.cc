@@ -205,6 +205,16 @@ void prepare_warm_start(const TableSpec& spec, float* state) {
   if (spec.optimizer.kind == OptimizerKind::kFtrl) std::fill_n(state + spec.dim, spec.dim, kImpliedLinearTerm);
 }
 
+void transform_row(const TableSpec& spec, float* row, const float* coefficients) {
+  const size_t dim = spec.dim;
+  const bool has_linear_terms = spec.optimizer.kind == OptimizerKind::kFtrl;
+  for (size_t i = 0; i < dim; ++i) {
+    const float value = limit_magnitude(coefficients[i] * row[i] + coefficients[dim + i]);
+    if (has_linear_terms && value != row[i]) row[2 * dim + i] = kImpliedLinearTerm;
+    row[i] = value;
+  }
+}
+
 Status validate_optimizer_states(const TableSpec& spec, std::span<const float> states) {
   constexpr float kMaxStepCount = 1 << 24;
   const size_t state_dim = get_state_dim(spec);

@@ -16,6 +16,10 @@ void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size
 /// Turns the initial `state` of a row into one from which steps continue at the row's values, whatever they are.
 void prepare_warm_start(const TableSpec& spec, float* state);
 
+/// Replaces each value of `row` by scale * value + offset. `coefficients` holds spec.dim scales, then spec.dim offsets.
+/// The optimizer state is kept, except that later steps continue from the new values. The result is finite.
+void transform_row(const TableSpec& spec, float* row, const float* coefficients);
+
 /// Returns kInvalidArgument unless optimizer steps can produce `states`: get_state_dim(spec) finite values per row.
 Status validate_optimizer_states(const TableSpec& spec, std::span<const float> states);
 

@@ -129,6 +129,14 @@ void RowTable::update_found_rows(const FoundRows& found, const float* gradients,
   apply_optimizer_steps(spec_.optimizer, learning_rate, spec_.dim, found.rows, gradients);
 }
 
+void RowTable::transform_found_rows(const FoundRows& found, const float* coefficients, MissingRows missing) {
+  if (missing == MissingRows::kCreate) create_missing_rows(found, /*initializes_rows=*/true);
+  for (float* row : found.rows) {
+    if (row != nullptr) transform_row(spec_, row, coefficients);
+    coefficients += 2 * size_t{spec_.dim};
+  }
+}
+
 void RowTable::assign_rows(std::span<const uint64_t> ids, const float* values, MissingRows missing) {
   visit_rows(ids, get_record_bytes(), [&](size_t index, const FoundRows& found) {
     if (missing == MissingRows::kCreate) create_missing_rows(found, /*initializes_rows=*/false);

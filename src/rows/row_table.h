@@ -59,6 +59,8 @@ class RowTable {
   void read_found_rows(const FoundRows& found, float* values) const;
   void read_found_states(const FoundRows& found, float* states) const;
   void update_found_rows(const FoundRows& found, const float* gradients, float learning_rate, MissingRows missing);
+  /// Calls transform_row() with 2 * dim `coefficients` per id. A new row starts from its initial values.
+  void transform_found_rows(const FoundRows& found, const float* coefficients, MissingRows missing);
 
   /// A record is a row's 8-byte id, its values and its optimizer state, without padding.
   [[nodiscard]] size_t get_record_bytes() const { return rows_.get_record_bytes(); }

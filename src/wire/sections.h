@@ -24,6 +24,7 @@ enum class SectionKind : uint32_t {
   kBfloat16Gradients = 4,  // In kStage: kGradients with two bytes per value.
   kAssignState = 5,        // In kStage: overwrites the optimizer state. `dim` is as for kReadState.
   kAssign = 6,             // In kStage: overwrites the rows, and restarts the optimizer from these values.
+  kTransform = 7,          // In kStage: value = scale * value + offset. A row has its scales, then its offsets.
 };
 
 inline bool is_optimizer_state(SectionKind kind) {
@@ -32,6 +33,7 @@ inline bool is_optimizer_state(SectionKind kind) {
 
 /// Returns the SectionHeader::dim that a section of `kind` must have.
 inline uint32_t get_section_dim(const TableSpec& spec, SectionKind kind) {
+  if (kind == SectionKind::kTransform) return 2 * spec.dim;
   return is_optimizer_state(kind) ? get_state_dim(spec) : spec.dim;
 }
 

@@ -1,0 +1,81 @@
+#include <gmock/gmock.h>
+
+#include <cfloat>
+
+#include "../wire/request_builder.h"
+#include "range/table_set.h"
+#include "rows/heap_memory.h"
+
+namespace chainps {
+namespace {
+
+using testing::ElementsAre;
+
+class TransformTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kId = 9;
+
+  void create_table(const Optimizer& optimizer) {
+    tables_.create_table({kTable, {"item", 1, optimizer, Initializer::make_constant(3)}});
+  }
+
+  void push_gradient(float gradient) {
+    tables_.apply_fragment(build_row_request({.operation = Operation::kStage}, {kId}, 1, gradient));
+  }
+
+  void transform_value(float scale, float offset) {
+    const Buffer fragment = build_row_request({.operation = Operation::kStage}, {kId}, 2, scale);
+    reinterpret_cast<SectionHeader*>(get_body<RequestHeader>(fragment).data())->kind = SectionKind::kTransform;
+    for_each_section(fragment, [&](const Section& section) { section.values[1] = offset; });
+    ASSERT_TRUE(tables_.check_sections(fragment).is_ok());
+    tables_.apply_fragment(fragment);
+  }
+
+  /// Returns the value, followed by the optimizer state.
+  [[nodiscard]] std::vector<float> read_row() const {
+    const RowTable& table = *tables_.find_table(kTable);
+    std::vector<float> row(1 + get_state_dim(table.get_spec()));
+    table.read_rows({&kId, 1}, row.data());
+    table.read_states({&kId, 1}, row.data() + 1);
+    return row;
+  }
+
+  HeapMemory memory_;
+  TableSet tables_{memory_};
+};
+
+TEST_F(TransformTest, StartsFromTheInitialValueAndKeepsTheState) {
+  create_table(Optimizer::make_adagrad(1));
+  transform_value(2, 1);
+  push_gradient(4);
+  transform_value(0.5, 10);
+  EXPECT_THAT(read_row(), ElementsAre(13, 16));
+  EXPECT_EQ(tables_.get_row_count(), 1);
+}
+
+TEST_F(TransformTest, SkipsARowThatACopyHasNotDelivered) {
+  create_table(Optimizer::make_sgd(1));
+  tables_.set_missing_rows(MissingRows::kSkip);
+  transform_value(2, 1);
+  EXPECT_EQ(tables_.get_row_count(), 0);
+}
+
+TEST_F(TransformTest, OverflowSaturates) {
+  create_table(Optimizer::make_sgd(1));
+  transform_value(-FLT_MAX, -FLT_MAX);
+  EXPECT_THAT(read_row(), ElementsAre(-FLT_MAX));
+}
+
+TEST_F(TransformTest, FtrlKeepsItsAccumulatorAndContinuesFromTheNewValue) {
+  create_table(Optimizer::make_ftrl(1));
+  push_gradient(4);
+  const std::vector<float> trained_row = read_row();
+  transform_value(1, 0);
+  EXPECT_EQ(read_row(), trained_row);
+  transform_value(0, 7);
+  push_gradient(0);
+  EXPECT_THAT(read_row(), ElementsAre(7, trained_row[1], testing::_));
+}
+
+}  // namespace
+}  // namespace chainps
