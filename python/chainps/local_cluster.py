@@ -44,9 +44,8 @@ class LocalCluster:
         options |= {"data_dir": self.data_dir, "servers": servers, "spares": spares, "ranges": ranges}
         options.setdefault("temporary", data_dir is None)
         process = _start_process(make_command("up", stop_with_parent=True, **options))
-        self._finalizer = weakref.finalize(
-            process, _stop_process, process, os.getpid(), self.data_dir, data_dir is None
-        )
+        self._launcher = _Launcher(process, self.data_dir if data_dir is None else None)
+        self._finalizer = weakref.finalize(process, self._launcher.stop_process)
         try:
             _wait_until_serving(process)
         except BaseException:
@@ -96,8 +95,14 @@ class LocalCluster:
         return run_command("local add-server", data_dir=self.data_dir, spare=spare).strip()
 
     def stop(self) -> None:
-        """Saves the model and stops every node. If saving fails, the cluster keeps running. Idempotent."""
-        if result := self._finalizer():
+        """Saves the model and stops every node. Does nothing once the cluster has stopped.
+
+        Raises Error if the model is lost, or if saving fails; in that case the cluster keeps running, so call it again.
+        """
+        result = self._launcher.stop_process()
+        if self._launcher.has_ended:
+            self._finalizer.detach()
+        if result:
             check_exit_code(*result)
 
 
@@ -131,20 +136,33 @@ def _wait_until_serving(process: subprocess.Popen[str]) -> None:
     check_exit_code(process.wait() or 1, output)
 
 
-def _stop_process(
-    process: subprocess.Popen[str], owner_pid: int, data_dir: Path, is_temporary: bool
-) -> tuple[int, str] | None:
-    """Returns the exit code and the remaining output. Does nothing in a forked child."""
-    if os.getpid() != owner_pid:
-        return None
-    process.terminate()
-    assert process.stdout is not None
-    output = ""
-    with process.stdout:
-        for line in process.stdout:
-            if "the cluster keeps running" in line:
-                return 1, line
-            output += line
-    if is_temporary:
-        shutil.rmtree(data_dir)
-    return process.wait(), output
+class _Launcher:
+    """The process of `chainps up`."""
+
+    def __init__(self, process: subprocess.Popen[str], temporary_directory: Path | None) -> None:
+        self.has_ended = False
+        self._process = process
+        self._temporary_directory = temporary_directory
+        self._owner_pid = os.getpid()
+        self._lock = threading.RLock()
+
+    def stop_process(self) -> tuple[int, str] | None:
+        """Returns the exit code and the remaining output. Does nothing in a forked child, or after the exit."""
+        if os.getpid() != self._owner_pid:
+            return None
+        with self._lock:
+            if self.has_ended:
+                return None
+            self._process.terminate()
+            assert self._process.stdout is not None
+            output = ""
+            for line in self._process.stdout:
+                if "the cluster keeps running" in line:
+                    return 1, line
+                output += line
+            exit_code = self._process.wait()
+            self.has_ended = True
+            self._process.stdout.close()
+            if self._temporary_directory:
+                shutil.rmtree(self._temporary_directory)
+            return exit_code, output

@@ -1,11 +1,14 @@
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <memory>
 
 #include "base/log.h"
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/termination.h"
@@ -22,39 +25,48 @@ struct UpArguments {
 
 struct DownArguments {
   std::string data_directory;
-  std::string output_directory;
-  bool discards_model = false;
+  StopOptions options;
 };
 
+/// Unlike fmt::print, it does not throw after a hangup of the terminal.
+void print_text(std::FILE* stream, const std::string& text) {
+  std::fputs(text.c_str(), stream);
+  std::fflush(stream);
+}
+
 LocalCluster start_cluster(const UpArguments& arguments) {
-  // Once resumed servers serve again, their memory has the only current copy of the model.
-  if (LocalCluster::exists(arguments.data_directory)) std::ignore = TerminationSignals();
-  LocalCluster cluster = LocalCluster::start(arguments.data_directory, arguments.options);
-  const TerminationSignals signals;  // From here on, a signal must lead to the final checkpoint.
-  fmt::print("The cluster is serving. Cluster file: {}\nStop it with {}.\n", cluster.get_cluster_file_path().string(),
-             arguments.options.is_detached ? "'chainps down'" : "Ctrl-C");
-  std::fflush(stdout);
+  // From then on, a signal must lead to the final checkpoint.
+  const auto block_signals = [] { std::ignore = TerminationSignals(); };
+  LocalCluster cluster = LocalCluster::start(arguments.data_directory, arguments.options, block_signals);
+  const std::string down_command = "chainps down --data-dir " + quote_shell_word(arguments.data_directory);
+  print_text(stdout, fmt::format("The cluster is serving. Cluster file: {}\nStop it with{}\n",
+                                 cluster.get_cluster_file_path().string(),
+                                 arguments.options.is_detached ? ": " + down_command : " Ctrl-C."));
   return cluster;
 }
 
-void save_and_stop(LocalCluster& cluster, const std::string& output_directory = "") {
-  const auto directory = cluster.save_model(output_directory);
-  cluster.stop();
-  if (directory) fmt::print("Saved {}\n", directory->native());  // Last, because it throws after a hangup.
-  if (const auto outcome = cluster.describe_unsaved_model()) fmt::print(stderr, "chainps: {}\n", *outcome);
+void report_stop(const StopOutcome& outcome) {
+  if (outcome.checkpoint) print_text(stdout, fmt::format("Saved {}\n", outcome.checkpoint->native()));
+  if (!outcome.warning.empty()) print_text(stderr, fmt::format("chainps: {}\n", outcome.warning));
+  throw_if_error(outcome.status);
 }
 
 /// The nodes may end with this process, so it does not exit before the model is saved or discarded.
 void stop_on_signal(LocalCluster& cluster) {
-  for (;;) {
+  std::optional<StopOutcome> outcome;
+  while (!outcome) {
     TerminationSignals().wait_for_signal();
     try {
-      return save_and_stop(cluster);
-    } catch (const Error& error) {
+      outcome = cluster.stop();
+    } catch (const std::exception& error) {
       if (!std::filesystem::exists(cluster.get_cluster_file_path())) throw;
-      write_error("{}", error.what());
+      // The Python package waits for this text.
+      const bool has_marker =
+          std::string_view(error.what()).find("the cluster keeps running") != std::string_view::npos;
+      write_error("{}{}", has_marker ? "" : "the stop failed, so the cluster keeps running: ", error.what());
     }
   }
+  report_stop(*outcome);
 }
 
 /// Releases the caller's terminal, pipes and working directory.
@@ -64,6 +76,22 @@ void detach_process() {
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.get(), stream);
 }
 
+/// Waits until the launcher has written to `reader`, and passes termination signals on to it. Returns false, once it
+/// has exited, if it failed or was interrupted.
+bool wait_for_launcher(pid_t launcher, int reader, const TerminationSignals& signals) {
+  bool is_interrupted = false;
+  for (pollfd event{.fd = reader, .events = POLLIN}; event.revents == 0;) {
+    poll(&event, 1, /*timeout=*/20);
+    if (!signals.try_take_signal()) continue;
+    is_interrupted = true;
+    kill(launcher, SIGTERM);
+  }
+  char ready = 0;
+  if (!is_interrupted && read(reader, &ready, 1) == 1) return true;
+  waitpid(launcher, nullptr, 0);
+  return false;
+}
+
 /// Leaves a child process as the cluster's launcher, which holds the port reservations and reaps the nodes.
 void run_detached(const UpArguments& arguments) {
   std::array<int, 2> ends{};
@@ -71,14 +99,15 @@ void run_detached(const UpArguments& arguments) {
   const auto [reader, writer] = ends;  // A failing child closes `writer` only by exiting, after printing its error.
   const pid_t child = fork();
   if (child < 0) throw_errno("cannot fork");
-  char ready = 0;
   if (child > 0) {
     close(writer);
-    if (read(reader, &ready, 1) != 1) throw CLI::RuntimeError(EXIT_FAILURE);
-    return;
+    if (wait_for_launcher(child, reader, TerminationSignals())) return;
+    LocalCluster::stop_interrupted_start(arguments.data_directory);
+    throw CLI::RuntimeError(EXIT_FAILURE);
   }
   LocalCluster cluster = start_cluster(arguments);
   detach_process();
+  const char ready = 0;
   if (write(writer, &ready, 1) != 1) throw_errno("cannot report that the cluster serves");
   stop_on_signal(cluster);
 }
@@ -92,21 +121,16 @@ void run_up(const UpArguments& arguments) {
   }
 }
 
-void run_down(const DownArguments& arguments) {
-  LocalCluster cluster = LocalCluster::attach(arguments.data_directory);
-  if (arguments.discards_model) cluster.discard_model();
-  save_and_stop(cluster, arguments.output_directory);
-}
-
 void add_down_command(CLI::App& app) {
   const auto arguments = std::make_shared<DownArguments>();
   CLI::App& down = *app.add_subcommand("down", "Save the model of a cluster that 'up' started, and stop it");
   add_data_directory_option(down, arguments->data_directory);
-  down.add_option("--output", arguments->output_directory, "For the final checkpoint (default: in the data directory)")
+  down.add_option("--output", arguments->options.output_directory,
+                  "For the final checkpoint (default: in the data directory)")
       ->type_name("DIR");
-  down.add_flag("--discard", arguments->discards_model, "Take no final checkpoint; the next 'up' starts empty")
+  down.add_flag("--discard", arguments->options.discards_model, "Take no final checkpoint; the next 'up' starts empty")
       ->excludes("--output");
-  down.callback([arguments] { run_down(*arguments); });
+  down.callback([arguments] { report_stop(LocalCluster::attach(arguments->data_directory).stop(arguments->options)); });
 }
 
 }  // namespace

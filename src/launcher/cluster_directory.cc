@@ -10,34 +10,40 @@ namespace chainps {
 
 namespace fs = std::filesystem;
 
-void check_directory_unused(const fs::path& data_directory) {
-  if (const auto record = ClusterRecord::read(data_directory)) {
-    const bool has_launcher = record->options.is_launcher_dedicated && is_running(record->launcher);
-    if (!has_launcher && std::ranges::none_of(record->nodes, is_running, &LocalNode::process)) return;
-    throw_error(StatusCode::kConflict,
-                "a cluster is already running in data directory '{}'; stop it with 'chainps down'",
-                data_directory.string());
-  }
-  for (const char* name : {kClusterFileName, kEtcdDirectoryName, kServersDirectoryName}) {
-    if (fs::exists(data_directory / name)) {
+void check_directory_unused(const fs::path& data_directory, const std::optional<ClusterRecord>& record) {
+  if (record && record->phase != ClusterPhase::kStopped) return;
+  // A stopped cluster leaves its cluster file. The credentials that belong to that file are replaced with it.
+  const auto is_replaceable = [&](std::string_view name) {
+    if (name != kEtcdDirectoryName) return name == kClusterFileName;
+    return std::ranges::none_of(fs::directory_iterator(data_directory / name),
+                                [](const fs::directory_entry& entry) { return entry.is_directory(); });
+  };
+  for (const std::string_view name : {kClusterFileName, kEtcdDirectoryName, kServersDirectoryName}) {
+    if (fs::exists(data_directory / name) && !(record && is_replaceable(name))) {
       throw_error(StatusCode::kConflict, "data directory '{}' contains '{}', which no local cluster created",
                   data_directory.string(), name);
     }
   }
 }
 
-bool has_stop_marker(const fs::path& data_directory, const LocalNode& node) {
-  DataDirectoryOptions directory;
-  std::error_code error;  // A missing directory has no entries.
-  for (const auto& entry : fs::directory_iterator(data_directory / kServersDirectoryName / node.name, error))
-    directory.file_names.push_back(entry.path().filename());
-  return directory.has_saved_cluster();
+size_t count_stop_markers(const fs::path& data_directory, const ClusterRecord& record) {
+  return std::ranges::count_if(record.nodes, [&](const LocalNode& node) {
+    const fs::path path = data_directory / kServersDirectoryName / node.name;
+    if (!fs::exists(path)) return false;
+    DataDirectoryOptions directory;
+    for (const auto& entry : fs::directory_iterator(path)) directory.file_names.push_back(entry.path().filename());
+    return directory.has_saved_cluster();
+  });
+}
+
+bool has_unsaved_model(const fs::path& data_directory, const ClusterRecord& record) {
+  return record.phase == ClusterPhase::kStarted && !record.options.is_temporary &&
+         LocalModel(data_directory).get_state() != ModelState::kSaved;
 }
 
 bool is_resumable(const fs::path& data_directory, const ClusterRecord& record) {
-  const bool has_files = record.options.durability == Durability::kDisk ||
-                         std::ranges::any_of(record.nodes, std::bind_front(has_stop_marker, data_directory));
-  return has_files && !record.nodes.empty() && LocalModel(data_directory).is_serving();
+  return has_unsaved_model(data_directory, record) &&
+         (record.options.durability == Durability::kDisk || count_stop_markers(data_directory, record) > 0);
 }
 
 void remove_node_data(const fs::path& data_directory) {

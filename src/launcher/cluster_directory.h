@@ -7,10 +7,13 @@
 // What an earlier local cluster has left in its data directory.
 namespace chainps {
 
-/// Refuses a directory in which a new cluster would overwrite a live cluster's files or the user's own.
-void check_directory_unused(const std::filesystem::path& data_directory);
-/// Whether `node` is a server that was asked to stop, and has saved its replicas.
-bool has_stop_marker(const std::filesystem::path& data_directory, const LocalNode& node);
+/// Refuses a directory without node data of a local cluster, in which a new cluster would overwrite the user's files.
+void check_directory_unused(const std::filesystem::path& data_directory, const std::optional<ClusterRecord>& record);
+/// Counts the servers that were asked to stop, and have saved their replicas.
+size_t count_stop_markers(const std::filesystem::path& data_directory, const ClusterRecord& record);
+/// Whether the nodes may have acknowledged pushes that must be kept and that no final checkpoint holds. Only a record
+/// of the contrary makes it false: a missing or "lost" record of the model does not.
+bool has_unsaved_model(const std::filesystem::path& data_directory, const ClusterRecord& record);
 /// Whether the only current copy of the model is in the files of etcd and of the servers.
 bool is_resumable(const std::filesystem::path& data_directory, const ClusterRecord& record);
 void remove_node_data(const std::filesystem::path& data_directory);

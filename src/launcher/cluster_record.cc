@@ -6,12 +6,16 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "launcher/local_model.h"
 
 namespace chainps {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole, {{NodeRole::kEtcd, "etcd"},
                                         {NodeRole::kManager, "manager"},
                                         {NodeRole::kServer, "server"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(ClusterPhase, {{ClusterPhase::kStarted, "started"},
+                                            {ClusterPhase::kStarting, "starting"},
+                                            {ClusterPhase::kStopped, "stopped"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessId, pid, start_ticks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, arguments, log_file, cpus)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, metrics_address, spec, process)
@@ -23,6 +27,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalClusterOptions, server_count, spare_coun
 void to_json(nlohmann::json& json, const ClusterRecord& record) {
   json = {{"options", record.options}, {"owner", record.launcher}, {"nodes", record.nodes}, {"ports", record.ports}};
   json["options"]["is_owner_dedicated"] = record.options.is_launcher_dedicated;
+  json["options"]["is_temporary"] = record.options.is_temporary;
+  json["phase"] = record.phase;
+  json["boot_id"] = record.boot_id;
+  json["added_server_count"] = record.added_server_count;
 }
 
 void from_json(const nlohmann::json& json, ClusterRecord& record) {
@@ -31,6 +39,11 @@ void from_json(const nlohmann::json& json, ClusterRecord& record) {
   json.at("owner").get_to(record.launcher);
   json.at("nodes").get_to(record.nodes);
   json.at("ports").get_to(record.ports);
+  // Releases up to 0.2.0 stored none of the following.
+  record.options.is_temporary = json.at("options").value("is_temporary", false);
+  record.phase = json.value("phase", record.nodes.empty() ? ClusterPhase::kStopped : ClusterPhase::kStarted);
+  record.boot_id = json.value("boot_id", "");
+  record.added_server_count = json.value("added_server_count", 0U);
 }
 
 constexpr const char* kRecordFileName = "processes.json";
@@ -39,7 +52,12 @@ std::optional<ClusterRecord> ClusterRecord::read(const std::filesystem::path& da
   const std::filesystem::path path = data_directory / kRecordFileName;
   if (!std::filesystem::exists(path)) return std::nullopt;
   try {
-    return nlohmann::json::parse(read_file(path)).get<ClusterRecord>();
+    const auto json = nlohmann::json::parse(read_file(path));
+    auto record = json.get<ClusterRecord>();
+    // For those releases, a cluster was temporary unless the model's record said that it served.
+    if (!json.contains("phase") && !record.nodes.empty())
+      record.options.is_temporary = LocalModel(data_directory).get_state() != ModelState::kServing;
+    return record;
   } catch (const nlohmann::json::exception& error) {
     throw_error(StatusCode::kDataLoss, "'{}' is not the record of a local cluster: {}", path.string(), error.what());
   }

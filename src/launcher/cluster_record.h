@@ -52,12 +52,21 @@ struct LocalNode {
   ProcessId process;  // The latest incarnation.
 };
 
+enum class ClusterPhase {
+  kStopped,   // The nodes have no processes and no files.
+  kStarting,  // The nodes hold no push yet. Unless the cluster is temporary, they refuse workers.
+  kStarted,
+};
+
 /// The processes of a local cluster, as stored in its data directory.
 struct ClusterRecord {
   LocalClusterOptions options;
-  ProcessId launcher;            // The process that started the cluster, and holds its port reservations.
-  std::vector<LocalNode> nodes;  // Empty once the cluster has been stopped.
-  std::set<uint16_t> ports;      // Every port that the nodes listen on.
+  ClusterPhase phase = ClusterPhase::kStarting;
+  std::string boot_id;              // The process ids are valid only until the machine restarts.
+  ProcessId launcher;               // The process that started the cluster, and holds its port reservations.
+  std::vector<LocalNode> nodes;     // Empty once the cluster has been stopped.
+  uint32_t added_server_count = 0;  // Beyond those of `options`, without spares.
+  std::set<uint16_t> ports;         // Every port that the nodes listen on.
 
   /// Returns nothing if no cluster was ever started in `data_directory`.
   static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);

@@ -5,24 +5,37 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "base/text.h"
 #include "etcd/configuration.h"
 #include "launcher/cluster_directory.h"
+#include "launcher/final_checkpoint.h"
 #include "launcher/node_processes.h"
 #include "launcher/readiness.h"
+#include "manager/etcd_records.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"
-#include "os/polling.h"
 
 namespace chainps {
 namespace {
 
 namespace fs = std::filesystem;
 
-ClusterRecord read_record(const fs::path& data_directory) {
+/// The result names only processes of this data directory, so they may be signalled.
+std::optional<ClusterRecord> try_read_own_record(const fs::path& data_directory) {
   std::optional<ClusterRecord> record = ClusterRecord::read(data_directory);
+  if (record) clear_foreign_processes(data_directory, *record);
+  return record;
+}
+
+ClusterRecord read_own_record(const fs::path& data_directory) {
+  std::optional<ClusterRecord> record = try_read_own_record(data_directory);
   if (!record)
     throw_error(StatusCode::kNotFound, "data directory '{}' holds no local cluster", data_directory.string());
   return std::move(*record);
+}
+
+fs::path find_executable(const LocalClusterOptions& options) {
+  return fs::canonical(options.executable.empty() ? "/proc/self/exe" : options.executable);
 }
 
 LocalNode& get_recorded_node(ClusterRecord& record, std::string_view name) {
@@ -39,6 +52,34 @@ ProcessId ask_launcher_to_stop(const ClusterRecord& record) {
   return record.launcher;
 }
 
+/// Says what became of the model of a stopped cluster that has taken no final checkpoint in this stop.
+StopOutcome describe_unsaved_model(const fs::path& data_directory, const ClusterRecord& record,
+                                   const fs::path& output_directory) {
+  const LocalModel model(data_directory);
+  std::string location = "the cluster had no model to save";
+  StopOutcome outcome;
+  if (is_resumable(data_directory, record)) {
+    const size_t server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
+    const bool has_every_range =
+        record.options.durability == Durability::kDisk || count_stop_markers(data_directory, record) == server_count;
+    location = outcome.warning =
+        has_every_range
+            ? "there is no final checkpoint; the next 'chainps up' recovers the model from the servers' files"
+            : "there is no final checkpoint, and only some servers saved their replicas; the next 'chainps "
+              "up' recovers the model from their files, or says what is lost";
+  } else if (model.get_state() == ModelState::kSaved) {
+    std::error_code error;
+    if (!record.options.is_temporary && fs::equivalent(output_directory, model.get_final_checkpoint(), error))
+      return {};
+    location = fmt::format("the last final checkpoint is {:?}", model.get_final_checkpoint().native());
+  } else if (model.get_state() != ModelState::kNone && !record.options.is_temporary) {
+    return {.status = {StatusCode::kDataLoss, model.describe_loss()}};
+  }
+  if (output_directory.empty()) return outcome;
+  return {.status = make_status(StatusCode::kUnavailable, "the cluster has stopped, but wrote nothing to {:?}: {}",
+                                output_directory.native(), location)};
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const fs::path& data_directory)
@@ -47,97 +88,130 @@ LocalCluster::LocalCluster(const fs::path& data_directory)
 LocalCluster::~LocalCluster() {
   if (planner_ == nullptr || !stops_on_destruction_) return;
   try {
-    // Not so in a forked child, or if the directory has been reused since.
-    if (read_record(data_directory_).launcher == get_current_process()) stop();
+    const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+    ClusterRecord record = read_own_record(data_directory_);
+    if (record.launcher != get_current_process()) return;  // A forked child, or the directory has been reused.
+    // Resumed ranges that have begun to serve have outdated their files.
+    if (has_unsaved_model(data_directory_, record)) stop_servers(record.nodes);
+    end_nodes(record, /*discards_model=*/false);
   } catch (const std::exception& error) {
     write_error("cannot stop the local cluster: {}", error.what());
   }
 }
 
-LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClusterOptions& options) {
+LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClusterOptions& options,
+                                 const std::function<void()>& before_serving) {
   throw_if_error(validate_manager_settings({.server_count = options.server_count,
                                             .range_count = options.range_count,
                                             .replica_count = options.replica_count}));
   std::ignore = find_etcd_executable();  // Fails before any file is written.
   LocalCluster cluster(data_directory);
-  const bool is_resumed = cluster.try_resume_nodes(options);
-  const std::optional<CheckpointDirectory> checkpoint = is_resumed ? std::nullopt : cluster.start_nodes(options);
-  cluster.stops_on_destruction_ = true;
+  const fs::path& directory = cluster.data_directory_;
+  fs::create_directories(directory);
+  FileDescriptor lock = ClusterRecord::lock(directory);
+  const std::optional<ClusterRecord> previous = try_read_own_record(directory);
+  if (previous) kill_leftover_processes(directory, *previous);
+  check_directory_unused(directory, previous);
+  const bool can_resume = previous && is_resumable(directory, *previous);
+  if (can_resume && options.is_temporary) {
+    throw_error(StatusCode::kConflict,
+                "a temporary cluster would overwrite the model in the servers' files of data directory {0}; choose "
+                "another --data-dir, or first recover the model with: chainps up --data-dir {0}",
+                quote_shell_word(directory));
+  }
+  const bool is_resumed = can_resume && options.restore_directory.empty();
+  std::optional<CheckpointDirectory> checkpoint;
+  if (is_resumed) {
+    before_serving();
+    cluster.resume_nodes(*previous, options);
+  } else {
+    LocalModel model(directory);
+    if (previous && has_unsaved_model(directory, *previous)) model.mark_lost(previous->options.durability);
+    checkpoint = model.select_checkpoint(options);
+    if (can_resume) checkpoint->verify_ranges();  // Before the servers' files are deleted.
+    cluster.start_nodes(options, checkpoint);
+  }
+  lock = {};
+
   const ClusterFile cluster_file = ClusterFile::read(cluster.get_cluster_file_path());
   try {
     wait_until_serving(cluster_file, cluster.list_nodes());
   } catch (const Error& error) {
-    if (!is_resumed) throw;
-    stop_servers(cluster.list_nodes());  // Ranges that have begun to serve have outdated their files.
-    if (error.get_code() != StatusCode::kDataLoss) throw;
-    throw Error(StatusCode::kDataLoss, LocalModel(cluster.data_directory_).describe_loss());
+    if (!is_resumed || error.get_code() != StatusCode::kDataLoss) throw;
+    throw Error(StatusCode::kDataLoss, LocalModel(directory).describe_loss());
   }
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
-  if (!options.is_temporary && !is_resumed)
-    LocalModel(cluster.data_directory_).mark_serving(checkpoint, options.durability);
-  if (checkpoint) finish_restore(cluster_file, kCheckpointTimeout);
+  before_serving();
+  cluster.complete_start(checkpoint);
   cluster.stops_on_destruction_ = !options.is_detached;
   return cluster;
 }
 
-bool LocalCluster::try_resume_nodes(const LocalClusterOptions& options) {
-  if (!exists(data_directory_)) return false;
-  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_record(data_directory_);
-  kill_orphaned_launcher(record);
-  check_directory_unused(data_directory_);
-  if (!is_resumable(data_directory_, record)) return false;
-  if (!options.restore_directory.empty()) {
-    CheckpointDirectory(options.restore_directory).verify_ranges();  // Before the servers' files are deleted.
-    return false;
-  }
-  // The nodes' commands hold absolute paths.
-  const fs::path original_directory = record.nodes.front().spec.log_file.parent_path().parent_path();
-  if (std::error_code error; !fs::equivalent(original_directory, data_directory_, error)) {
-    throw_error(StatusCode::kConflict, "the cluster in data directory '{}' can recover only at its original path '{}'",
-                data_directory_.string(), original_directory.string());
-  }
+void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions& options) {
+  check_original_path(data_directory_, record);
   record.launcher = get_current_process();
   record.options.is_launcher_dedicated = options.is_launcher_dedicated;
+  record.options.executable = find_executable(options);
   if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
   for (const uint16_t port : record.ports) planner_->reserve_port(port);
-  stops_on_destruction_ = true;
-  for (LocalNode& node : record.nodes) {
-    spawn_node(node, options.is_detached);
-    record.write(data_directory_);
-  }
-  return true;
+  record.write(data_directory_);
+  is_launcher_ = stops_on_destruction_ = true;
+  for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, options.is_detached);
 }
 
-std::optional<CheckpointDirectory> LocalCluster::start_nodes(const LocalClusterOptions& options) {
-  fs::create_directories(data_directory_);
-  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  check_directory_unused(data_directory_);
-  auto checkpoint = LocalModel(data_directory_).select_checkpoint(options);
-  ClusterRecord record{.options = options, .launcher = get_current_process()};
-  record.options.executable = fs::canonical(options.executable.empty() ? "/proc/self/exe" : options.executable);
+void LocalCluster::start_nodes(const LocalClusterOptions& options,
+                               const std::optional<CheckpointDirectory>& checkpoint) {
+  ClusterRecord record{.options = options, .boot_id = read_boot_id(), .launcher = get_current_process()};
+  record.options.executable = find_executable(options);
   record.write(data_directory_);
   remove_node_data(data_directory_);
   record.nodes = planner_->plan_cluster(record.options);
   planner_->record_ports(record);
-  try {
-    for (const bool is_etcd : {true, false}) {
-      for (LocalNode& node : record.nodes) {
-        if ((node.role == NodeRole::kEtcd) == is_etcd) spawn_node(node, options.is_detached);
-      }
-      record.write(data_directory_);
-      if (is_etcd && checkpoint)
-        prepare_restore(ClusterFile::read(get_cluster_file_path()), *checkpoint, kCheckpointTimeout);
-    }
-  } catch (...) {
-    kill_nodes(record.nodes);
-    throw;
+  is_launcher_ = stops_on_destruction_ = true;
+  for (LocalNode& node : record.nodes) {
+    if (node.role == NodeRole::kEtcd) spawn_node(data_directory_, record, node, options.is_detached);
   }
-  return checkpoint;
+  const ClusterFile cluster = ClusterFile::read(get_cluster_file_path());
+  if (checkpoint || !options.is_temporary) wait_for_etcd(cluster, record.nodes);
+  if (!options.is_temporary) LocalModel(data_directory_).write_checkpoint_history(cluster);
+  // Invariant: no worker is admitted in ClusterPhase::kStarting, because any command may kill such a cluster.
+  if (checkpoint) {
+    prepare_restore(cluster, *checkpoint, kCheckpointTimeout);
+  } else if (!options.is_temporary) {
+    EtcdClient etcd(cluster, kCheckpointTimeout);
+    write_record(etcd, kOwnersKey, kOwnerDuringRestore);
+  }
+  for (LocalNode& node : record.nodes) {
+    if (node.role != NodeRole::kEtcd) spawn_node(data_directory_, record, node, options.is_detached);
+  }
+}
+
+void LocalCluster::complete_start(const std::optional<CheckpointDirectory>& checkpoint) const {
+  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  ClusterRecord record = read_own_record(data_directory_);
+  if (record.launcher != get_current_process() || std::ranges::none_of(record.nodes, is_running_server))
+    throw_error(StatusCode::kCancelled, "the cluster in data directory '{}' was stopped", data_directory_.string());
+  if (record.phase == ClusterPhase::kStarting) {
+    record.phase = ClusterPhase::kStarted;
+    record.write(data_directory_);
+    if (!record.options.is_temporary) LocalModel(data_directory_).mark_serving(checkpoint, record.options.durability);
+  }
+  // Also for a resumed cluster, whose previous launcher may have died at this point.
+  if (checkpoint || !record.options.is_temporary)
+    finish_restore(ClusterFile::read(get_cluster_file_path()), kCheckpointTimeout);
+}
+
+void LocalCluster::stop_interrupted_start(const fs::path& data_directory) {
+  if (!fs::exists(data_directory)) return;
+  const FileDescriptor lock = ClusterRecord::lock(data_directory);
+  std::optional<ClusterRecord> record = try_read_own_record(data_directory);
+  if (!record || record->phase != ClusterPhase::kStarting || is_running(record->launcher)) return;
+  check_nodes_visible(data_directory, *record);
+  LocalCluster(data_directory).end_nodes(*record, /*discards_model=*/false);
 }
 
 LocalCluster LocalCluster::attach(const fs::path& data_directory) {
-  read_record(data_directory);
+  read_own_record(data_directory);
   return LocalCluster(data_directory);
 }
 
@@ -148,10 +222,10 @@ bool LocalCluster::exists(const fs::path& data_directory) {
 
 fs::path LocalCluster::get_cluster_file_path() const { return data_directory_ / kClusterFileName; }
 
-std::vector<LocalNode> LocalCluster::list_nodes() const { return read_record(data_directory_).nodes; }
+std::vector<LocalNode> LocalCluster::list_nodes() const { return read_own_record(data_directory_).nodes; }
 
 LocalNode LocalCluster::get_node(std::string_view name) const {
-  ClusterRecord record = read_record(data_directory_);
+  ClusterRecord record = read_own_record(data_directory_);
   return get_recorded_node(record, name);
 }
 
@@ -163,95 +237,87 @@ LocalNode LocalCluster::find_etcd_leader() const {
   throw_error(StatusCode::kUnavailable, "no etcd member reports itself as the leader");
 }
 
-void LocalCluster::kill_node(std::string_view name) const { send_signal(get_node(name).process, SIGKILL); }
-void LocalCluster::pause_node(std::string_view name) const { send_signal(get_node(name).process, SIGSTOP); }
-void LocalCluster::resume_node(std::string_view name) const { send_signal(get_node(name).process, SIGCONT); }
+void LocalCluster::signal_node(std::string_view name, int signal_number) const {
+  ClusterRecord record = read_own_record(data_directory_);
+  check_nodes_visible(data_directory_, record);
+  send_signal(get_recorded_node(record, name).process, signal_number);
+}
+
+void LocalCluster::kill_node(std::string_view name) const { signal_node(name, SIGKILL); }
+void LocalCluster::pause_node(std::string_view name) const { signal_node(name, SIGSTOP); }
+void LocalCluster::resume_node(std::string_view name) const { signal_node(name, SIGCONT); }
 
 LocalNode LocalCluster::restart_node(std::string_view name) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_record(data_directory_);
+  ClusterRecord record = read_own_record(data_directory_);
   LocalNode& node = get_recorded_node(record, name);
+  check_nodes_visible(data_directory_, record);
+  check_original_path(data_directory_, record);
   kill_nodes({&node, 1});
-  spawn_node(node, !stops_on_destruction_);
-  record.write(data_directory_);
+  spawn_node(data_directory_, record, node, !stops_on_destruction_);
   return node;
 }
 
 LocalNode LocalCluster::add_server(bool is_spare) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_record(data_directory_);
+  ClusterRecord record = read_own_record(data_directory_);
   const auto server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
   if (server_count == 0) {
     throw_error(StatusCode::kNotFound, "the cluster in data directory '{}' is stopped", data_directory_.string());
   }
+  check_nodes_visible(data_directory_, record);
+  if (!is_spare) ++record.added_server_count;
   LocalNode& node = record.nodes.emplace_back(planner_->plan_server(record.options, server_count, is_spare));
   planner_->record_ports(record);
-  spawn_node(node, !stops_on_destruction_);
-  record.write(data_directory_);
+  spawn_node(data_directory_, record, node, !stops_on_destruction_);
   return node;
 }
 
-std::optional<fs::path> LocalCluster::save_model(const fs::path& output_directory) {
-  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_record(data_directory_);
-  const auto have_servers_exited = [&] { return std::ranges::none_of(record.nodes, is_running_server); };
-  LocalModel model(data_directory_);
-  if (!model.is_serving() || have_servers_exited()) return std::nullopt;
-  try {
-    restart_required_nodes(record);
-    // A scheduler signals every process of a job, and the servers then save their replicas by themselves.
-    std::stop_source cancellation;
-    const std::jthread server_monitor = start_polling_thread("watching the servers", [&](const std::stop_token&) {
-      if (have_servers_exited()) cancellation.request_stop();
-    });
-    // The launcher waits for `lock`, and then completes the stop if this process has been killed.
-    return model.save_model(output_directory, cancellation.get_token(), [&] { ask_launcher_to_stop(record); });
-  } catch (const Error& error) {
-    if (error.get_code() == StatusCode::kDataLoss || have_servers_exited()) return std::nullopt;
-    throw_error(error.get_code(),
-                "the final checkpoint failed, so the cluster keeps running: {}. Try again, or pass "
-                "--output or --discard to 'chainps down'",
-                error.what());
-  }
-}
-
-void LocalCluster::restart_required_nodes(ClusterRecord& record) const {
-  for (LocalNode& node : record.nodes) {
-    if (is_running(node.process)) {
-      send_signal(node.process, SIGCONT);
-    } else if (node.role != NodeRole::kServer || record.options.durability == Durability::kDisk ||
-               has_stop_marker(data_directory_, node)) {
-      spawn_node(node, !stops_on_destruction_);
-      record.write(data_directory_);
-    }
-  }
-}
-
-std::optional<std::string> LocalCluster::describe_unsaved_model() const {
-  const LocalModel model(data_directory_);
-  if (!model.is_serving()) return std::nullopt;
-  if (!is_resumable(data_directory_, read_record(data_directory_))) return model.describe_loss();
-  return "there is no final checkpoint; the next 'chainps up' recovers the model from the servers' files";
-}
-
-void LocalCluster::discard_model() {
-  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  LocalModel(data_directory_).discard_model();
-}
-
-void LocalCluster::stop() {
+StopOutcome LocalCluster::stop(const StopOptions& options) {
+  // One lock covers the save and the end of the nodes, so that no other cluster can start in between.
   FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_record(data_directory_);
-  kill_nodes(record.nodes);
-  if (!is_resumable(data_directory_, record)) {
-    record.nodes.clear();
-    remove_node_data(data_directory_);
+  ClusterRecord record = read_own_record(data_directory_);
+  if (is_launcher_ && record.launcher != get_current_process()) {  // Another process has stopped this cluster.
+    stops_on_destruction_ = false;
+    return {};
   }
-  record.write(data_directory_);
-  LocalModel(data_directory_).remove_old_checkpoints();
+  check_nodes_visible(data_directory_, record);
+  const bool needs_checkpoint = record.options.is_temporary
+                                    ? record.phase == ClusterPhase::kStarted && !options.output_directory.empty()
+                                    : has_unsaved_model(data_directory_, record);
+  StopOutcome outcome;
+  if (needs_checkpoint && !options.discards_model) {
+    // The launcher waits for `lock`, and then completes the stop if this process has been killed. One that would not
+    // save the model must not be asked yet.
+    const auto delegate_stop = [&] {
+      if (!record.options.is_temporary && is_at_original_path(data_directory_, record)) ask_launcher_to_stop(record);
+    };
+    outcome.checkpoint =
+        take_final_checkpoint(data_directory_, record, options.output_directory, !stops_on_destruction_, delegate_stop);
+  }
+  const ProcessId launcher = ask_launcher_to_stop(record);
+  end_nodes(record, options.discards_model);
   stops_on_destruction_ = false;
-  lock = {};  // The launcher takes it to stop.
-  wait_for_exit(ask_launcher_to_stop(record));
+  if (!outcome.checkpoint) outcome = describe_unsaved_model(data_directory_, record, options.output_directory);
+  lock = {};
+  wait_for_exit(launcher);
+  return outcome;
+}
+
+void LocalCluster::end_nodes(ClusterRecord& record, bool discards_model) const {
+  kill_all_nodes(data_directory_, record);
+  if (!discards_model && is_resumable(data_directory_, record)) return;
+  if (record.phase != ClusterPhase::kStopped) remove_node_data(data_directory_);
+  LocalModel model(data_directory_);
+  if (discards_model) {
+    model.discard_model();
+  } else if (has_unsaved_model(data_directory_, record)) {
+    model.mark_lost(record.options.durability);
+  }
+  record.phase = ClusterPhase::kStopped;
+  record.nodes.clear();
+  record.write(data_directory_);
+  if (!discards_model) model.remove_old_checkpoints();
 }
 
 }  // namespace chainps

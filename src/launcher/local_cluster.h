@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -12,6 +13,17 @@
 
 namespace chainps {
 
+struct StopOptions {
+  std::filesystem::path output_directory;  // Of the final checkpoint. Empty: an automatic one.
+  bool discards_model = false;             // Takes no final checkpoint, and makes the next start begin empty.
+};
+
+struct StopOutcome {
+  std::optional<std::filesystem::path> checkpoint;  // The final one, if this stop has taken it.
+  std::string warning;
+  Status status;  // An error if the model is lost, or if the requested `output_directory` does not hold it.
+};
+
 /// A cluster on this machine's loopback interface: three etcd members, three managers, servers and spares, each its
 /// own process. Its data directory holds cluster.toml, the credentials, logs/NAME.log and a record of the processes,
 /// so any process of the same user can control it. Methods are thread-safe and throw Error.
@@ -19,7 +31,12 @@ class LocalCluster {
  public:
   /// Starts a cluster, and returns when it serves. A failure leaves nothing running. Unless `options.is_detached`,
   /// the cluster stops when the returned object is destroyed or this process dies.
-  static LocalCluster start(const std::filesystem::path& data_directory, const LocalClusterOptions& options);
+  /// After `before_serving`, the servers' memory may have the only current copy of the model.
+  static LocalCluster start(
+      const std::filesystem::path& data_directory, const LocalClusterOptions& options,
+      const std::function<void()>& before_serving = [] {});
+  /// Stops the nodes of a start whose launcher was killed before they could serve a worker, if there are any.
+  static void stop_interrupted_start(const std::filesystem::path& data_directory);
   /// Controls a cluster that was started elsewhere. Nodes started through the result outlive this process.
   static LocalCluster attach(const std::filesystem::path& data_directory);
   /// True if `data_directory` holds the record of a cluster that was started and has not been stopped.
@@ -44,30 +61,28 @@ class LocalCluster {
   /// Starts one more server. Does not wait until it serves.
   LocalNode add_server(bool is_spare);
 
-  /// Takes the final checkpoint, from which the next start continues, and returns its directory. Workers are no longer
-  /// served afterwards. Does nothing if the cluster is temporary, is already saved, has no running server or has lost a
-  /// range.
-  std::optional<std::filesystem::path> save_model(const std::filesystem::path& output_directory = {});
-  /// After stop(), says what became of a model that has no final checkpoint.
-  [[nodiscard]] std::optional<std::string> describe_unsaved_model() const;
-  /// Makes the next start begin with an empty model, unless the final checkpoint has been taken.
-  void discard_model();
-  /// Ends every process, paused ones included, and returns when all have exited.
-  void stop();
+  /// Saves the model for the next start, ends every process, paused ones included, and returns when all have exited.
+  /// Throws if the model cannot be saved, and then ends no process that has its only copy.
+  StopOutcome stop(const StopOptions& options = {});
 
  private:
   explicit LocalCluster(const std::filesystem::path& data_directory);
 
-  /// Restarts the nodes of a resumable cluster, with the options that they had. Returns false if there is none, or if a
-  /// checkpoint is to replace it.
-  bool try_resume_nodes(const LocalClusterOptions& options);
-  /// Returns the checkpoint that the nodes wait for.
-  std::optional<CheckpointDirectory> start_nodes(const LocalClusterOptions& options);
-  /// Resumes paused nodes, and restarts the dead ones that a checkpoint may need.
-  void restart_required_nodes(ClusterRecord& record) const;
+  // These need the lock of the record.
+
+  /// Restarts the nodes of a resumable cluster, with the options that they had, and the current executable.
+  void resume_nodes(ClusterRecord record, const LocalClusterOptions& options);
+  void start_nodes(const LocalClusterOptions& options, const std::optional<CheckpointDirectory>& checkpoint);
+  /// Removes the nodes' files too, unless the next start needs them.
+  void end_nodes(ClusterRecord& record, bool discards_model) const;
+
+  void signal_node(std::string_view name, int signal_number) const;
+  /// Records that the cluster has the model, and only then lets it admit workers.
+  void complete_start(const std::optional<CheckpointDirectory>& checkpoint) const;
 
   std::filesystem::path data_directory_;
   std::unique_ptr<NodePlanner> planner_;  // Null once moved from.
+  bool is_launcher_ = false;
   bool stops_on_destruction_ = false;
 };
 

@@ -1,10 +1,17 @@
 #include "launcher/local_model.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/text.h"
 #include "checkpoint_tools/save.h"
+#include "manager/checkpoint_records.h"
+#include "manager/etcd_records.h"
 #include "os/file.h"
 #include "os/unix_time.h"
 
@@ -19,7 +26,46 @@ namespace {
 
 constexpr const char* kModelFileName = "model.json";
 
-std::string format_model_record(const ModelRecord& record) { return nlohmann::json(record).dump(2) + "\n"; }
+constexpr const char* kReservedFileName = "model.json.reserved";
+constexpr size_t kReservedFileBytes = 16 * kKiB;
+constexpr const char* kAutomaticCheckpointsKey = "automatic_checkpoints";  // Releases up to 0.2.0 lack it.
+
+std::string format_model_record(const ModelRecord& record) {
+  nlohmann::json json = record;
+  json[kAutomaticCheckpointsKey] = record.automatic_checkpoints;
+  return json.dump(2) + "\n";
+}
+
+/// Overwrites the start of the file in place.
+FileDescriptor overwrite_file(const std::filesystem::path& path, std::string_view content) {
+  FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
+  write_file_range(file, path, 0, std::as_bytes(std::span(content)));
+  return file;
+}
+
+void sync_descriptor(const FileDescriptor& file, const std::filesystem::path& path) {
+  if (fsync(file.get()) != 0) throw_errno("cannot sync {}", path.native());
+}
+
+/// Adds the periodic checkpoints that the cluster's managers have started in its checkpoint directory.
+void add_periodic_checkpoints(const ClusterFile& cluster, std::set<std::string>& names) try {
+  EtcdClient etcd(cluster, 2s);
+  for (const PeriodicCheckpoint& checkpoint : read_record<CheckpointHistory>(etcd, CheckpointHistory::kKey).checkpoints)
+    names.insert(std::filesystem::path(checkpoint.directory).filename());
+} catch (const Error& error) {
+  write_warning("the periodic checkpoints will not expire, because etcd does not list them: {}", error.what());
+}
+
+/// The manifest goes first, so that an interruption leaves nothing that looks like a checkpoint. Other files stay.
+void remove_checkpoint_files(const std::filesystem::path& directory) {
+  if (is_symlink(directory) || !is_directory(directory)) return;
+  remove(directory / kManifestName);
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (parse_range_file_name(entry.path().filename()) || entry.path().extension() == kTemporaryFileExtension)
+      remove(entry.path());
+  }
+  if (is_empty(directory)) remove(directory);
+}
 
 }  // namespace
 
@@ -27,7 +73,9 @@ LocalModel::LocalModel(std::filesystem::path data_directory) : data_directory_(s
   const std::filesystem::path path = data_directory_ / kModelFileName;
   if (!std::filesystem::exists(path)) return;
   try {
-    record_ = nlohmann::json::parse(read_file(path));
+    const auto json = nlohmann::json::parse(read_file(path));
+    record_ = json;
+    record_.automatic_checkpoints = json.value(kAutomaticCheckpointsKey, std::set<std::string>());
   } catch (const nlohmann::json::exception& error) {
     throw_error(StatusCode::kDataLoss, "{:?} is not the record of a model: {}", path.native(), error.what());
   }
@@ -38,70 +86,123 @@ void LocalModel::write_record(ModelRecord record) {
   write_file_atomically(data_directory_ / kModelFileName, format_model_record(record_));
 }
 
-std::optional<CheckpointDirectory> LocalModel::select_checkpoint(const LocalClusterOptions& options) {
-  if (is_serving())
-    write_record({ModelState::kLost, record_.checkpoint, record_.start_unix_time_s, record_.durability});
+void LocalModel::reserve_record_file() const {
+  const std::filesystem::path path = data_directory_ / kReservedFileName;
+  sync_descriptor(overwrite_file(path, std::string(kReservedFileBytes, ' ')), path);
+}
+
+std::filesystem::path LocalModel::get_checkpoint_directory() const {
+  return data_directory_ / ClusterFile{}.checkpoint_directory;
+}
+
+Durability LocalModel::get_durability() const {
+  if (record_.state != ModelState::kNone) return record_.durability;
+  const std::optional<ClusterRecord> cluster = ClusterRecord::read(data_directory_);
+  return cluster && !cluster->options.is_temporary ? cluster->options.durability : Durability::kMemory;
+}
+
+std::optional<CheckpointDirectory> LocalModel::select_checkpoint(const LocalClusterOptions& options) const {
   if (!options.restore_directory.empty()) return CheckpointDirectory(options.restore_directory);
-  if (options.is_temporary) return std::nullopt;
-  if (record_.state == ModelState::kLost) throw Error(StatusCode::kDataLoss, describe_loss());
-  if (record_.state == ModelState::kSaved) return CheckpointDirectory(data_directory_ / record_.checkpoint);
-  return std::nullopt;
+  if (options.is_temporary || record_.state == ModelState::kNone) return std::nullopt;
+  if (record_.state == ModelState::kSaved) return CheckpointDirectory(get_final_checkpoint());
+  throw Error(StatusCode::kDataLoss, describe_loss());
+}
+
+void LocalModel::write_checkpoint_history(const ClusterFile& cluster) const {
+  CheckpointHistory history;
+  for (const std::string& name : record_.automatic_checkpoints) {
+    const std::filesystem::path directory = get_checkpoint_directory() / name;
+    if (exists(directory / kManifestName))
+      history.checkpoints.push_back({directory, PeriodicCheckpoint::State::kSaved});
+  }
+  if (history.checkpoints.empty()) return;
+  EtcdClient etcd(cluster, kCheckpointTimeout);
+  chainps::write_record(etcd, CheckpointHistory::kKey, history);
 }
 
 void LocalModel::mark_serving(const std::optional<CheckpointDirectory>& restored_checkpoint, Durability durability) {
-  write_record({ModelState::kServing, restored_checkpoint ? restored_checkpoint->get_path() : "", get_unix_time_s(),
-                durability});
+  std::filesystem::path checkpoint = restored_checkpoint ? restored_checkpoint->get_path() : "";
+  // A relative path stays valid when the data directory is moved.
+  if (const auto relative = checkpoint.lexically_relative(data_directory_); !relative.native().starts_with(".."))
+    checkpoint = relative;
+  reserve_record_file();
+  write_record({.state = ModelState::kServing,
+                .checkpoint = checkpoint,
+                .start_unix_time_s = get_unix_time_s(),
+                .durability = durability,
+                .automatic_checkpoints = record_.automatic_checkpoints});
+}
+
+void LocalModel::mark_lost(Durability durability) {
+  if (record_.state == ModelState::kNone) write_record({.state = ModelState::kLost, .durability = durability});
 }
 
 std::filesystem::path LocalModel::save_model(const std::filesystem::path& output_directory,
-                                             const std::stop_token& stop_token,
-                                             const std::function<void()>& before_publication) {
+                                             const std::function<void(const std::filesystem::path&)>& save_checkpoint) {
   const ClusterFile cluster = ClusterFile::read(data_directory_ / kClusterFileName);
-  // A relative path stays valid when the data directory is moved.
   const std::filesystem::path checkpoint =
       output_directory.empty() ? make_automatic_checkpoint_path(cluster).lexically_proximate(data_directory_)
                                : std::filesystem::absolute(output_directory);
-  std::filesystem::path directory = data_directory_ / checkpoint;
-  const ModelRecord saved{.state = ModelState::kSaved, .checkpoint = checkpoint, .durability = record_.durability};
   // The servers refuse workers for good after a final checkpoint, so a full or read-only disk must fail before it.
-  const StagedFile record_file(data_directory_ / kModelFileName, format_model_record(saved));
-  save_checkpoint(cluster, directory, CheckpointKind::kFinal, kCheckpointTimeout, stop_token, before_publication);
-  record_file.publish_content();
-  record_ = saved;
-  return directory;
+  reserve_record_file();
+  if (output_directory.empty()) {
+    record_.automatic_checkpoints.insert(checkpoint.filename());
+    write_record(record_);  // An interrupted attempt leaves files too.
+  }
+  save_checkpoint(data_directory_ / checkpoint);
+
+  ModelRecord saved{.state = ModelState::kSaved,
+                    .checkpoint = checkpoint,
+                    .durability = cluster.durability,
+                    .automatic_checkpoints = record_.automatic_checkpoints};
+  add_periodic_checkpoints(cluster, saved.automatic_checkpoints);
+  const std::string content = format_model_record(saved);
+  const std::filesystem::path path = data_directory_ / kReservedFileName;
+  const FileDescriptor file = overwrite_file(path, content);
+  if (ftruncate(file.get(), std::ssize(content)) != 0) throw_errno("cannot truncate {}", path.native());
+  sync_descriptor(file, path);
+  rename(path, data_directory_ / kModelFileName);
+  sync_descriptor(open_file(data_directory_, O_RDONLY), data_directory_);
+  record_ = std::move(saved);
+  return get_final_checkpoint();
 }
 
-void LocalModel::remove_old_checkpoints() const {
+void LocalModel::remove_old_checkpoints() {
   if (record_.state != ModelState::kSaved) return;
+  ModelRecord record = record_;
   size_t retained_count = 1;
-  for (const std::filesystem::path& directory : list_automatic_checkpoints()) {
-    if (weakly_canonical(directory) == weakly_canonical(data_directory_ / record_.checkpoint)) continue;
-    const bool is_complete = std::filesystem::exists(directory / kManifestName);
-    if (!is_complete || ++retained_count > kRetainedCheckpointCount) std::filesystem::remove_all(directory);
+  for (const std::string& name : record_.automatic_checkpoints | std::views::reverse) {
+    const std::filesystem::path directory = get_checkpoint_directory() / name;
+    if (std::error_code error; equivalent(directory, get_final_checkpoint(), error)) continue;
+    if (exists(directory / kManifestName) && ++retained_count <= kRetainedCheckpointCount) continue;
+    remove_checkpoint_files(directory);
+    record.automatic_checkpoints.erase(name);
   }
+  if (record.automatic_checkpoints != record_.automatic_checkpoints) write_record(std::move(record));
 }
 
-void LocalModel::discard_model() const { std::filesystem::remove(data_directory_ / kModelFileName); }
-
-std::vector<std::filesystem::path> LocalModel::list_automatic_checkpoints() const {
-  std::vector<std::filesystem::path> directories;
-  std::error_code error;  // A missing directory has no entries.
-  for (const auto& entry :
-       std::filesystem::directory_iterator(data_directory_ / ClusterFile{}.checkpoint_directory, error)) {
-    if (entry.path().filename().native().starts_with(kAutomaticCheckpointPrefix)) directories.push_back(entry);
-  }
-  std::ranges::sort(directories, std::greater());
-  return directories;
+void LocalModel::discard_model() const {
+  for (const char* name : {kModelFileName, kReservedFileName}) remove(data_directory_ / name);
 }
 
 std::optional<CheckpointDirectory> LocalModel::find_latest_checkpoint() const {
-  std::vector<std::filesystem::path> directories = list_automatic_checkpoints();
-  if (!record_.checkpoint.empty()) directories.emplace_back(record_.checkpoint);
+  std::vector<std::filesystem::path> directories;
+  std::error_code error;  // A missing directory has no entries.
+  for (const auto& entry : std::filesystem::directory_iterator(get_checkpoint_directory(), error)) {
+    if (entry.path().filename().native().starts_with(kAutomaticCheckpointPrefix)) directories.push_back(entry);
+  }
+  std::ranges::sort(directories, std::greater());
+  if (!record_.checkpoint.empty()) directories.push_back(data_directory_ / record_.checkpoint);
   for (const std::filesystem::path& directory : directories) {
-    if (!std::filesystem::exists(directory / kManifestName)) continue;
-    CheckpointDirectory checkpoint(directory);
-    if (directory == record_.checkpoint || checkpoint.get_manifest().unix_time_s >= record_.start_unix_time_s)
-      return checkpoint;
+    try {
+      CheckpointDirectory checkpoint(directory);
+      if (directory == data_directory_ / record_.checkpoint ||
+          checkpoint.get_manifest().unix_time_s >= record_.start_unix_time_s) {
+        return checkpoint;
+      }
+    } catch (const Error&) {
+      continue;  // It is incomplete or damaged.
+    }
   }
   return std::nullopt;
 }
@@ -121,8 +222,26 @@ std::string LocalModel::describe_loss() const {
 
 std::string format_local_restore_command(const std::filesystem::path& data_directory,
                                          const std::string& checkpoint_directory) {
-  return fmt::format("chainps up --data-dir {} --restore {}", quote_shell_word(data_directory),
-                     quote_shell_word(checkpoint_directory));
+  std::string command = fmt::format("chainps up --data-dir {} --restore {}", quote_shell_word(data_directory),
+                                    quote_shell_word(checkpoint_directory));
+  const std::optional<ClusterRecord> record = ClusterRecord::read(data_directory);
+  if (!record) return command;
+  const LocalClusterOptions& options = record->options;
+  const LocalClusterOptions defaults;
+  const auto add_option = [&](std::string_view name, const auto& value, const auto& default_value) {
+    if (value != default_value) command += fmt::format(" --{} {}", name, value);
+  };
+  add_option("servers", options.server_count + record->added_server_count, defaults.server_count);
+  add_option("spares", options.spare_count, defaults.spare_count);
+  add_option("ranges", options.range_count, defaults.range_count);
+  add_option("replicas", options.replica_count, defaults.replica_count);
+  add_option("threads", options.thread_count, defaults.thread_count);
+  add_option("memory-limit", options.memory_limit_bytes, defaults.memory_limit_bytes);
+  add_option("encryption", kEncryptionNames.at(to_underlying(options.encryption)),
+             kEncryptionNames.at(to_underlying(defaults.encryption)));
+  add_option("durability", kDurabilityNames.at(to_underlying(options.durability)),
+             kDurabilityNames.at(to_underlying(defaults.durability)));
+  return command;
 }
 
 }  // namespace chainps

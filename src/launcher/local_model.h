@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
-#include <stop_token>
+#include <set>
 #include <string>
 
 #include "checkpoint_tools/directory.h"
@@ -19,6 +19,9 @@ struct ModelRecord {
   int64_t start_unix_time_s = 0;
   Durability durability = Durability::kMemory;
   int format_version = 1;
+  /// The names of the periodic and final checkpoints that the clusters of this directory wrote, oldest first. Only
+  /// these are ever removed: a similar name may be the user's.
+  std::set<std::string> automatic_checkpoints;
 };
 
 /// Carries a local cluster's model from one start to the next, through a record in the data directory of where the
@@ -29,17 +32,24 @@ class LocalModel {
 
   /// Returns the checkpoint that a new cluster must restore: the one that `options` name, or else
   /// the final checkpoint of the previous cluster. Throws kDataLoss if that cluster stopped without one.
-  std::optional<CheckpointDirectory> select_checkpoint(const LocalClusterOptions& options);
+  [[nodiscard]] std::optional<CheckpointDirectory> select_checkpoint(const LocalClusterOptions& options) const;
+  /// Lets the managers of a new cluster expire the automatic checkpoints of the earlier ones.
+  void write_checkpoint_history(const ClusterFile& cluster) const;
   /// Call it before the cluster can acknowledge a push.
   void mark_serving(const std::optional<CheckpointDirectory>& restored_checkpoint, Durability durability);
-  [[nodiscard]] Durability get_durability() const { return record_.durability; }
-  [[nodiscard]] bool is_serving() const { return record_.state == ModelState::kServing; }
-  /// Takes the final checkpoint; an empty `output_directory` selects an automatic one. Returns the directory.
-  /// After `before_publication`, the servers may refuse workers for good, even if this process dies.
-  std::filesystem::path save_model(const std::filesystem::path& output_directory, const std::stop_token& stop_token,
-                                   const std::function<void()>& before_publication);
+  /// Call it before the record of a cluster that had no final checkpoint is replaced.
+  void mark_lost(Durability durability);
+  [[nodiscard]] ModelState get_state() const { return record_.state; }
+  /// That of the last cluster that was not temporary.
+  [[nodiscard]] Durability get_durability() const;
+  /// Only in state kSaved.
+  [[nodiscard]] std::filesystem::path get_final_checkpoint() const { return data_directory_ / record_.checkpoint; }
+  /// Has `save_checkpoint` write the final checkpoint to the directory that it is given, and returns that directory.
+  /// An empty `output_directory` selects an automatic one.
+  std::filesystem::path save_model(const std::filesystem::path& output_directory,
+                                   const std::function<void(const std::filesystem::path&)>& save_checkpoint);
   /// Call it once the managers have exited. Does nothing unless the model is saved.
-  void remove_old_checkpoints() const;
+  void remove_old_checkpoints();
   /// Lets the next cluster start empty. Checkpoints remain.
   void discard_model() const;
   /// Says what is lost without a final checkpoint, and how to continue.
@@ -47,15 +57,16 @@ class LocalModel {
 
  private:
   void write_record(ModelRecord record);
+  /// Allocates the file that save_model() renames, so that it works on a full disk.
+  void reserve_record_file() const;
   [[nodiscard]] std::optional<CheckpointDirectory> find_latest_checkpoint() const;
-  /// Newest first.
-  [[nodiscard]] std::vector<std::filesystem::path> list_automatic_checkpoints() const;
+  [[nodiscard]] std::filesystem::path get_checkpoint_directory() const;
 
   std::filesystem::path data_directory_;
   ModelRecord record_;
 };
 
-/// Returns the command that starts a local cluster from `checkpoint_directory`.
+/// Returns the command that starts a local cluster from `checkpoint_directory`, with the options of the last one.
 std::string format_local_restore_command(const std::filesystem::path& data_directory,
                                          const std::string& checkpoint_directory);
 

@@ -1,20 +1,101 @@
 #include "launcher/node_processes.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
 #include <csignal>
 #include <functional>
 
+#include "base/containers.h"
+#include "base/text.h"
+#include "os/polling.h"
+
 namespace chainps {
+namespace {
+
+constexpr const char* kNodeLockFileName = "nodes.lock";
+/// The kernel may release the lock of a process shortly after it has stopped listing its descriptors.
+constexpr Duration kLockReleaseTimeout = 3s;
+
+std::filesystem::path get_original_directory(const ClusterRecord& record) {
+  return record.nodes.front().spec.log_file.parent_path().parent_path();
+}
+
+bool has_running_node(const ClusterRecord& record) {
+  return std::ranges::any_of(record.nodes, is_running, &LocalNode::process);
+}
+
+}  // namespace
+
+std::string read_boot_id() { return read_file("/proc/sys/kernel/random/boot_id"); }
+
+bool is_at_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record) {
+  std::error_code error;
+  return equivalent(get_original_directory(record), data_directory, error);
+}
+
+void check_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record) {
+  if (is_at_original_path(data_directory, record)) return;
+  throw_error(StatusCode::kConflict, "the cluster in data directory '{}' can recover only at its original path '{}'",
+              data_directory.string(), get_original_directory(record).string());
+}
+
+void clear_foreign_processes(const std::filesystem::path& data_directory, ClusterRecord& record) {
+  const auto was_moved_while_running = [&] {
+    const std::vector<ProcessId> processes = list_processes_with_input(data_directory / kNodeLockFileName);
+    return std::ranges::any_of(record.nodes, [&](const auto& node) { return contains_value(processes, node.process); });
+  };
+  const std::string boot_id = read_boot_id();
+  const bool is_same_boot = record.boot_id.empty() || record.boot_id == boot_id;
+  record.boot_id = boot_id;
+  if (is_same_boot && !record.nodes.empty() &&
+      (is_at_original_path(data_directory, record) || was_moved_while_running())) {
+    return;
+  }
+  record.launcher = {};
+  for (LocalNode& node : record.nodes) node.process = {};
+}
+
+void check_nodes_visible(const std::filesystem::path& data_directory, const ClusterRecord& record) {
+  const std::filesystem::path path = data_directory / kNodeLockFileName;
+  if (has_running_node(record) || !exists(path)) return;
+  const FileDescriptor lock = open_file(path, O_RDWR);
+  const auto is_visible_or_unused = [&] {
+    return flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || !list_processes_with_input(path).empty();
+  };
+  if (poll_until(is_visible_or_unused, kLockReleaseTimeout, 50ms)) return;
+  throw_error(StatusCode::kConflict,
+              "a cluster is already running in data directory '{}', but in another container, on another machine or "
+              "as another user; control it from there",
+              data_directory.string());
+}
 
 bool is_running_server(const LocalNode& node) { return node.role == NodeRole::kServer && is_running(node.process); }
 
-void spawn_node(LocalNode& node, bool is_detached) {
-  node.process = spawn_process(node.spec, is_detached ? ProcessLifetime::kDetached : ProcessLifetime::kEndsWithCaller);
+void spawn_node(const std::filesystem::path& data_directory, ClusterRecord& record, LocalNode& node, bool is_detached) {
+  check_original_path(data_directory, record);
+  // A reinstallation may have removed the executable of a running cluster.
+  if (!exists(record.options.executable)) record.options.executable = std::filesystem::canonical("/proc/self/exe");
+  node.spec.arguments.front() = record.options.executable;
+  const FileDescriptor lock = open_file(data_directory / kNodeLockFileName, O_RDONLY | O_CREAT, kPrivateFileMode);
+  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_SH)) != 0) throw_errno("cannot lock '{}'", data_directory.string());
+  node.process =
+      spawn_process(node.spec, is_detached ? ProcessLifetime::kDetached : ProcessLifetime::kEndsWithCaller, lock.get());
+  try {
+    record.write(data_directory);
+  } catch (const Error&) {
+    kill_nodes({&node, 1});
+    throw;
+  }
 }
 
 void stop_servers(std::vector<LocalNode> nodes) {
   std::erase_if(nodes, std::not_fn(is_running_server));
-  for (const LocalNode& node : nodes) send_signal(node.process, SIGINT);
+  for (const LocalNode& node : nodes) {
+    send_signal(node.process, SIGINT);
+    send_signal(node.process, SIGCONT);
+  }
   for (const LocalNode& node : nodes) wait_for_exit(node.process);
 }
 
@@ -23,9 +104,24 @@ void kill_nodes(std::span<const LocalNode> nodes) {
   for (const LocalNode& node : nodes) wait_for_exit(node.process);
 }
 
-void kill_orphaned_launcher(const ClusterRecord& record) {
-  if (!record.options.is_launcher_dedicated || std::ranges::any_of(record.nodes, is_running, &LocalNode::process))
-    return;
+void kill_all_nodes(const std::filesystem::path& data_directory, const ClusterRecord& record) {
+  kill_nodes(record.nodes);
+  for (std::vector<ProcessId> processes;
+       !(processes = list_processes_with_input(data_directory / kNodeLockFileName)).empty();) {
+    for (const ProcessId process : processes) send_signal(process, SIGKILL);
+    std::ranges::for_each(processes, wait_for_exit);
+  }
+}
+
+void kill_leftover_processes(const std::filesystem::path& data_directory, const ClusterRecord& record) {
+  check_nodes_visible(data_directory, record);
+  if (has_running_node(record) && (record.phase != ClusterPhase::kStarting || is_running(record.launcher))) {
+    throw_error(StatusCode::kConflict,
+                "a cluster is already running in data directory '{}'; stop it with: chainps down --data-dir {}",
+                data_directory.string(), quote_shell_word(data_directory));
+  }
+  kill_all_nodes(data_directory, record);
+  if (!record.options.is_launcher_dedicated) return;
   send_signal(record.launcher, SIGKILL);
   wait_for_exit(record.launcher);
 }

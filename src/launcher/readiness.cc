@@ -26,14 +26,19 @@ void check_running(const LocalNode& node) {
               node.spec.log_file.string(), last_line);
 }
 
+Status check_etcd_voters(const ClusterFile& cluster) try {
+  const auto members = EtcdMembership(cluster, cluster.etcd_peers.size() - 1).list_members();
+  const size_t voter_count = std::ranges::count(members, false, &EtcdMembership::Member::is_learner);
+  if (voter_count >= cluster.etcd_peers.size()) return {};
+  return make_status(StatusCode::kUnavailable, "only {} etcd members vote", voter_count);
+} catch (const Error& error) {
+  return error.get_status();
+}
+
 Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
+  if (Status status = check_etcd_voters(cluster); !status.is_ok()) return status;
   StatusResponse response;
   try {
-    const auto members = EtcdMembership(cluster, cluster.etcd_peers.size() - 1).list_members();
-    const size_t voter_count = std::ranges::count(members, false, &EtcdMembership::Member::is_learner);
-    if (voter_count < cluster.etcd_peers.size()) {
-      return make_status(StatusCode::kUnavailable, "only {} etcd members vote", voter_count);
-    }
     response = fetch_status(cluster, kStatusTimeout);
   } catch (const Error& error) {
     return error.get_status();
@@ -51,17 +56,28 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
                      server_count, response.stalled_ranges.size());
 }
 
-}  // namespace
-
-void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) {
+void wait_for_success(const std::vector<LocalNode>& nodes, const std::function<Status()>& check) {
   Status status;
-  const auto is_serving = [&] {
-    status = check_serving(cluster, std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role));
+  const auto is_successful = [&] {
+    status = check();
     std::ranges::for_each(nodes, check_running);
     return status.is_ok();
   };
-  if (poll_until(is_serving, kStartTimeout, kPollInterval)) return;
+  if (poll_until(is_successful, kStartTimeout, kPollInterval)) return;
   throw_error(StatusCode::kTimeout, "the cluster did not start within {} s: {}", kStartTimeout / 1s, status.message);
+}
+
+}  // namespace
+
+void wait_for_etcd(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) {
+  std::vector<LocalNode> members = nodes;
+  std::erase_if(members, [](const LocalNode& node) { return node.role != NodeRole::kEtcd; });
+  wait_for_success(members, [&] { return check_etcd_voters(cluster); });
+}
+
+void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) {
+  const auto server_count = std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role);
+  wait_for_success(nodes, [&] { return check_serving(cluster, server_count); });
 }
 
 }  // namespace chainps

@@ -7,6 +7,9 @@
 
 namespace chainps {
 
+/// Returns when every etcd member votes. Fails like wait_until_serving().
+void wait_for_etcd(const ClusterFile& cluster, const std::vector<LocalNode>& nodes);
+
 /// Returns when the cluster is healthy and every server among `nodes` has adopted its map. Throws on a timeout, or,
 /// quoting its log, when a node exits.
 void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes);

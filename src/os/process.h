@@ -26,7 +26,8 @@ struct ProcessSpec {
 enum class ProcessLifetime { kEndsWithCaller, kDetached };
 
 /// Starts a child process in a session of its own, and reaps it when it exits. Throws if it cannot be executed.
-ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime);
+/// The child's standard input is a duplicate of `input_descriptor`, or /dev/null if that is negative.
+ProcessId spawn_process(const ProcessSpec& spec, ProcessLifetime lifetime, int input_descriptor = -1);
 
 /// Runs a command to its end, and returns its standard output and standard error.
 std::string read_process_output(const std::vector<std::string>& arguments);
@@ -35,7 +36,10 @@ std::string read_process_output(const std::vector<std::string>& arguments);
 [[noreturn]] void replace_current_process(const std::vector<std::string>& arguments);
 
 [[nodiscard]] ProcessId get_current_process();
-/// True for a paused process too; false once the process has exited and its sockets are closed.
+/// Returns the processes that this one may inspect and whose standard input is the file at `path`.
+[[nodiscard]] std::vector<ProcessId> list_processes_with_input(const std::filesystem::path& path);
+/// True for a paused process too; false once the process has exited and its sockets are closed. Throws if it cannot
+/// tell.
 [[nodiscard]] bool is_running(ProcessId process);
 /// Does nothing if `process` has exited.
 void send_signal(ProcessId process, int signal_number);

@@ -80,7 +80,7 @@ def test_down_after_a_lost_range_stops_the_cluster_and_reports_the_loss(cluster)
     cluster.start(spares=1)
     cluster.control_nodes("pause", "server-0", "server-1", "server-2")
     cluster.control_nodes("kill", "server-0", "server-1", "server-2")
-    assert "model is lost" in run_chainps("down", "--data-dir", cluster.data_directory).stderr
+    assert "model is lost" in run_chainps("down", "--data-dir", cluster.data_directory, expect_success=False).stderr
     assert not list_pids(cluster.data_directory)
     assert "model is lost" in run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
 

@@ -1,0 +1,83 @@
+#include "launcher/final_checkpoint.h"
+
+#include <csignal>
+
+#include "checkpoint_tools/save.h"
+#include "launcher/cluster_directory.h"
+#include "launcher/local_model.h"
+#include "launcher/node_processes.h"
+#include "manager/restore.h"
+#include "os/polling.h"
+
+namespace chainps {
+namespace {
+
+/// For a cluster of which some servers have stopped. A scheduler sends SIGKILL about 30 s after SIGTERM.
+constexpr Duration kPartlyStoppedTimeout = 5s;
+
+/// Resumes paused nodes, and restarts the dead ones that a checkpoint may need.
+void restart_required_nodes(const std::filesystem::path& data_directory, ClusterRecord& record, bool is_detached) {
+  for (LocalNode& node : record.nodes) {
+    // Invariant: a server with memory durability is never restarted here. It would outdate the files that it saved, and
+    // a scheduler that is ending the job gives the new process no SIGTERM before its SIGKILL.
+    if (is_running(node.process)) {
+      send_signal(node.process, SIGCONT);
+    } else if (node.role != NodeRole::kServer || record.options.durability == Durability::kDisk) {
+      spawn_node(data_directory, record, node, is_detached);
+    }
+  }
+}
+
+bool has_running_role(const ClusterRecord& record, NodeRole role) {
+  return std::ranges::any_of(record.nodes,
+                             [&](const LocalNode& node) { return node.role == role && is_running(node.process); });
+}
+
+}  // namespace
+
+std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem::path& data_directory,
+                                                           ClusterRecord& record,
+                                                           const std::filesystem::path& output_directory,
+                                                           bool is_detached,
+                                                           const std::function<void()>& before_publication) {
+  if (!has_running_role(record, NodeRole::kServer)) return std::nullopt;
+  const auto has_stopped_server = [&] { return count_stop_markers(data_directory, record) > 0; };
+  std::stop_source cancellation;
+  try {
+    restart_required_nodes(data_directory, record, is_detached);
+    // A scheduler signals every process of a job, in any order.
+    const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
+      const auto roles = {NodeRole::kServer, NodeRole::kManager, NodeRole::kEtcd};
+      if (!std::ranges::all_of(roles, std::bind_front(has_running_role, std::cref(record))))
+        cancellation.request_stop();
+    });
+    const ClusterFile cluster = ClusterFile::read(data_directory / kClusterFileName);
+    const auto save_to = [&](const std::filesystem::path& directory) {
+      // The launcher may have died just before it admitted workers.
+      if (!is_running(record.launcher)) finish_restore(cluster, kCheckpointTimeout);
+      save_checkpoint(cluster, directory, CheckpointKind::kFinal,
+                      has_stopped_server() ? kPartlyStoppedTimeout : kCheckpointTimeout, cancellation.get_token(),
+                      before_publication);
+    };
+    if (!record.options.is_temporary) return LocalModel(data_directory).save_model(output_directory, save_to);
+    save_to(output_directory);
+    return absolute(output_directory);
+  } catch (const Error& error) {
+    const StatusCode code = error.get_code();
+    const bool is_stalled =
+        code == StatusCode::kTimeout || code == StatusCode::kUnavailable || code == StatusCode::kDataLoss;
+    const bool is_stopping = cancellation.stop_requested() || !has_running_role(record, NodeRole::kServer) ||
+                             (is_stalled && has_stopped_server());
+    if (is_stopping && !record.options.is_temporary) {
+      stop_servers(record.nodes);
+    } else if (code != StatusCode::kDataLoss) {
+      throw_error(code,
+                  "the final checkpoint failed, so the cluster keeps running: {}. Try again, or pass "
+                  "--output or --discard to 'chainps down'",
+                  error.what());
+    }
+    return std::nullopt;
+  }
+}
+
+}  // namespace chainps

@@ -1,0 +1,281 @@
+"""No command on a local cluster's data directory loses its model, or touches what is not its own."""
+
+import contextlib
+import json
+import os
+import re
+import resource
+import shlex
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import TIMEOUT_S, Cluster, get_error, has_exited, kill_processes, list_pids, run_chainps, wait_until
+from test_lifecycle import push_row
+
+import chainps
+
+OTHER_CONTAINER = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+def read_node_pids(cluster):
+    with contextlib.suppress(FileNotFoundError):
+        nodes = json.loads((cluster.data_directory / "processes.json").read_text())["nodes"]
+        return {node["name"]: node["process"]["pid"] for node in nodes if node["process"]["pid"]}
+    return {}
+
+
+def crash_cluster(cluster):
+    pids = list_pids(cluster.data_directory)
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGSTOP)
+    kill_processes(pids)
+
+
+def run_down(cluster, *arguments, **options):
+    return run_chainps("down", "--data-dir", cluster.data_directory, *arguments, **options)
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL], ids=lambda value: value.name)
+@pytest.mark.parametrize("node", ["etcd-0", "server-2"])
+def test_interrupted_up_can_be_repeated_and_down_then_saves(cluster, start_process, node, stop_signal):
+    up = start_process(
+        *("chainps", "up", "--detach", "--data-dir", cluster.data_directory),
+        start_new_session=True,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    )
+    while node not in read_node_pids(cluster):
+        assert up.poll() in (None, 0)
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(up.pid, stop_signal)
+    up.wait(TIMEOUT_S)
+    repeat = subprocess.run(up.args, capture_output=True, text=True, timeout=2 * TIMEOUT_S)
+    if repeat.returncode != 0:  # The signal came after the start.
+        assert "already running" in repeat.stderr
+        cluster.stop()
+        cluster.start()
+    assert push_row(cluster) == 1
+    cluster.stop()
+    assert not list_pids(cluster.data_directory)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_down_saves_a_cluster_whose_model_record_is_missing(cluster):
+    cluster.start()
+    push_row(cluster)
+    (cluster.data_directory / "model.json").unlink()
+    cluster.stop()
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_commands_from_another_container_change_nothing(cluster, durability):
+    if subprocess.run([*OTHER_CONTAINER, "true"]).returncode != 0:
+        pytest.skip("cannot create a PID namespace")
+    cluster.start("--durability", durability)
+    push_row(cluster)
+    for command in (["up", "--detach"], ["down", "--discard"]):
+        arguments = [*OTHER_CONTAINER[1:], "chainps", *command, "--data-dir", cluster.data_directory]
+        assert "already running" in get_error(*arguments, executable=OTHER_CONTAINER[0])
+    assert push_row(cluster) == 2
+    cluster.stop()
+    cluster.start()
+    assert push_row(cluster) == 3
+
+
+def test_commands_on_a_copy_leave_the_original_running(cluster, tmp_path):
+    cluster.start()
+    push_row(cluster)
+    pids = read_node_pids(cluster)
+    copy = Cluster(tmp_path / "copy")
+    copy.data_directory.mkdir()
+    for name in ("processes.json", "model.json", "cluster.toml"):
+        shutil.copy(cluster.data_directory / name, copy.data_directory)
+    copy.control_nodes("kill", "server-0")
+    copy.stop("--discard")
+    assert not any(map(has_exited, pids.values()))
+    assert push_row(cluster) == 2
+
+
+def test_down_saves_a_cluster_whose_directory_was_moved(cluster, start_process, tmp_path):
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    wait_until(lambda: "serving" in up.log_file.read_text())
+    push_row(cluster)
+    moved = Cluster(cluster.data_directory.rename(tmp_path / "moved"))
+    try:
+        moved.stop()
+    finally:
+        moved.data_directory.rename(cluster.data_directory)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_down_writes_the_output_of_a_temporary_cluster(cluster, tmp_path):
+    cluster.start("--temporary")
+    push_row(cluster)
+    cluster.stop("--output", tmp_path / "final")
+    cluster.start("--restore", tmp_path / "final")
+    assert push_row(cluster) == 2
+
+
+def test_down_fails_if_it_writes_no_output(cluster, tmp_path):
+    cluster.start()
+    for _ in range(2):
+        cluster.stop("--output", tmp_path / "final")
+    assert "wrote nothing" in run_down(cluster, "--output", tmp_path / "other", expect_success=False).stderr
+
+
+def test_up_restarts_no_server_that_has_saved_its_replicas(cluster, start_process):
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    wait_until(lambda: "serving" in up.log_file.read_text())
+    push_row(cluster)
+    pids = read_node_pids(cluster)
+    for name in ("server-0", "server-1"):
+        os.kill(pids[name], signal.SIGINT)
+    wait_until(lambda: has_exited(pids["server-0"]) and has_exited(pids["server-1"]))
+    up.terminate()
+    assert up.wait(TIMEOUT_S) == 0
+    assert read_node_pids(cluster) in ({}, pids)
+    assert (cluster.data_directory / "logs/server-0.log").read_text().count("listens on") == 1
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_down_right_after_stop_keeps_the_model(cluster):
+    cluster.start()
+    push_row(cluster)
+    cluster.run_command("stop")
+    cluster.stop()
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_temporary_clusters_refuse_a_directory_that_awaits_recovery(cluster, tmp_path):
+    cluster.start("--durability", "disk")
+    cluster.run_command("checkpoint", "--output", tmp_path / "empty")
+    push_row(cluster)
+    crash_cluster(cluster)
+    for command in (
+        ["up", "--detach", "--temporary"],
+        ["up", "--detach", "--temporary", "--restore", tmp_path / "empty"],
+        ["bench", cluster.write_workload()],
+    ):
+        result = run_chainps(*command, "--data-dir", cluster.data_directory, expect_success=False)
+        assert "a temporary cluster would overwrite the model" in result.stderr
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_down_removes_only_the_checkpoints_that_the_cluster_wrote(cluster):
+    directory = cluster.data_directory / "checkpoints"
+    cluster.start()
+    cluster.stop()
+    (first,) = directory.iterdir()
+    own_files = [directory / "auto-encoder.pt", first / "notes.txt"]
+    for name in (f"{first.name}.best", "auto-20200101T000000.000000Z"):
+        own_files += shutil.copytree(first, directory / name).iterdir()
+    for path in own_files[:2]:
+        path.write_text("text")
+    for _ in range(2):
+        cluster.start()
+        cluster.stop()
+    assert [path for path in own_files if not path.exists()] == []
+    assert list(first.iterdir()) == [first / "notes.txt"]
+
+
+def test_periodic_checkpoints_replace_those_of_earlier_starts(cluster):
+    cluster.start()
+    cluster.stop()
+    (first,) = cluster.data_directory.glob("checkpoints/*")
+    cluster.start("--checkpoint-interval", 1)
+    wait_until(lambda: not first.exists())
+
+
+def test_new_cluster_keeps_files_that_appeared_after_down(cluster):
+    cluster.start()
+    cluster.stop()
+    user_file = cluster.data_directory / "servers" / "notes.txt"
+    user_file.parent.mkdir()
+    user_file.write_text("text")
+    cluster.stop()
+    assert "contains 'servers'" in get_error("up", "--detach", "--data-dir", cluster.data_directory)
+    assert user_file.read_text() == "text"
+
+
+def test_up_recovers_with_its_own_executable(cluster, tmp_path):
+    executable = shutil.copy(shutil.which("chainps"), tmp_path)
+    run_chainps("up", "--detach", "--data-dir", cluster.data_directory, "--durability=disk", executable=executable)
+    push_row(cluster)
+    crash_cluster(cluster)
+    (tmp_path / "chainps").unlink()
+    (tmp_path / "chainps").symlink_to(shutil.which("false"))
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_recovery_that_cannot_write_leaves_nothing_running(cluster):
+    cluster.start("--durability", "disk")
+    push_row(cluster)
+    crash_cluster(cluster)
+    error = get_error(
+        *("up", "--detach", "--data-dir", cluster.data_directory),
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0)),
+    )
+    assert "processes.json" in error
+    assert not list_pids(cluster.data_directory)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_path):
+    cluster = Cluster(tmp_path / "small")
+    cluster.data_directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", cluster.data_directory], check=True)
+    try:
+        cluster.start()
+        push_row(cluster)
+        subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
+        assert shutil.disk_usage(cluster.data_directory).free == 0
+        cluster.stop("--output", tmp_path / "final")
+        (cluster.data_directory / "filler").unlink()
+        cluster.start()
+        assert push_row(cluster) == 2
+    finally:
+        kill_processes(list_pids(cluster.data_directory))
+        subprocess.run(["umount", "--lazy", cluster.data_directory], check=True)
+
+
+def test_printed_restore_command_works_in_a_moved_directory_with_the_same_options(cluster, tmp_path):
+    original = Cluster(tmp_path / "original")
+    try:
+        original.start("--encryption", "always", ranges=5)
+        push_row(original)
+        original.stop()
+        original.start("--encryption", "always", ranges=5)
+        original.control_nodes("add-server")
+    finally:
+        crash_cluster(original)
+    original.data_directory.rename(cluster.data_directory)
+    error = run_down(cluster, expect_success=False).stderr
+    run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach")
+    assert push_row(cluster) == 2
+    assert 'encryption = "always"' in cluster.file.read_text().replace("'", '"')
+    assert len(cluster.get_status()["servers"]) == 4
+
+
+def test_second_stop_of_a_local_cluster_saves_after_a_failure(cluster):
+    local_cluster = chainps.LocalCluster(cluster.data_directory, ranges=4)
+    push_row(cluster)
+    (cluster.data_directory / "checkpoints").touch()
+    with pytest.raises(chainps.Error, match="keeps running"):
+        local_cluster.stop()
+    (cluster.data_directory / "checkpoints").unlink()
+    local_cluster.stop()
+    assert not list_pids(cluster.data_directory)
+    local_cluster.stop()
+    cluster.start()
+    assert push_row(cluster) == 2
