@@ -37,7 +37,7 @@ size_t count_stop_markers(const fs::path& data_directory, const ClusterRecord& r
 }
 
 bool has_unsaved_model(const fs::path& data_directory, const ClusterRecord& record) {
-  return record.phase == ClusterPhase::kStarted && !record.options.is_temporary &&
+  return record.phase >= ClusterPhase::kOpening && !record.options.is_temporary &&
          LocalModel(data_directory).get_state() != ModelState::kSaved;
 }
 

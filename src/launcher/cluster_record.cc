@@ -15,6 +15,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole, {{NodeRole::kEtcd, "etcd"},
                                         {NodeRole::kServer, "server"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(ClusterPhase, {{ClusterPhase::kStarted, "started"},
                                             {ClusterPhase::kStarting, "starting"},
+                                            {ClusterPhase::kOpening, "opening"},
                                             {ClusterPhase::kStopped, "stopped"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessId, pid, start_ticks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, arguments, log_file, cpus)

@@ -55,6 +55,7 @@ struct LocalNode {
 enum class ClusterPhase {
   kStopped,   // The nodes have no processes and no files.
   kStarting,  // The nodes hold no push yet. Unless the cluster is temporary, they refuse workers.
+  kOpening,   // The nodes have the whole model, but may still refuse workers.
   kStarted,
 };
 

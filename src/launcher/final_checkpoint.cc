@@ -54,7 +54,7 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
     const ClusterFile cluster = ClusterFile::read(data_directory / kClusterFileName);
     const auto save_to = [&](const std::filesystem::path& directory) {
       // The launcher may have died just before it admitted workers.
-      if (!is_running(record.launcher)) finish_restore(cluster, kCheckpointTimeout);
+      if (record.phase == ClusterPhase::kOpening) finish_restore(cluster, kCheckpointTimeout);
       save_checkpoint(cluster, directory, CheckpointKind::kFinal,
                       has_stopped_server() ? kPartlyStoppedTimeout : kCheckpointTimeout, cancellation.get_token(),
                       before_publication);

@@ -109,7 +109,10 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   const fs::path& directory = cluster.data_directory_;
   fs::create_directories(directory);
   FileDescriptor lock = ClusterRecord::lock(directory);
-  const std::optional<ClusterRecord> previous = try_read_own_record(directory);
+  std::optional<ClusterRecord> previous = try_read_own_record(directory);
+  if (previous && has_unsaved_model(directory, *previous) &&
+      std::ranges::all_of(previous->nodes, is_running, &LocalNode::process))
+    cluster.admit_workers(*previous);
   if (previous) kill_leftover_processes(directory, *previous);
   check_directory_unused(directory, previous);
   const bool can_resume = previous && is_resumable(directory, *previous);
@@ -192,13 +195,18 @@ void LocalCluster::complete_start(const std::optional<CheckpointDirectory>& chec
   if (record.launcher != get_current_process() || std::ranges::none_of(record.nodes, is_running_server))
     throw_error(StatusCode::kCancelled, "the cluster in data directory '{}' was stopped", data_directory_.string());
   if (record.phase == ClusterPhase::kStarting) {
-    record.phase = ClusterPhase::kStarted;
+    record.phase = ClusterPhase::kOpening;
     record.write(data_directory_);
     if (!record.options.is_temporary) LocalModel(data_directory_).mark_serving(checkpoint, record.options.durability);
   }
-  // Also for a resumed cluster, whose previous launcher may have died at this point.
-  if (checkpoint || !record.options.is_temporary)
-    finish_restore(ClusterFile::read(get_cluster_file_path()), kCheckpointTimeout);
+  admit_workers(record);
+}
+
+void LocalCluster::admit_workers(ClusterRecord& record) const {
+  if (record.phase != ClusterPhase::kOpening) return;
+  finish_restore(ClusterFile::read(get_cluster_file_path()), kCheckpointTimeout);
+  record.phase = ClusterPhase::kStarted;
+  record.write(data_directory_);
 }
 
 void LocalCluster::stop_interrupted_start(const fs::path& data_directory) {

@@ -73,6 +73,8 @@ class LocalCluster {
   /// Restarts the nodes of a resumable cluster, with the options that they had, and the current executable.
   void resume_nodes(ClusterRecord record, const LocalClusterOptions& options);
   void start_nodes(const LocalClusterOptions& options, const std::optional<CheckpointDirectory>& checkpoint);
+  /// Also completes the start of a launcher that died in ClusterPhase::kOpening.
+  void admit_workers(ClusterRecord& record) const;
   /// Removes the nodes' files too, unless the next start needs them.
   void end_nodes(ClusterRecord& record, bool discards_model) const;
 

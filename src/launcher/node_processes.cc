@@ -9,6 +9,7 @@
 
 #include "base/containers.h"
 #include "base/text.h"
+#include "launcher/cluster_directory.h"
 #include "os/polling.h"
 
 namespace chainps {
@@ -115,7 +116,9 @@ void kill_all_nodes(const std::filesystem::path& data_directory, const ClusterRe
 
 void kill_leftover_processes(const std::filesystem::path& data_directory, const ClusterRecord& record) {
   check_nodes_visible(data_directory, record);
-  if (has_running_node(record) && (record.phase != ClusterPhase::kStarting || is_running(record.launcher))) {
+  const bool may_have_served =
+      record.options.is_temporary ? record.phase >= ClusterPhase::kOpening : has_unsaved_model(data_directory, record);
+  if (has_running_node(record) && (may_have_served || is_running(record.launcher))) {
     throw_error(StatusCode::kConflict,
                 "a cluster is already running in data directory '{}'; stop it with: chainps down --data-dir {}",
                 data_directory.string(), quote_shell_word(data_directory));

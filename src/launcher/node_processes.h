@@ -33,7 +33,7 @@ void kill_nodes(std::span<const LocalNode> nodes);
 /// Also kills the nodes that were never recorded.
 void kill_all_nodes(const std::filesystem::path& data_directory, const ClusterRecord& record);
 /// Throws kConflict if the recorded cluster runs. Otherwise kills what remains of it: a launcher without nodes, which
-/// still holds their ports, or the nodes of an interrupted start.
+/// still holds their ports, or the nodes of an interrupted start or of a model that has its final checkpoint.
 void kill_leftover_processes(const std::filesystem::path& data_directory, const ClusterRecord& record);
 
 }  // namespace chainps
