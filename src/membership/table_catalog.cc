@@ -139,16 +139,33 @@ void TableCatalog::finish_call(TableResponse response) {
   --batch_size_;
 }
 
+std::vector<const TableRecord*> TableCatalog::list_named_tables(const std::string& name) const {
+  std::vector<const TableRecord*> tables;
+  if (const auto entry = creation_indexes_.find(name); entry != creation_indexes_.end()) {
+    for (const size_t index : entry->second) tables.push_back(&registry_.get_changes()[index].table);
+  }
+  return tables;
+}
+
+uint64_t TableCatalog::count_drops(const std::string& name) const {
+  return std::ranges::count_if(list_named_tables(name),
+                               [this](const TableRecord* table) { return is_dropped(*table); });
+}
+
 const TableRecord* TableCatalog::find_table(const std::string& name) const {
-  const auto entry = creation_indexes_.find(name);
-  if (entry == creation_indexes_.end()) return nullptr;
   const TableRecord* found = nullptr;
-  for (const size_t index : entry->second) {
-    const TableRecord& table = registry_.get_changes()[index].table;
+  for (const TableRecord* table : list_named_tables(name)) {
     // If an undetected rollback let two tables take one name, every manager selects the lower id.
-    if (found == nullptr || is_dropped(*found) || (!is_dropped(table) && table.id < found->id)) found = &table;
+    if (found == nullptr || is_dropped(*found) || (!is_dropped(*table) && table->id < found->id)) found = table;
   }
   return found;
+}
+
+const TableRecord* TableCatalog::find_requested_table(const TableRequest& request) const {
+  if (request.action != TableAction::kDrop) return find_table(request.spec.name);
+  const std::vector<const TableRecord*> tables = list_named_tables(request.spec.name);
+  const auto table = std::ranges::find(tables, request.table, &TableRecord::id);
+  return table == tables.end() ? nullptr : *table;
 }
 
 // The id derives from the definition, so a creation that is repeated after an undetected rollback of the store finds
@@ -160,10 +177,12 @@ TableId TableCatalog::select_table_id(const TableSpec& spec) const {
   }
 }
 
+// Invariant: once a request has been answered, no copy of it changes anything. A paused manager may run one much later,
+// when the name belongs to another table or has been freed.
 std::optional<CatalogChange> TableCatalog::plan_change(const TableRequest& request) const {
-  const TableRecord* table = find_table(request.spec.name);
+  const TableRecord* table = find_requested_table(request);
   const bool exists = table != nullptr && !is_dropped(*table);
-  if (request.action == TableAction::kCreate && !exists) {
+  if (request.action == TableAction::kCreate && !exists && count_drops(request.spec.name) <= request.drop_count) {
     return CatalogChange{{select_table_id(request.spec), request.spec}};
   }
   if (request.action == TableAction::kDrop && exists) return CatalogChange{.table = *table, .is_drop = true};
@@ -178,10 +197,12 @@ TableResponse TableCatalog::make_response(const TableRequest& request) const {
     }
     return response;
   }
-  // A repeated drop succeeds, because its caller may not have learned the table's id the first time.
-  const TableRecord* table = find_table(request.spec.name);
-  if (table == nullptr || (is_dropped(*table) && request.action != TableAction::kDrop)) {
-    return {.status = make_status(StatusCode::kNotFound, "table {:?} does not exist", request.spec.name)};
+  response.drop_count = count_drops(request.spec.name);
+  // A repeated drop succeeds. So does a creation whose table was created and dropped during its call.
+  const TableRecord* table = find_requested_table(request);
+  if (table == nullptr || (is_dropped(*table) && request.action == TableAction::kGet)) {
+    response.status = make_status(StatusCode::kNotFound, "table {:?} does not exist", request.spec.name);
+    return response;
   }
   if (request.action == TableAction::kCreate) response.status = compare_specs(table->spec, request.spec);
   if (response.status.is_ok()) response.tables = {*table};

@@ -43,8 +43,12 @@ class TableCatalog {
   std::optional<CatalogChange> answer_calls();
   void finish_call(TableResponse response);
   [[nodiscard]] bool is_dropped(const TableRecord& table) const { return registry_.has_change({{table.id}, true}); }
+  /// Includes the dropped ones.
+  [[nodiscard]] std::vector<const TableRecord*> list_named_tables(const std::string& name) const;
+  [[nodiscard]] uint64_t count_drops(const std::string& name) const;
   /// Returns the table called `name`, else the last dropped one, else null.
   [[nodiscard]] const TableRecord* find_table(const std::string& name) const;
+  [[nodiscard]] const TableRecord* find_requested_table(const TableRequest& request) const;
   [[nodiscard]] TableId select_table_id(const TableSpec& spec) const;
   [[nodiscard]] std::optional<CatalogChange> plan_change(const TableRequest& request) const;
   [[nodiscard]] TableResponse make_response(const TableRequest& request) const;

@@ -23,15 +23,25 @@ CallId Session::request_tables(TableAction action, const TableSpec& spec, Tables
   const auto complete = [tables, completion = std::move(completion)](const Status& status) {
     completion(status, *tables);
   };
-  const bool is_drop = action == TableAction::kDrop;
-  return start_call(complete, [&](CallId call) {
-    const TableRequest request{.action = is_drop ? TableAction::kGet : action, .spec = spec};
-    call_manager<TableResponse>(call, request, [this, call, tables, is_drop](const TableResponse& response) {
-      *tables = response.tables;
-      for (const TableRecord& table : *tables) add_table(table);
-      if (is_drop && !tables->empty()) return drop_table(call, tables->front());
-      finish_call(call, response.status);
+  const auto read_catalog = [this, action, spec, tables](CallId call) {
+    const TableRequest request{.action = action == TableAction::kList ? action : TableAction::kGet, .spec = spec};
+    call_manager<TableResponse>(call, request, [this, call, action, spec, tables](const TableResponse& response) {
+      const bool exists = !response.tables.empty();
+      if (action == TableAction::kDrop && exists) return drop_table(call, response.tables.front(), {});
+      const bool is_known = exists || response.status.code == StatusCode::kNotFound;
+      if (action != TableAction::kCreate || !is_known || (exists && response.tables.front().spec == spec))
+        return return_tables(call, response, *tables);
+      const TableRequest creation{.action = action, .spec = spec, .drop_count = response.drop_count};
+      call_manager<TableResponse>(
+          call, creation, [this, call, tables](const TableResponse& result) { return_tables(call, result, *tables); });
     });
+  };
+  return start_call(complete, [&](CallId call) {
+    // A repeated drop must not take a later table of that name, nor a creation return one that is about to be dropped.
+    const auto drop = unfinished_drops_.find(spec.name);
+    const bool is_change = action == TableAction::kCreate || action == TableAction::kDrop;
+    if (drop == unfinished_drops_.end() || !is_change) return read_catalog(call);
+    drop_table(call, TableRecord(drop->second), action == TableAction::kCreate ? read_catalog : Continuation{});
   });
 }
 
@@ -200,17 +210,38 @@ void Session::compact_records(CallId call) {
   call_ranges<BatchCall>(call, delete_other_records, std::vector{encode_frame(confirmation, FenceRequest{})});
 }
 
-// The name is released last, so that an interrupted drop can be repeated and leaks no rows.
-void Session::drop_table(CallId call, const TableRecord& table) {
-  const auto release_name = [this, spec = table.spec](CallId call) {
-    const TableRequest request{.action = TableAction::kDrop, .spec = spec};
-    call_manager<TableResponse>(call, request, [this, call](const TableResponse& response) {
-      const bool was_released_earlier = response.status.code == StatusCode::kNotFound;
-      finish_call(call, was_released_earlier ? Status{} : response.status);
-    });
+void Session::return_tables(CallId call, const TableResponse& response, std::vector<TableRecord>& tables) {
+  tables = response.tables;
+  for (const TableRecord& table : tables) {
+    add_table(table);
+    // The caller now knows the name's next table, so its next drop is about that one.
+    const auto drop = unfinished_drops_.find(table.spec.name);
+    if (drop != unfinished_drops_.end() && drop->second.id != table.id) unfinished_drops_.erase(drop);
+  }
+  finish_call(call, response.status);
+}
+
+// Invariant: no range drops a table that the catalog still lists, or a creation could return that table. If this
+// process dies after the catalog has recorded the drop, the managers send it to the ranges.
+void Session::drop_table(CallId call, const TableRecord& table, const Continuation& next) {
+  add_table(table);
+  unfinished_drops_[table.spec.name] = table;
+  const auto forget_drop = [this, table] {
+    std::erase_if(unfinished_drops_, [&](const auto& entry) { return entry.second.id == table.id; });
   };
-  const Buffer request = encode_frame(RequestHeader{.operation = Operation::kDropTable}, table.id);
-  call_ranges<BatchCall>(call, release_name, std::vector{request});
+  const auto finish_drop = [this, forget_drop, next](CallId call) {
+    forget_drop();
+    continue_call(call, next)({});
+  };
+  const TableRequest request{.action = TableAction::kDrop, .spec = table.spec, .table = table.id};
+  call_manager<TableResponse>(call, request, [=, this](const TableResponse& response) {
+    if (!response.status.is_ok()) {
+      forget_drop();
+      return finish_call(call, response.status);
+    }
+    const Buffer range_request = encode_frame(RequestHeader{.operation = Operation::kDropTable}, table.id);
+    call_ranges<BatchCall>(call, finish_drop, std::vector{range_request});
+  });
 }
 
 CallId Session::start_call(Completion completion, const Continuation& first_step) {

@@ -95,7 +95,8 @@ class Session {
   void flush_pushes(CallId call, const Continuation& next);
   void delete_records(CallId call, const Continuation& next);
   void compact_records(CallId call);
-  void drop_table(CallId call, const TableRecord& table);
+  void return_tables(CallId call, const TableResponse& response, std::vector<TableRecord>& tables);
+  void drop_table(CallId call, const TableRecord& table, const Continuation& next);
 
   CallId start_call(Completion completion, const Continuation& first_step);
   /// Returns the completion of one step of `call`. It runs `next`, or finishes the call on an error or without `next`.
@@ -119,6 +120,7 @@ class Session {
   std::unique_ptr<PushPipeline> pipeline_;
   std::optional<WorkerReporter> reporter_;  // Set if `sends_reports`.
   std::map<CallId, Call> calls_;
+  std::map<std::string, TableRecord> unfinished_drops_;  // By name. A drop stays here if its call is cancelled.
   uint64_t last_call_id_ = 0;
   bool has_closing_flush_succeeded_ = false;  // A named worker's close() then succeeds even if its compaction fails.
   std::optional<Timer> compaction_timer_;

@@ -26,11 +26,16 @@ struct OpenSessionResponse {
 
 enum class TableAction : uint32_t { kCreate, kGet, kList, kDrop };
 
+/// A copy of a request may run at any time after its call has ended, so each change names the state that it applies to.
 struct TableRequest {
   static constexpr FrameType kType = FrameType::kTableRequest;
   uint64_t call_id = 0;
   TableAction action{};
-  TableSpec spec;  // kGet and kDrop use only the name.
+  TableSpec spec;   // kGet and kDrop use only the name.
+  TableId table{};  // For kDrop, from an earlier kGet.
+  /// For kCreate, from an earlier kGet. If the name has had more drops by now, nothing is created, and the response is
+  /// about the last table of that name.
+  uint64_t drop_count = 0;
 };
 
 struct TableResponse {
@@ -38,6 +43,7 @@ struct TableResponse {
   uint64_t call_id = 0;
   Status status;
   std::vector<TableRecord> tables;
+  uint64_t drop_count = 0;  // Of the tables with the requested name.
 };
 
 /// One manager's view of a server that it or another manager believes to have crashed.

@@ -10,8 +10,11 @@ namespace {
 
 struct CatalogManager {
   TableResponse call_catalog(TableAction action, const std::string& name = "", uint32_t dim = 4) {
+    return send_request({1, action, {name, dim}});
+  }
+  TableResponse send_request(const TableRequest& request) {
     TableResponse result;
-    catalog.handle_request({1, action, {name, dim}}, [&](const TableResponse& response) { result = response; });
+    catalog.handle_request(request, [&](const TableResponse& response) { result = response; });
     store.run_operations();
     return result;
   }
@@ -64,13 +67,22 @@ TEST_F(TableCatalogTest, ErrorsNameTheirCause) {
   EXPECT_EQ(second.call_catalog(TableAction::kCreate, "user", 0).status.code, StatusCode::kInvalidArgument);
 }
 
-TEST_F(TableCatalogTest, DroppedIdIsNotReused) {
-  const uint32_t item = first.get_table_id(TableAction::kCreate, "item");
-  EXPECT_EQ(second.get_table_id(TableAction::kDrop, "item"), item);
-  EXPECT_EQ(second.get_table_id(TableAction::kDrop, "item"), item);
-  EXPECT_EQ(first.call_catalog(TableAction::kGet, "item").status.code, StatusCode::kNotFound);
+TEST_F(TableCatalogTest, DroppedIdIsNotReusedAndLateRequestsChangeNothing) {
+  const TableRequest creation{1, TableAction::kCreate, {"item", 4}};
+  const TableId item = first.send_request(creation).tables.at(0).id;
+  const TableRequest drop{2, TableAction::kDrop, {"item"}, item};
+  EXPECT_EQ(second.send_request(drop).tables.at(0).id, item);
+  EXPECT_EQ(second.send_request(drop).tables.at(0).id, item);
+  EXPECT_EQ(first.send_request(creation).tables.at(0).id, item);
+  const TableResponse absence = first.call_catalog(TableAction::kGet, "item");
+  EXPECT_EQ(absence.status.code, StatusCode::kNotFound);
   EXPECT_TRUE(first.call_catalog(TableAction::kList).tables.empty());
-  EXPECT_NE(first.get_table_id(TableAction::kCreate, "item"), item);
+
+  const TableRequest next_creation{3, TableAction::kCreate, {"item", 4}, {}, absence.drop_count};
+  const TableRecord next_item = first.send_request(next_creation).tables.at(0);
+  EXPECT_NE(next_item.id, item);
+  EXPECT_EQ(second.send_request(drop).tables.at(0).id, item);
+  EXPECT_EQ(first.call_catalog(TableAction::kGet, "item").tables.at(0), next_item);
 }
 
 TEST_F(TableCatalogTest, CostPerTableIsConstant) {

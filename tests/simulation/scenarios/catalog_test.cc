@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include "scenarios/scenario.h"
+
+namespace chainps::simulation {
+namespace {
+
+const SimulationOptions kCatalogOptions{.cluster = {.range_count = 4}, .workload = {.worker_count = 0}};
+
+/// Returns the id of the table "item" after `action`, or 0 if there is none.
+TableId request_item_table(Scenario& scenario, Worker& worker, TableAction action) {
+  TableId id{};
+  const auto record_id = [&](const TableRecord& table) { id = table.id; };
+  const Status status = scenario.wait_for_call(worker.request_tables(action, {.name = "item", .dim = 1}, record_id));
+  EXPECT_TRUE(status.is_ok() || action == TableAction::kGet) << status.message;
+  return id;
+}
+
+TEST(Catalog, LateCopiesOfRequestsChangeNothing) {
+  const auto script = [](Scenario& scenario) {
+    Random& random = scenario.scheduler.get_random();
+    Worker& worker = scenario.open_worker("writer");
+    TableId table{};
+    for (int round = 0; round < 10; ++round) {
+      // One manager receives the requests of this round, from a random one on, only after the round.
+      const auto is_held = [&random](const Buffer& frame) {
+        return get_frame_type(frame) == FrameType::kTableRequest && random.draw_integer(0, 1) == 0;
+      };
+      const RuleId rule = scenario.hold_frames(worker, scenario.cluster.get_manager(round % 3), is_held);
+      for (uint64_t count = random.draw_integer(1, 3); count > 0; --count) {
+        const bool is_drop = table != TableId{};
+        table = request_item_table(scenario, worker, is_drop ? TableAction::kDrop : TableAction::kCreate);
+        if (is_drop) table = {};
+      }
+      scenario.network.remove_rule(rule);
+      scenario.scheduler.run_for(1s);
+      ASSERT_EQ(request_item_table(scenario, worker, TableAction::kGet), table);
+    }
+  };
+  run_scenario(kCatalogOptions, script, 30);
+}
+
+TEST(Catalog, ARepeatOfACancelledDropKeepsTheNextTable) {
+  run_scenario(kCatalogOptions, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    Worker& other_worker = scenario.open_worker("other");
+    request_item_table(scenario, worker, TableAction::kCreate);
+    const auto ignore_result = [](const Status& /*status*/, const std::vector<TableRecord>& /*tables*/) {};
+    const CallId drop = worker.get_session().request_tables(TableAction::kDrop, {.name = "item"}, ignore_result);
+    scenario.wait_for_delivery(match_frames(Operation::kDropTable));
+    worker.get_session().finish_call(drop, {StatusCode::kTimeout});
+
+    const TableId next_table = request_item_table(scenario, other_worker, TableAction::kCreate);
+    request_item_table(scenario, worker, TableAction::kDrop);
+    EXPECT_EQ(request_item_table(scenario, worker, TableAction::kGet), next_table);
+  });
+}
+
+}  // namespace
+}  // namespace chainps::simulation
