@@ -25,6 +25,12 @@ Outcome list_sessions(const SessionTable& sessions) {
   for (const SessionRecord& record : sessions.list_records()) {
     reply.last_steps.push_back({record.worker, record.commit.step});
   }
+  // A push that is applied on arrival has no commit until the worker's next request.
+  for (const Buffer& fragment : sessions.list_fragments()) {
+    const auto& header = get_header<RequestHeader>(fragment);
+    if ((header.flags & kApplyOnArrival) == 0) continue;
+    std::ranges::lower_bound(reply.last_steps, header.worker, {}, &WorkerStep::worker)->step = header.step;
+  }
   return {ReplyCode::kOk, std::move(reply)};
 }
 

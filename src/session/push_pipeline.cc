@@ -1,5 +1,7 @@
 #include "session/push_pipeline.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "session/backoff.h"
@@ -96,10 +98,16 @@ void PushPipeline::advance_window() {
   }
   is_advancing_ = false;
 
-  const uint64_t max_sequence = router_.get_commit().sequence + kMaxPendingPushes;
-  while (is_active() && sent_count_ < pushes_.size() && last_sequence_ < max_sequence) {
-    send_push(pushes_[sent_count_++]);
-  }
+  while (can_send_next_push()) send_push(pushes_[sent_count_++]);
+}
+
+bool PushPipeline::can_send_next_push() const {
+  if (!is_active() || sent_count_ == pushes_.size()) return false;
+  // Invariant: a worker's pushes are applied in step order. Fragments that are applied on arrival have no commit to
+  // order them, and a refusal, a retry or merging lets one overtake another.
+  const bool is_serial =
+      atomicity_ == Atomicity::kRange || pushes_.front().is_sent_alone || pushes_[sent_count_].is_sent_alone;
+  return last_sequence_ < router_.get_commit().sequence + (is_serial ? 1 : kMaxPendingPushes);
 }
 
 void PushPipeline::send_push(Push& push) {
@@ -108,7 +116,7 @@ void PushPipeline::send_push(Push& push) {
   CHAINPS_CHECK(is_open_ && !recovery_.has_pending_requests());
   push.sequence = ++last_sequence_;
   renumber_misaligned_fragments(router_.get_routes(), push.fragments);
-  // Fragments that are applied on arrival take one route, so that those of successive pushes stay in order.
+  // Only a head that receives a fragment directly can merge it.
   std::optional<Router::Batch> batch;
   if (atomicity_ == Atomicity::kPush) batch.emplace(router_);
   for (const Buffer& fragment : push.fragments) send_fragment(push, fragment);
@@ -164,11 +172,25 @@ void PushPipeline::handle_recovery(const Status& status) {
   router_.set_commit(recovery_.get_commit());
   last_sequence_ = recovery_.get_commit().sequence;
   sent_count_ = 0;
+  isolate_competing_pushes();
   for (Push& push : pushes_) {
     if (push.sequence != 0) apply_recovery(push);
   }
   if (!std::exchange(is_open_, true)) handle_state_({});
   advance_window();
+}
+
+// Staged fragments reserve memory, so a push may have been refused for the rows of another that the recovery has
+// dropped. Such a refusal is final only for a push that was in flight alone.
+void PushPipeline::isolate_competing_pushes() {
+  const auto is_dropped = [this](const Push& push) { return push.sequence > recovery_.get_commit().sequence; };
+  const auto lacks_memory = [](const Push& push) { return push.outcome.code == StatusCode::kResourceExhausted; };
+  auto dropped_pushes = pushes_ | std::views::filter(is_dropped);
+  if (std::ranges::distance(dropped_pushes) < 2 || std::ranges::none_of(dropped_pushes, lacks_memory)) return;
+  for (Push& push : dropped_pushes) {
+    push.is_sent_alone = true;
+    if (lacks_memory(push)) push.outcome = {};
+  }
 }
 
 // Decides a push that was sent under the previous ballot, or prepares to send it again.

@@ -37,19 +37,22 @@ class PushPipeline {
     uint64_t step;
     Completion completion;
     ReplyObserver observer;
-    uint64_t sequence = 0;  // 0 until the push is sent under the current ballot.
-    Status outcome;         // While there are fragments, a refusal that recovery may still overrule.
+    uint64_t sequence = 0;       // 0 until the push is sent under the current ballot.
+    Status outcome;              // While there are fragments, a refusal that recovery may still overrule.
+    bool is_sent_alone = false;  // No other push is in flight with it.
   };
 
   void handle_stage_reply(Push& push, const Reply& reply);
   [[nodiscard]] bool is_active() const { return is_open_ && stop_reason_.is_ok() && !recovery_.has_pending_requests(); }
   void advance_window();
+  [[nodiscard]] bool can_send_next_push() const;
   void send_push(Push& push);
   void send_fragment(Push& push, const Buffer& fragment);
   void commit_push(const Push& push);
   void complete_first_push();
   void start_recovery();
   void handle_recovery(const Status& status);
+  void isolate_competing_pushes();
   void apply_recovery(Push& push);
   void send_heartbeats();
 

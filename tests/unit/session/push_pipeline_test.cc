@@ -78,13 +78,13 @@ TEST_F(PushPipelineTest, FailsARefusedPushAfterRecoveryAndResendsLaterOnes) {
   push_rows({lower_id_, upper_id_}, 1);
   push_rows({lower_id_}, 2);
   const auto stages = take_requests(kStage, 3);
-  send_reply(stages[1], ReplyCode::kMemoryLimit, std::string("full"));
+  send_reply(stages[1], ReplyCode::kInvalidRequest, std::string("invalid"));
   const auto fences = take_requests(kFence, 2);
   send_reply(fences[0], ReplyCode::kOk, FenceReply{{}, {{1, 1, 1, 2}, {2, 2, 1, 1}}});
   send_reply(fences[1], ReplyCode::kOk, FenceReply{});
   EXPECT_THAT(outcomes_, IsEmpty());
   EXPECT_EQ(answer_requests(kResolve, 2)[0].header.commit, Commit{});
-  EXPECT_THAT(take_outcomes(), ElementsAre(StatusCode::kResourceExhausted));
+  EXPECT_THAT(take_outcomes(), ElementsAre(StatusCode::kInvalidArgument));
 
   const Request resent = take_request(kStage);
   EXPECT_EQ(resent.header.sequence, 1U);
@@ -95,6 +95,21 @@ TEST_F(PushPipelineTest, FailsARefusedPushAfterRecoveryAndResendsLaterOnes) {
   send_reply(resent);
   EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk));
   EXPECT_EQ(session_->get_commit(), (Commit{1, 2}));
+}
+
+TEST_F(PushPipelineTest, RepeatsPushesThatCompetedForMemoryOneAtATime) {
+  push_rows({lower_id_}, 1);
+  push_rows({lower_id_}, 2);
+  const auto refuse_request = [&](const Request& stage) {
+    send_reply(stage, ReplyCode::kMemoryLimit, std::string("full"));
+    answer_requests(kFence, 2, FenceReply{});
+    answer_requests(kResolve, 2);
+  };
+  refuse_request(take_requests(kStage, 2)[1]);
+  refuse_request(take_request(kStage));
+  EXPECT_THAT(take_outcomes(), ElementsAre(StatusCode::kResourceExhausted));
+  EXPECT_EQ(answer_requests(kStage, 1)[0].header.step, 2U);
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk));
 }
 
 TEST_F(PushPipelineTest, AcknowledgesARefusedPushThatRecoveryFindsComplete) {
