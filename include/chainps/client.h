@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -60,6 +61,8 @@ struct PushOptions {
   /// acknowledged one waits for the original and applies nothing. An older step, or other data, is kConflict.
   std::optional<uint64_t> step;
   Timeout timeout;
+  /// For language bindings: receives the push's future on the calling thread, before the call waits or returns.
+  std::function<void(const Future&)> handle_submission = {};
 };
 
 /// The two calls of Client::push_pull_async(). The pull completes after the push, and fails if that does.
@@ -96,7 +99,8 @@ class Client {
                       const Initializer& initializer = {}, Timeout timeout = {});
   Table get_table(const std::string& name, Timeout timeout = {});
   std::vector<Table> list_tables(Timeout timeout = {});
-  /// Deletes the table and its rows. After a timeout, call it again to finish.
+  /// Deletes the table and its rows. After a timeout the drop is complete, in progress or not begun. Calling it again
+  /// finishes it, and does not drop a table that another client has created under the name meanwhile.
   void drop_table(const std::string& name, Timeout timeout = {});
 
   /// Reads rows that reflect every push acknowledged to this worker. No output is written after it returns or throws.
@@ -136,7 +140,7 @@ class Client {
                                   const PushOptions& options = {}, Completion completion = {});
 
   /// Waits until every push submitted so far has completed, and the acknowledged ones are visible to all workers.
-  /// Fails with the error of an asynchronous push that was neither awaited nor given a completion.
+  /// Fails with the errors of the pushes that were neither awaited nor given a completion.
   void flush(Timeout timeout = {});
   Future flush_async(Completion completion = {});
   /// Flushes, then waits until every push that was acknowledged to any worker before the call is visible.
@@ -151,6 +155,8 @@ class Client {
   [[nodiscard]] uint64_t get_last_step() const;
   /// Leaves a gap in the steps: a later push without a step receives at least `step`.
   void set_min_default_step(uint64_t step);
+  /// Permits pushes without a step again, for a caller who has learned the outcomes of its timed-out pushes otherwise.
+  void forget_timed_out_pushes();
   /// Identifies this worker in the result of list_workers().
   [[nodiscard]] uint64_t get_worker_hash() const;
   /// Returns the counters as of the last completed call.

@@ -39,6 +39,9 @@ class Future {
   /// Ends the call with kCancelled unless it has completed. Once this returns, a pull's output is never written.
   /// Does nothing to a push, whose outcome only the cluster decides.
   void cancel() const;
+  /// For language bindings: the result of the latest call for this push did not reach the caller, because an
+  /// asynchronous exception replaced it. The client then treats the push like one that timed out.
+  void mark_interrupted() const;
 
  private:
   std::shared_ptr<ClientCore> core_;

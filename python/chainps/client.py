@@ -21,7 +21,9 @@ from chainps._arguments import (
     convert_string,
     convert_timeout,
 )
+from chainps._child_exit import register_child_exit_handler
 from chainps._command import run_command
+from chainps._interrupts import run_push
 from chainps._push_window import PushWindow
 from chainps.errors import ArgumentTypeError, ClosedError, ConflictError, Error, InvalidArgumentError
 from chainps.future import Future
@@ -37,6 +39,8 @@ FIRST_AUXILIARY_STEP = 1 << 63
 
 _DEFAULT_TIMEOUT_S = 60.0
 _FINALIZER_TIMEOUT_S = 5.0
+
+_live_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
 
 
 def connect(
@@ -96,6 +100,7 @@ class Client:
         self._deferred_writes: dict[Hashable, Callable[[], None]] = {}
         self._deferred_write_lock = threading.RLock()
         weakref.finalize(self, _close_abandoned_client, native)
+        _live_clients.add(self)
 
     def __enter__(self) -> Self:
         return self
@@ -186,14 +191,16 @@ class Client:
         if (window := self._push_window) is not None and window.applied_counts_by_table and step is None:
             pushes = [push for push in pushes if not window.is_next_update_applied(push[0].get_spec().name)]
         if self._admit_push(step):
-            self._native.push(pushes, convert_step(step), convert_timeout(timeout))
+            run_push(lambda receipt: self._native.push(pushes, convert_step(step), convert_timeout(timeout), receipt))
 
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         pushes = _make_pushes(updates, "gradients", lr)
         if not self._admit_push(step):
             return Future(self._native.pull_async([]), None, self)  # Completes at once.
-        return Future(self._native.push_async(pushes, convert_step(step)), None, self)
+        return run_push(
+            lambda receipt: Future(self._native.push_async(pushes, convert_step(step), receipt), None, self)
+        )
 
     def push_pull(
         self,
@@ -213,14 +220,16 @@ class Client:
         if not self._admit_push(step):
             return self.pull(ids, timeout=timeout)
         pulls, rows = _make_pulls(ids)
-        self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout))
+        run_push(
+            lambda receipt: self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout), receipt)
+        )
         return rows
 
     def assign(self, updates: Updates, step: int | None = None, *, timeout: float | None = None) -> None:
         """A push of `(ids, values)` that overwrites rows and resets their optimizer state."""
         pushes = _make_pushes(updates, "values", None)
         if self._admit_push(step):
-            self._native.assign(pushes, convert_step(step), convert_timeout(timeout))
+            run_push(lambda receipt: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt))
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all workers see this one's pushes. Raises the error of a failed push that nobody awaited."""
@@ -319,6 +328,19 @@ def _close_abandoned_client(native: _native.Client) -> None:
         native.close(_FINALIZER_TIMEOUT_S)
     except Error as error:
         logging.getLogger("chainps").warning("closing a chainps client failed: %s", error)
+
+
+def _close_clients_at_child_exit(has_failed: bool) -> None:
+    """Does what the handlers of `atexit` do in other processes."""
+    for client in list(_live_clients):
+        if client._deferred_writes and not has_failed:
+            client._run_deferred_writes_at_exit()
+    for client in list(_live_clients):
+        client._end_deferred_writes()
+        _close_abandoned_client(client._native)
+
+
+register_child_exit_handler(_close_clients_at_child_exit)
 
 
 def _convert_rules(optimizer: Optimizer, initializer: Initializer) -> tuple[_native.Optimizer, _native.Initializer]:

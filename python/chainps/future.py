@@ -4,6 +4,7 @@ from typing import Generic, TypeVar
 
 from chainps import _native
 from chainps._arguments import convert_timeout
+from chainps.errors import Error
 
 Result = TypeVar("Result")
 
@@ -27,5 +28,12 @@ class Future(Generic[Result]):
 
     def result(self, timeout: float | None = None) -> Result:
         """Waits for the call, and returns its result or raises its error. After a timeout the call continues."""
-        self._native.wait(convert_timeout(timeout))
+        native_timeout = convert_timeout(timeout)
+        try:
+            self._native.wait(native_timeout)
+        except Error:
+            raise
+        except BaseException:
+            self._native.mark_interrupted()  # See run_push().
+            raise
         return self._result

@@ -7,6 +7,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from chainps import _native
 from chainps._arguments import convert_float, convert_ids, convert_step, convert_timeout, convert_values
+from chainps._interrupts import run_push
 from chainps.errors import ArgumentTypeError
 from chainps.future import Future
 
@@ -92,7 +93,8 @@ class Table:
         shape = (*id_array.shape, self._native.get_spec().get_state_dim())
         push = (self._native, id_array, convert_values(f"state of table {self.name!r}", state, shape), None)
         if self.client._admit_push(step):
-            self.client._native.assign_optimizer_state([push], convert_step(step), convert_timeout(timeout))
+            assign_state = self.client._native.assign_optimizer_state
+            run_push(lambda receipt: assign_state([push], convert_step(step), convert_timeout(timeout), receipt))
 
     def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:
         """Returns the converted ids and the shape of their values."""

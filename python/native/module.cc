@@ -42,6 +42,20 @@ class OwningFuture : public Future {
   Pulls pulls_;
 };
 
+/// Receives the future of a push as soon as that is submitted, whatever the call then returns or throws.
+class PushReceipt {
+ public:
+  PushOptions make_options(std::optional<uint64_t> step, Timeout timeout) {
+    return {step, timeout, [this](const Future& future) { future_ = future; }};
+  }
+  void mark_interrupted() const {
+    if (future_) future_->mark_interrupted();
+  }
+
+ private:
+  std::optional<Future> future_;
+};
+
 std::vector<TablePull> convert_pulls(Pulls& pulls) {
   std::vector<TablePull> result;
   for (auto& [table, ids, output] : pulls) {
@@ -74,23 +88,26 @@ std::vector<TablePush> convert_pushes(const Pushes& pushes) {
 }
 
 template <auto kMethod>
-void call_push(Client& client, const Pushes& pushes, std::optional<uint64_t> step, Timeout timeout) {
+void call_push(Client& client, const Pushes& pushes, std::optional<uint64_t> step, Timeout timeout,
+               PushReceipt& receipt) {
   const std::vector<TablePush> arguments = convert_pushes(pushes);
   const GilRelease release;
-  (client.*kMethod)(arguments, {step, timeout});
+  (client.*kMethod)(arguments, receipt.make_options(step, timeout));
 }
 
-std::unique_ptr<OwningFuture> call_push_async(Client& client, const Pushes& pushes, std::optional<uint64_t> step) {
+std::unique_ptr<OwningFuture> call_push_async(Client& client, const Pushes& pushes, std::optional<uint64_t> step,
+                                              PushReceipt& receipt) {
   const std::vector<TablePush> arguments = convert_pushes(pushes);
   const GilRelease release;
-  return std::make_unique<OwningFuture>(client.push_async(arguments, {.step = step}));
+  return std::make_unique<OwningFuture>(client.push_async(arguments, receipt.make_options(step, {})));
 }
 
-void call_push_pull(Client& client, const Pushes& pushes, Pulls pulls, std::optional<uint64_t> step, Timeout timeout) {
+void call_push_pull(Client& client, const Pushes& pushes, Pulls pulls, std::optional<uint64_t> step, Timeout timeout,
+                    PushReceipt& receipt) {
   const std::vector<TablePush> push_arguments = convert_pushes(pushes);
   const std::vector<TablePull> pull_arguments = convert_pulls(pulls);
   const GilRelease release;
-  client.push_pull(push_arguments, pull_arguments, {step, timeout});
+  client.push_pull(push_arguments, pull_arguments, receipt.make_options(step, timeout));
 }
 
 Array<uint64_t> call_list_ids(Client& client, const Table& table, Timeout timeout) {
@@ -223,7 +240,11 @@ void bind_client(py::module_& module) {
   py::class_<OwningFuture>(module, "Future")
       .def("is_ready", &Future::is_ready)
       .def("get_step", &Future::get_step)
-      .def("wait", &Future::wait, WithoutGil());
+      .def("wait", &Future::wait, WithoutGil())
+      .def("mark_interrupted", &Future::mark_interrupted);
+  py::class_<PushReceipt>(module, "PushReceipt")
+      .def(py::init())
+      .def("mark_interrupted", &PushReceipt::mark_interrupted);
   py::class_<WorkerProgress>(module, "WorkerProgress")
       .def_readonly("worker_hash", &WorkerProgress::worker_hash)
       .def_readonly("last_step", &WorkerProgress::last_step);
@@ -249,6 +270,7 @@ void bind_client(py::module_& module) {
       .def("sync", &Client::sync, WithoutGil())
       .def("close", &Client::close, WithoutGil())
       .def("set_min_default_step", &Client::set_min_default_step)
+      .def("forget_timed_out_pushes", &Client::forget_timed_out_pushes)
       .def("get_worker_hash", &Client::get_worker_hash)
       .def("get_last_step", &Client::get_last_step);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -17,6 +18,13 @@ struct CallState {
   std::optional<uint64_t> fingerprint;  // Of a push's arguments. Unknown for the push of an earlier process.
   size_t byte_count = 0;                // Counts against ClientOptions::max_pending_bytes.
   bool is_flush = false;
+  std::shared_ptr<CallState> original;  // For the repeat of a push that has a completion of its own.
+
+  // Written by StepTracker, under the client's mutex.
+  bool is_blocking = false;  // A call that submitted or repeated the push waits for it, or is about to.
+  uint32_t waiter_count = 0;
+  uint64_t report_count = 0;  // How often the caller has received the outcome.
+  bool is_aborted = false;    // The push has completed without a commit.
 
   // Written by the I/O thread, under the client's mutex.
   Status status;

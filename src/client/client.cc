@@ -70,16 +70,16 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
   return {call, std::move(fragments)};
 }
 
-Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind, std::optional<uint64_t> step,
+Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind, const PushOptions& options,
                 const Deadline& deadline, Completion completion = {}) {
   PreparedPush push = prepare_push(core, pushes, kind, std::move(completion));
   Submission submission{std::move(push.call), PushCommand{std::move(push.fragments)}, collect_tables(pushes)};
-  return core.submit_push(submission, step, deadline);
+  return core.submit_push(submission, options, deadline);
 }
 
 /// Returns the push and the pull.
 std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TablePush>& pushes,
-                                      const std::vector<TablePull>& pulls, std::optional<uint64_t> step,
+                                      const std::vector<TablePull>& pulls, const PushOptions& options,
                                       const Deadline& deadline, Completion completion = {}) {
   PullPlan plan = plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, SectionKind::kRead));
   // `completion` receives the push's failure, so flush() must not report it again.
@@ -90,10 +90,15 @@ std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TableP
 
   Submission submission{push.call, PushPullCommand{std::move(push.fragments), pull, std::move(plan)},
                         collect_tables(pushes, pulls)};
-  const Call original = core.submit_push(submission, step, deadline);
+  const Call original = core.submit_push(submission, options, deadline);
   if (original != push.call) {
     PullPlan& unused_plan = std::get<PushPullCommand>(submission.command).plan;
-    core.submit_call({pull, PullAfterPushCommand{original, std::move(unused_plan)}, collect_tables(pulls)}, deadline);
+    try {
+      core.submit_call({pull, PullAfterPushCommand{original, std::move(unused_plan)}, collect_tables(pulls)}, deadline);
+    } catch (...) {
+      core.mark_interrupted(original);
+      throw;
+    }
   }
   return {original, pull};
 }
@@ -197,40 +202,40 @@ std::vector<WorkerProgress> Client::list_workers(Timeout timeout) {
 
 void Client::push(const std::vector<TablePush>& pushes, const PushOptions& options) {
   const Deadline deadline = core_->begin_blocking_call(options.timeout);
-  core_->await_call(start_push(*core_, pushes, SectionKind::kGradients, options.step, deadline), deadline);
+  core_->await_call(start_push(*core_, pushes, SectionKind::kGradients, options, deadline), deadline);
 }
 
 Future Client::push_async(const std::vector<TablePush>& pushes, const PushOptions& options, Completion completion) {
   const Deadline deadline = core_->make_deadline(options.timeout);
-  return {core_, start_push(*core_, pushes, SectionKind::kGradients, options.step, deadline, std::move(completion))};
+  return {core_, start_push(*core_, pushes, SectionKind::kGradients, options, deadline, std::move(completion))};
 }
 
 void Client::assign(const std::vector<TablePush>& pushes, const PushOptions& options) {
   const Deadline deadline = core_->begin_blocking_call(options.timeout);
-  core_->await_call(start_push(*core_, pushes, SectionKind::kAssign, options.step, deadline), deadline);
+  core_->await_call(start_push(*core_, pushes, SectionKind::kAssign, options, deadline), deadline);
 }
 
 Future Client::assign_async(const std::vector<TablePush>& pushes, const PushOptions& options, Completion completion) {
   const Deadline deadline = core_->make_deadline(options.timeout);
-  return {core_, start_push(*core_, pushes, SectionKind::kAssign, options.step, deadline, std::move(completion))};
+  return {core_, start_push(*core_, pushes, SectionKind::kAssign, options, deadline, std::move(completion))};
 }
 
 void Client::assign_optimizer_state(const std::vector<TablePush>& pushes, const PushOptions& options) {
   const Deadline deadline = core_->begin_blocking_call(options.timeout);
-  core_->await_call(start_push(*core_, pushes, SectionKind::kAssignState, options.step, deadline), deadline);
+  core_->await_call(start_push(*core_, pushes, SectionKind::kAssignState, options, deadline), deadline);
 }
 
 void Client::push_pull(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
                        const PushOptions& options) {
   const Deadline deadline = core_->begin_blocking_call(options.timeout);
-  const auto [push, pull] = start_push_pull(*core_, pushes, pulls, options.step, deadline);
+  const auto [push, pull] = start_push_pull(*core_, pushes, pulls, options, deadline);
   core_->await_push_pull(push, pull, deadline);
 }
 
 PushPullFutures Client::push_pull_async(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
                                         const PushOptions& options, Completion completion) {
-  const auto [push, pull] = start_push_pull(*core_, pushes, pulls, options.step, core_->make_deadline(options.timeout),
-                                            std::move(completion));
+  const auto [push, pull] =
+      start_push_pull(*core_, pushes, pulls, options, core_->make_deadline(options.timeout), std::move(completion));
   return {{core_, push}, {core_, pull}};
 }
 
@@ -257,6 +262,8 @@ void Client::close(Timeout timeout) { core_->close(timeout); }
 uint64_t Client::get_last_step() const { return core_->get_last_step(); }
 
 void Client::set_min_default_step(uint64_t step) { core_->set_min_default_step(step); }
+
+void Client::forget_timed_out_pushes() { core_->forget_timed_out_pushes(); }
 
 uint64_t Client::get_worker_hash() const { return to_underlying(core_->get_worker()); }
 

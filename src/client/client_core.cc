@@ -23,6 +23,9 @@ void clean_up_on_exception(const Action& action, const Cleanup& cleanup) {
   }
 }
 
+/// Returns the call by which StepTracker knows a push.
+ClientCore::Call get_original(const ClientCore::Call& push) { return push->original ? push->original : push; }
+
 }  // namespace
 
 std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, ClientOptions options) {
@@ -80,6 +83,11 @@ void ClientCore::set_min_default_step(uint64_t step) {
   steps_.set_min_default_step(step);
 }
 
+void ClientCore::forget_timed_out_pushes() {
+  const Lock lock = lock_state();
+  steps_.forget_timed_out_pushes();
+}
+
 ClientCounters ClientCore::get_counters() const {
   const Lock lock = lock_state();
   return counters_;
@@ -100,7 +108,9 @@ Deadline ClientCore::make_deadline(Timeout timeout) const {
 
 Deadline ClientCore::begin_blocking_call(Timeout timeout) const {
   check_may_block();
-  return make_deadline(timeout);
+  Deadline deadline = make_deadline(timeout);
+  deadline.is_blocking = true;
+  return deadline;
 }
 
 ClientCore::Call ClientCore::submit_call(Submission submission, const Deadline& deadline) {
@@ -111,21 +121,37 @@ ClientCore::Call ClientCore::submit_call(Submission submission, const Deadline& 
   return call;
 }
 
-ClientCore::Call ClientCore::submit_push(Submission& submission, std::optional<uint64_t> step,
-                                         const Deadline& deadline) {
+ClientCore::Call ClientCore::submit_push(Submission& submission, const PushOptions& options, const Deadline& deadline) {
+  Call push = enqueue_push(submission, options.step, deadline);
+  if (options.handle_submission) options.handle_submission({shared_from_this(), push});
+  return push;
+}
+
+ClientCore::Call ClientCore::enqueue_push(Submission& submission, std::optional<uint64_t> step,
+                                          const Deadline& deadline) {
   const Call push = submission.call;
   Lock lock = lock_state();
-  if (is_closed_ || !step || *step > steps_.get_highest_step()) await_capacity(lock, deadline);
+  if (is_closed_ || !step || steps_.is_unused_step(*step)) await_capacity(lock, deadline);
+  push->is_blocking = deadline.is_blocking;
   Call original = steps_.submit_push(push, step);
-  if (original == push) {
-    enqueue_call(lock, std::move(submission));
-  } else if (!push->completions.empty()) {
-    enqueue_task(lock, [original, completion = push->completions.front()] {
-      if (original->is_ready) return completion(original->status);
-      original->completions.push_back(completion);
-    });
-  }
-  return original;
+  if (original == push) enqueue_call(lock, std::move(submission));
+  if (original == push || push->completions.empty()) return original;
+
+  // The original may be ready already, and a future must not be ready before its completion has run.
+  Call repeat = std::make_shared<CallState>(
+      CallState{.step = push->step, .original = original, .completions = push->completions});
+  enqueue_task(lock, [this, repeat] {
+    const auto complete_repeat = [this, repeat](const Status& status) {
+      if (const Lock lock(mutex_); !status.is_ok()) {
+        repeat->status = status;
+        steps_.mark_reported(repeat->original);
+      }
+      publish_outcome(repeat);
+    };
+    if (repeat->original->is_ready) return complete_repeat(repeat->original->status);
+    repeat->original->completions.emplace_back(complete_repeat);
+  });
+  return repeat;
 }
 
 void ClientCore::await_push_pull(const Call& push, const Call& pull, const Deadline& deadline) {
@@ -145,11 +171,13 @@ void ClientCore::await_calls(const Call& call, const Call& last_call, const Dead
                                        call->step, seconds),
                            {shared_from_this(), call});
   };
-  clean_up_on_exception(await_outcome, [&] {
+  const auto end_wait = [&](bool has_outcome) {
     if (!lock) lock.lock();
-    if (call->is_push()) steps_.mark_timed_out(call);
-  });
-  steps_.mark_reported(call);
+    if (call->is_push()) steps_.end_wait(get_original(call), has_outcome);
+  };
+  if (call->is_push()) StepTracker::begin_wait(get_original(call));
+  clean_up_on_exception(await_outcome, [&] { end_wait(false); });
+  end_wait(true);
   throw_if_error(call->status);
 }
 
@@ -175,6 +203,12 @@ void ClientCore::cancel_call(const Call& call, const Status& reason) {
   if (io_thread_.is_current_thread()) return;
   lock.lock();
   state_changed_.wait(lock, [&] { return call->is_ready; });
+}
+
+void ClientCore::mark_interrupted(const Call& call) {
+  if (!call->is_push() || io_thread_.is_inherited()) return;
+  const Lock lock(mutex_);
+  steps_.mark_interrupted(get_original(call));
 }
 
 void ClientCore::close(Timeout timeout) {
@@ -241,17 +275,20 @@ void ClientCore::enqueue_task(Lock& lock, Task task) {
 }
 
 void ClientCore::run_tasks() {
+  // The outer call also runs the tasks that completions add, so a chain of calls that fail at once needs no stack.
+  if (std::exchange(is_running_tasks_, true)) return;
   for (Lock lock(mutex_); !tasks_.empty(); lock.lock()) {
     const Task task = std::move(tasks_.front());
     tasks_.pop_front();
     lock.unlock();
     task();
   }
+  is_running_tasks_ = false;
 }
 
 void ClientCore::complete_call(const Call& call, const Status& status) {
   Lock lock(mutex_);
-  call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failure() : status;
+  call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failures() : status;
   pending_bytes_ -= call->byte_count;
   if (call->is_push()) steps_.complete_push(call, session_->get_commit().step >= call->step);
   if (range_index_) {
@@ -259,11 +296,14 @@ void ClientCore::complete_call(const Call& call, const Status& status) {
     counters_ = session_->get_counters();
   }
   lock.unlock();
+  publish_outcome(call);
+}
 
+void ClientCore::publish_outcome(const Call& call) {
   while (!call->completions.empty()) {
     for (const Completion& completion : std::exchange(call->completions, {})) completion(call->status);
   }
-  lock.lock();
+  Lock lock(mutex_);
   call->is_ready = true;
   lock.unlock();
   state_changed_.notify_all();

@@ -17,6 +17,7 @@ namespace chainps {
 struct Deadline {
   Duration timeout;
   TimePoint time;
+  bool is_blocking = false;  // The caller waits for the call's outcome, and not only for its submission.
 };
 
 /// Connects the callers' threads with the Session on the I/O thread. Shared by a Client and its futures, and
@@ -36,6 +37,7 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   [[nodiscard]] bool is_ready(const Call& call) const;
 
   void set_min_default_step(uint64_t step);
+  void forget_timed_out_pushes();
 
   [[nodiscard]] Deadline make_deadline(Timeout timeout) const;
   /// Like make_deadline(), but throws on the I/O thread, before the caller has submitted anything.
@@ -43,9 +45,9 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
 
   /// Waits until the call fits max_pending_bytes, and returns it. Calls start in the order of submission.
   Call submit_call(Submission submission, const Deadline& deadline);
-  /// Like submit_call(), and moves from `submission`. If that repeats an earlier push, returns the earlier one instead
-  /// and leaves `submission` intact.
-  Call submit_push(Submission& submission, std::optional<uint64_t> step, const Deadline& deadline);
+  /// Like submit_call(), and moves from `submission`. If that repeats an earlier push, returns a call with the outcome
+  /// of the earlier one instead, and leaves `submission` intact.
+  Call submit_push(Submission& submission, const PushOptions& options, const Deadline& deadline);
 
   /// Throws the call's error, or kTimeout. The call continues after a timeout.
   void await_call(const Call& call, const Deadline& deadline) { await_calls(call, call, deadline); }
@@ -55,6 +57,8 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   /// Like await_call(), but cancels the call, which is not a push, after a timeout or an interrupt.
   void await_or_cancel_call(const Call& call, std::string_view name, const Deadline& deadline);
   void cancel_call(const Call& call, const Status& reason);
+  /// See Future::mark_interrupted().
+  void mark_interrupted(const Call& call);
 
   void close(Timeout timeout);
 
@@ -72,6 +76,7 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   /// Like await_call(), but waits for `last_call` too.
   void await_calls(const Call& call, const Call& last_call, const Deadline& deadline);
   void await_capacity(Lock& lock, const Deadline& deadline);
+  Call enqueue_push(Submission& submission, std::optional<uint64_t> step, const Deadline& deadline);
 
   // These release `lock`.
   void enqueue_call(Lock& lock, Submission submission);
@@ -81,6 +86,8 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   void run_tasks();
   void open_session(const Call& call, const SessionOptions& options);
   void complete_call(const Call& call, const Status& status);
+  /// Runs the completions of a call that has its status, and then makes it ready.
+  void publish_outcome(const Call& call);
 
   void release_session();
 
@@ -89,6 +96,7 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   ClusterId cluster_id_{};            // Constant after connect().
   WorkerId worker_{};                 // Constant after connect().
   std::unique_ptr<Session> session_;  // Used only by the I/O thread.
+  bool is_running_tasks_ = false;     // Likewise.
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable state_changed_;

@@ -10,6 +10,8 @@ uint64_t Future::get_step() const { return call_->step; }
 
 void Future::wait(Timeout timeout) const { core_->await_call(call_, core_->make_deadline(timeout)); }
 
+void Future::mark_interrupted() const { core_->mark_interrupted(call_); }
+
 void Future::cancel() const { core_->cancel_call(call_, {StatusCode::kCancelled, "the call was cancelled"}); }
 
 }  // namespace chainps

@@ -9,6 +9,12 @@
 namespace chainps {
 
 /// Assigns steps to a client's pushes and recognizes repeats, so that a caller's own retry loop applies nothing twice.
+///
+/// Invariants, without which a caller would resend a gradient that was applied, or not resend one that was not:
+/// - The default step depends only on the caller's earlier calls, and never on when their outcomes arrive.
+/// - A step whose push has timed out is not reused until the caller has received that push's outcome.
+/// - Every failure is reported, unless the caller has submitted the same push again. A flush reports only those that
+///   no call, future or completion does.
 class StepTracker {
  public:
   using Push = std::shared_ptr<CallState>;
@@ -17,7 +23,8 @@ class StepTracker {
   explicit StepTracker(uint64_t last_step = 0);
 
   [[nodiscard]] uint64_t get_last_step() const { return last_push_->step; }
-  [[nodiscard]] uint64_t get_highest_step() const;
+  /// Whether submit_push() would start a new push for `step`.
+  [[nodiscard]] bool is_unused_step(uint64_t step) const;
 
   void set_min_default_step(uint64_t step) { min_default_step_ = step; }
 
@@ -26,21 +33,35 @@ class StepTracker {
   /// Call it in step order, after setting the status. The step of a push that is not committed may be used again.
   void complete_push(const Push& push, bool is_committed);
 
-  /// The caller stopped waiting for `push`, and does not know its outcome.
-  void mark_timed_out(const Push& push) { timed_out_pushes_[push->step] = push; }
+  /// Each wait for `push` lies between these two calls. Without `has_outcome`, it has timed out or was interrupted.
+  static void begin_wait(const Push& push) { ++push->waiter_count; }
+  void end_wait(const Push& push, bool has_outcome);
   /// The caller has received the outcome of `push`.
   void mark_reported(const Push& push);
-  /// Returns the error of the first failed push of which the caller knows nothing, or kOk. Forgets all such pushes.
-  Status take_unreported_failure();
+  /// The result of the latest call for `push` has not reached the caller.
+  void mark_interrupted(const Push& push);
+  /// Permits pushes without a step again, for a caller who has learned the outcomes in another way.
+  void forget_timed_out_pushes() { timed_out_pushes_.clear(); }
+  /// Returns the errors of the failed pushes that nothing else reports, under the code of the first, or kOk.
+  Status take_unreported_failures();
 
  private:
+  /// The highest step that is pending or acknowledged.
+  [[nodiscard]] uint64_t get_highest_step() const;
+  [[nodiscard]] uint64_t select_default_step(const CallState& push) const;
   [[nodiscard]] Push find_push(uint64_t step) const;
+  [[nodiscard]] Push find_unreported_failure(const CallState& repeat) const;
+  [[nodiscard]] bool is_timed_out(const Push& push) const;
+  void mark_timed_out(const Push& push);
+  void add_unreported_failure(const Push& push);
 
   uint64_t min_default_step_ = 0;
+  uint64_t highest_submitted_step_;
   Push last_push_;
+  Push awaited_failure_;  // The latest push, if it has the highest submitted step and a wait has reported its abort.
   std::map<uint64_t, Push> pending_pushes_;
   std::map<uint64_t, Push> timed_out_pushes_;
-  std::map<uint64_t, Push> unreported_failures_;
+  std::multimap<uint64_t, Push> unreported_failures_;
 };
 
 }  // namespace chainps

@@ -66,7 +66,7 @@ TEST_F(PushPullTest, AFailedPushFailsThePullButNotTheReverse) {
   EXPECT_EQ(client_.get_last_step(), 0U);
 
   expect_error(StatusCode::kNotFound, "dropped", [&] { client_.push_pull(increment_, {{dropped, ids_, rows_}}); });
-  EXPECT_EQ(client_.get_last_step(), 1U);
+  EXPECT_EQ(client_.get_last_step(), 2U);
 }
 
 }  // namespace

@@ -18,6 +18,12 @@ class StepTrackerTest : public testing::Test {
   void fail_push(const StepTracker::Push& push) {
     push->status = {StatusCode::kResourceExhausted, "full"};
     tracker_.complete_push(push, false);
+    push->is_ready = true;
+  }
+
+  void time_out_push(const StepTracker::Push& push) {
+    StepTracker::begin_wait(push);
+    tracker_.end_wait(push, /*has_outcome=*/false);
   }
 
   StepTracker tracker_{10};
@@ -47,14 +53,14 @@ TEST_F(StepTrackerTest, RefusesStepZeroInsteadOfTreatingItAsARetry) {
 
 TEST_F(StepTrackerTest, RequiresAStepUntilATimedOutPushIsAwaitedOrRetried) {
   const auto first = submit_push();
-  tracker_.mark_timed_out(first);
+  time_out_push(first);
   tracker_.complete_push(first, true);
   tracker_.complete_push(submit_push(12), true);
   EXPECT_THAT([&] { submit_push(); }, ThrowsMessage<Error>(HasSubstr("step=11")));
   EXPECT_EQ(submit_push(11), first);
 
   const auto second = submit_push();
-  tracker_.mark_timed_out(second);
+  time_out_push(second);
   EXPECT_THROW(submit_push(), Error);
   tracker_.mark_reported(second);
   EXPECT_EQ(submit_push()->step, 14U);
@@ -72,8 +78,49 @@ TEST_F(StepTrackerTest, ReportsAFailureOnceUnlessTheCallerHasSeenIt) {
   fail_push(awaited);
   fail_push(ignored);
   tracker_.mark_reported(awaited);
-  EXPECT_EQ(tracker_.take_unreported_failure().message, "the push with step 12 failed: full");
-  EXPECT_TRUE(tracker_.take_unreported_failure().is_ok());
+  EXPECT_EQ(tracker_.take_unreported_failures().message, "the push with step 12 failed: full");
+  EXPECT_TRUE(tracker_.take_unreported_failures().is_ok());
+}
+
+TEST_F(StepTrackerTest, DoesNotReuseTheStepOfAFailedPushByDefault) {
+  fail_push(submit_push());
+  EXPECT_EQ(submit_push()->step, 12U);
+}
+
+TEST_F(StepTrackerTest, GivesTheStepOfAnAwaitedFailureOnlyToItsRetry) {
+  for (const auto& [fingerprint, expected_step] : {std::pair{1, 11U}, {1, 11U}, {2, 12U}}) {
+    const auto push = submit_push({}, fingerprint);
+    EXPECT_EQ(push->step, expected_step);
+    StepTracker::begin_wait(push);
+    fail_push(push);
+    tracker_.end_wait(push, /*has_outcome=*/true);
+  }
+}
+
+TEST_F(StepTrackerTest, GivesTheFailureOfATimedOutPushToItsFirstRetryOnly) {
+  const auto original = submit_push();
+  time_out_push(original);
+  fail_push(original);
+  ASSERT_EQ(submit_push(11, 2), original);
+  tracker_.mark_reported(original);
+
+  const auto retry = submit_push(11);
+  EXPECT_NE(retry, original);
+  tracker_.complete_push(retry, true);
+  EXPECT_EQ(submit_push(11), retry);
+  EXPECT_TRUE(tracker_.take_unreported_failures().is_ok());
+  EXPECT_EQ(submit_push()->step, 12U);
+}
+
+TEST_F(StepTrackerTest, ForgetsAnUnreportedFailureOnlyIfThatPushIsSubmittedAgain) {
+  const auto first = submit_push(11, 1);
+  fail_push(first);
+  fail_push(submit_push(11, 2));
+  fail_push(submit_push(12, 3));
+  fail_push(submit_push(13, 4));
+  tracker_.mark_reported(first);
+  submit_push(12, 3);
+  EXPECT_EQ(tracker_.take_unreported_failures().message, "the pushes with steps 11, 13 failed: full");
 }
 
 }  // namespace

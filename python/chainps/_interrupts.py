@@ -1,0 +1,26 @@
+"""Guards pushes against exceptions from signal handlers, such as KeyboardInterrupt."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from chainps import _native
+from chainps.errors import Error
+
+Result = TypeVar("Result")
+
+
+def run_push(call: Callable[[_native.PushReceipt], Result]) -> Result:
+    """Runs a native push, which stores its future in the receipt.
+
+    Python may raise a signal's exception after the native call has ended, in place of its result. The caller then does
+    not know the outcome, so the client must refuse a retry without a step. Return the result without calling anything
+    else, since Python checks for signals at each call.
+    """
+    receipt = _native.PushReceipt()
+    try:
+        return call(receipt)
+    except Error:
+        raise
+    except BaseException:
+        receipt.mark_interrupted()
+        raise

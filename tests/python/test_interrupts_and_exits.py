@@ -1,0 +1,109 @@
+"""Pushes that an exception or the end of a child process interrupts."""
+
+import signal
+import subprocess
+import sys
+
+import pytest
+from numpy.testing import assert_array_equal
+
+import chainps
+
+WORKER_SCRIPT = """
+import multiprocessing, sys, threading
+
+if sys.argv[4] == "global_import":
+    import chainps
+
+def push_rows():
+    ids, gradients = numpy.arange(2000), numpy.ones((2000, 2), numpy.float32)
+    for _ in range(200):
+        table.push_async(ids, gradients)
+
+def push_after_main_thread():
+    threading.main_thread().join()
+    push_rows()
+
+def run_worker():
+    global numpy, table
+    import chainps, numpy
+    table = chainps.connect(sys.argv[1], sys.argv[2]).get_table(sys.argv[2])
+    if sys.argv[4] == "thread":
+        threading.Thread(target=push_after_main_thread).start()
+    else:
+        push_rows()
+
+if __name__ == "__main__":
+    process = multiprocessing.get_context(sys.argv[3]).Process(target=run_worker)
+    process.start()
+    process.join()
+    sys.exit(process.exitcode)
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+@pytest.mark.parametrize("variant", ["global_import", "local_import", "thread"])
+def test_multiprocessing_child_flushes_at_exit(cluster, table, name, tmp_path, method, variant):
+    script = tmp_path / "worker.py"
+    script.write_text(WORKER_SCRIPT)
+    command = [sys.executable, script, cluster.cluster_file, name, method, variant]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 0, result.stderr
+    with cluster.connect(name) as successor:
+        assert successor.last_step == 200
+        assert (successor.get_table(name).pull(range(2000)) == -200).all()
+
+
+class InterruptingProxy:
+    """Delivers a signal when a native call has ended, as if it had arrived just before."""
+
+    def __init__(self, native, method_name):
+        self.native, self.method_name = native, method_name
+
+    def __getattr__(self, name):
+        def call_and_interrupt(*arguments):
+            previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+            try:
+                return getattr(self.native, name)(*arguments)
+            finally:
+                try:
+                    signal.raise_signal(signal.SIGINT)
+                finally:
+                    signal.signal(signal.SIGINT, previous_handler)
+
+        return call_and_interrupt if name == self.method_name else getattr(self.native, name)
+
+
+def await_interrupted_future(table):
+    future = table.push_async(1, [1, 1])
+    future._native = InterruptingProxy(future._native, "wait")
+    future.result()
+
+
+PUSH_CALLS = {
+    "push": lambda table: table.push(1, [1, 1]),
+    "push_async": lambda table: table.push_async(1, [1, 1]),
+    "push_pull": lambda table: table.client.push_pull({table: (1, [1, 1])}, {table: 1}),
+    "wait": await_interrupted_future,
+}
+
+
+@pytest.mark.parametrize("method_name", PUSH_CALLS)
+def test_retry_after_an_interrupt_at_the_end_of_a_push_requires_its_step(client, table, monkeypatch, method_name):
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(client, "_native", InterruptingProxy(client._native, method_name))
+        PUSH_CALLS[method_name](table)
+    with pytest.raises(chainps.ConflictError, match="step=1"):
+        table.push(1, [1, 1])
+    table.push(1, [1, 1], step=1)
+    table.push(1, [2, 2])
+    assert_array_equal(table.pull(1), [-3, -3])
+
+
+def test_failure_that_an_interrupt_replaces_is_reported_by_flush(client, table, monkeypatch):
+    client.drop_table(table.name)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(client, "_native", InterruptingProxy(client._native, "push"))
+        table.push(1, [1, 1])
+    with pytest.raises(chainps.NotFoundError, match="step 1 failed"):
+        client.flush()
