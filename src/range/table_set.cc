@@ -51,6 +51,14 @@ void write_slice(const RequestHeader& fragment, const SectionSlice& slice, Missi
   }
 }
 
+/// An empty table counts against the memory limit too, because every range has its own instance of thousands.
+std::shared_ptr<RowTable> allocate_table(const TableSpec& spec, MemorySource& memory) {
+  return {new (memory.allocate(sizeof(RowTable))) RowTable(spec, memory), [&memory](RowTable* table) {
+            table->~RowTable();
+            memory.deallocate(reinterpret_cast<std::byte*>(table), sizeof(RowTable));
+          }};
+}
+
 }  // namespace
 
 TableSet::TableSet(MemorySource& memory) : memory_(memory) {}
@@ -87,7 +95,7 @@ RowTable* TableSet::find_table(TableId table) const {
 
 void TableSet::create_table(const TableRecord& record) {
   if (tables_.contains(record.id) || dropped_tables_.contains(record.id)) return;
-  tables_.emplace(record.id, std::make_shared<RowTable>(record.spec, memory_));
+  tables_.emplace(record.id, allocate_table(record.spec, memory_));
   table_index_.emplace(record.id, tables_.at(record.id).get());
   if (separation_) separation_->get_copy().create_table(record);
 }
@@ -121,7 +129,7 @@ void TableSet::import_records(TableId table, std::span<const std::byte> records)
 
 Outcome TableSet::import_rows(const Buffer& request) {
   const auto [header, records] = view_imported_rows(request);
-  const RowTable* table = find_table(header.table);
+  RowTable* table = find_table(header.table);
   if (dropped_tables_.contains(header.table)) return {ReplyCode::kDroppedTable, header.table};
   if (table == nullptr) return {ReplyCode::kUnknownTable, std::vector{header.table}};
   if (header.record_bytes != table->get_record_bytes()) {
@@ -129,10 +137,12 @@ Outcome TableSet::import_rows(const Buffer& request) {
             fmt::format("record_bytes is {}, but table {:?} expects {}", header.record_bytes, table->get_spec().name,
                         table->get_record_bytes())};
   }
-  bool has_new_row = false;
-  for_each_record(header.record_bytes, records,
-                  [&](uint64_t id, auto /*record*/) { has_new_row = has_new_row || !table->contains_rows({&id, 1}); });
-  if (has_new_row) import_records(header.table, records);
+  // Invariant: an incomplete copy creates rows only from chunks. It cannot tell a new row from one that has yet to
+  // arrive with later pushes, and it must have the rows in the order of its source.
+  if (missing_rows_ == MissingRows::kSkip) return {};
+  const uint64_t previous_row_count = table->get_row_count();
+  table->import_records(records, ExistingRows::kKeep);
+  created_bytes_ += count_new_rows(*table, previous_row_count);
   return {};
 }
 

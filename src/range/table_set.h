@@ -36,7 +36,7 @@ class TableSet {
   /// While a copy fills the set, writes skip the rows that have not arrived.
   void set_missing_rows(MissingRows missing_rows) { missing_rows_ = missing_rows; }
   void import_records(TableId table, std::span<const std::byte> records);
-  /// Applies a kImportRows request, unless all its rows exist: a delayed repeat must not overwrite later pushes.
+  /// Applies a kImportRows request. It only creates rows, so a delayed repeat cannot overwrite later pushes.
   Outcome import_rows(const Buffer& request);
   /// Makes apply_fragment() skip the fragments for which `filter` is false. The replay of a checkpoint needs it.
   void set_fragment_filter(std::function<bool(const RequestHeader&)> filter) { fragment_filter_ = std::move(filter); }
@@ -54,7 +54,7 @@ class TableSet {
   [[nodiscard]] const TableSet& get_own_rows() const;
   [[nodiscard]] const Tables& get_tables() const { return tables_; }
   [[nodiscard]] const boost::container::flat_set<TableId>& get_dropped_tables() const { return dropped_tables_; }
-  /// The record bytes of all rows that fragments have ever created.
+  /// The record bytes of all rows that entries have ever created.
   [[nodiscard]] uint64_t get_created_bytes() const { return created_bytes_; }
   /// The total size of the fragments applied so far.
   [[nodiscard]] uint64_t get_applied_bytes() const { return applied_bytes_; }

@@ -79,10 +79,6 @@ void RowTable::read_found_states(const FoundRows& found, float* states) const {
   }
 }
 
-bool RowTable::contains_rows(std::span<const uint64_t> ids) const {
-  return std::ranges::all_of(ids, [this](uint64_t id) { return find_row(id) != nullptr; });
-}
-
 std::vector<uint64_t> RowTable::list_missing_ids(std::span<const uint64_t> ids) const {
   std::vector<uint64_t> missing_ids;
   visit_rows(ids, sizeof(uint64_t), [&](size_t /*first*/, const FoundRows& found) {
@@ -175,7 +171,7 @@ void RowTable::export_records(uint64_t first_row_index, size_t row_count, std::b
   rows_.copy_records(static_cast<RowIndex>(first_row_index), row_count, records);
 }
 
-void RowTable::import_records(std::span<const std::byte> records) {
+void RowTable::import_records(std::span<const std::byte> records, ExistingRows existing) {
   const size_t record_bytes = get_record_bytes();
   const size_t row_bytes = record_bytes - sizeof(uint64_t);
   CHAINPS_CHECK(records.size() % record_bytes == 0);
@@ -184,7 +180,8 @@ void RowTable::import_records(std::span<const std::byte> records) {
     const size_t prefetch_offset = offset + kImportPrefetchDistance * record_bytes;
     if (prefetch_offset < records.size()) row_indexes_.prefetch_buckets(read_record_id(&records[prefetch_offset]));
     const uint64_t id = read_record_id(&records[offset]);
-    std::memcpy(find_or_append_row(id).first, &records[offset + sizeof(id)], row_bytes);
+    const auto [row, is_new] = find_or_append_row(id);
+    if (is_new || existing == ExistingRows::kOverwrite) std::memcpy(row, &records[offset + sizeof(id)], row_bytes);
   }
 }
 

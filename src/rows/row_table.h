@@ -16,6 +16,8 @@ namespace chainps {
 
 /// What a write does with an id that has no row. An incomplete copy skips it.
 enum class MissingRows : uint8_t { kCreate, kSkip };
+/// What an import does with an id that has a row.
+enum class ExistingRows : uint8_t { kOverwrite, kKeep };
 
 /// Ids of one table, and what a RowLookup found for each. A row that was missing may have been created since.
 struct FoundRows {
@@ -39,8 +41,6 @@ class RowTable {
   void read_rows(std::span<const uint64_t> ids, float* values) const;
   /// Writes ids.size() * get_state_dim(spec) values. A missing row reads as its initial state.
   void read_states(std::span<const uint64_t> ids, float* states) const;
-  /// Whether every id has a row.
-  [[nodiscard]] bool contains_rows(std::span<const uint64_t> ids) const;
   [[nodiscard]] std::vector<uint64_t> list_missing_ids(std::span<const uint64_t> ids) const;
   /// Returns the memory of the rows and the index when the table has `row_count` rows.
   [[nodiscard]] size_t compute_allocated_bytes(uint64_t row_count) const;
@@ -65,8 +65,8 @@ class RowTable {
   /// A record is a row's 8-byte id, its values and its optimizer state, without padding.
   [[nodiscard]] size_t get_record_bytes() const { return rows_.get_record_bytes(); }
   void export_records(uint64_t first_row_index, size_t row_count, std::byte* records) const;
-  /// Appends the records in order. A record whose id already has a row overwrites that row.
-  void import_records(std::span<const std::byte> records);
+  /// Appends the records of new ids in order.
+  void import_records(std::span<const std::byte> records, ExistingRows existing = ExistingRows::kOverwrite);
 
  private:
   friend class RowLookup;

@@ -72,10 +72,10 @@ TEST(RowTableTest, DistinguishesIdsWithTheSameIndexHash) {
   TestTable table({"item", 1, Optimizer::make_sgd(1)});
   table.apply_gradients({id}, {-1});
   EXPECT_EQ(table.read_rows(ids), (Values{1, 0}));
-  EXPECT_FALSE(table.rows.contains_rows(ids));
+  EXPECT_FALSE(table.rows.list_missing_ids(ids).empty());
   table.apply_gradients(ids, {-10, -20});
   EXPECT_EQ(table.read_rows(ids), (Values{11, 20}));
-  EXPECT_TRUE(table.rows.contains_rows(ids));
+  EXPECT_TRUE(table.rows.list_missing_ids(ids).empty());
 }
 
 /// Creates the even elements of `ids` in batches, and after each reads some rows that exist and some that do not.
