@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/value_check.h"
 #include "session/row_partition.h"
+#include "wire/row_records.h"
 
 namespace chainps {
 namespace {
@@ -78,6 +79,18 @@ Buffer build_fragment(const RowPartition& partition, const RequestHeader& header
   return request;
 }
 
+/// A few bytes of optimizer state can create a wide row, and a server's work and memory follow the row.
+size_t limit_request_bytes(std::span<const PushPart> parts, size_t target_request_bytes) {
+  size_t request_bytes = target_request_bytes;
+  for (const PushPart& part : parts) {
+    if (!is_optimizer_state(part.kind)) continue;
+    const TableSpec& spec = part.table->spec;
+    const size_t row_count = target_request_bytes / get_record_bytes(spec) + 1;
+    request_bytes = std::min(request_bytes, row_count * (sizeof(uint64_t) + sizeof(float) * get_state_dim(spec)));
+  }
+  return request_bytes;
+}
+
 Buffer build_placeholder(const RangeIndex& ranges) {
   const uint64_t id = 0;
   const RowPartition::Part part{{.table = kPlaceholderTable, .kind = SectionKind::kGradients}, {&id, 1}};
@@ -93,6 +106,7 @@ std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPar
   const RowPartition partition = partition_rows(ranges, parts);
   if (partition.get_rows().empty()) return {build_placeholder(ranges)};
   check_push_size(partition);
+  const size_t request_bytes = limit_request_bytes(parts, target_request_bytes);
 
   std::vector<Buffer> requests;
   requests.reserve(partition.get_fragments().size());
@@ -102,7 +116,7 @@ std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPar
                          .arc = fragment.arc,
                          .total_row_count = static_cast<uint32_t>(partition.get_rows().size())};
     for (; !rows.empty(); ++header.fragment_index) {
-      const auto request_rows = partition.get_row_prefix(rows, target_request_bytes);
+      const auto request_rows = partition.get_row_prefix(rows, request_bytes);
       requests.push_back(build_fragment(partition, header, request_rows, parts));
       rows = rows.subspan(request_rows.size());
     }

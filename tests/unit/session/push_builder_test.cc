@@ -97,5 +97,16 @@ TEST_F(PushBuilderTest, SendsAllTablesOfARangeInOneFragment) {
   }
 }
 
+TEST_F(PushBuilderTest, LimitsTheRowsThatAFragmentOfOptimizerStateCreates) {
+  const TableRecord wide{TableId{2}, {"wide", 4096, Optimizer::make_rowwise_adagrad(1)}};
+  std::vector<uint64_t> ids(10'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  const std::vector<float> states(ids.size());
+  const PushPart part{&wide, ids, states, SectionKind::kAssignState};
+  for (const Buffer& request : build_push(ranges_, {&part, 1})) {
+    EXPECT_LE(count_rows(request) * wide.spec.dim * sizeof(float), kTargetRequestBytes);
+  }
+}
+
 }  // namespace
 }  // namespace chainps
