@@ -22,8 +22,12 @@ class EmbeddingCollection(torch.nn.ModuleDict):
     def forward(self, inputs: Mapping[str, Any]) -> dict[str, torch.Tensor]:
         ids = self._get_ids(inputs)
         missing_ids = {module: ids[module] for module in ids if not module._is_prefetched(ids[module])}
-        start_pull(missing_ids, is_for_current_pass=True)
-        return {key: self[key](*_get_arguments(self[key], value)) for key, value in inputs.items()}
+        try:
+            start_pull(missing_ids, is_for_current_pass=True)
+            return {key: self[key](*_get_arguments(self[key], value)) for key, value in inputs.items()}
+        finally:
+            for module in missing_ids:
+                module._end_current_pass()
 
     @run_eagerly
     def prefetch(self, inputs: Mapping[str, Any]) -> None:

@@ -51,6 +51,11 @@ class GradientRows:
         for field in dataclasses.fields(self):
             setattr(self, field.name, getattr(source, field.name))
 
+    def start_reuse(self) -> None:
+        """Call it when new values arrive. After a push they belong to the next step, however the old were cleared."""
+        self.is_unscaled = self.is_unscaled and not self.is_pushed
+        self.is_cleared = self.is_pushed = False
+
     def unscale(self, inverse_scale: float) -> None:
         """Undoes the scale of a GradScaler once, however many optimizers hold the parameter."""
         if not self.is_unscaled and inverse_scale != 1:
@@ -246,9 +251,8 @@ def _add(operator: Operator, gradient: ServerGradient, other: Any, alpha: float 
     else:
         addend = other.materialize() if isinstance(other, VirtualTensor) else other
         ids, values = None, operator(gradient.materialize(), addend, alpha=alpha)
-    result = dataclasses.replace(
-        rows, ids=ids, values=values, is_cleared=False, is_pushed=False, global_reductions=rows.global_reductions and {}
-    )
+    result = dataclasses.replace(rows, ids=ids, values=values, global_reductions=rows.global_reductions and {})
+    result.start_reuse()
     return _make_result(operator, gradient, result)
 
 
@@ -283,6 +287,7 @@ def _allocate(operator: Operator, gradient: ServerGradient, shape: Sequence[int]
 
 def _copy(operator: Operator, gradient: ServerGradient, source: Any, *_: Any) -> Any:
     if not isinstance(source, ServerGradient) or source.shape != gradient.shape or source.rows.fill_value:
+        gradient.rows.start_reuse()
         return NotImplemented
     values = source.rows.values.to(gradient.rows.values, copy=True)
     return _make_result(operator, gradient, dataclasses.replace(source.rows, values=values))

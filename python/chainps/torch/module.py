@@ -38,6 +38,7 @@ class _Prefetch(NamedTuple):
     selection: Selection
     future: Future[dict[Table, Rows]]
     forward_count: int  # The module's, when the pull started.
+    is_for_current_pass: bool
 
 
 class ServerModule(torch.nn.Module):
@@ -81,6 +82,11 @@ class ServerModule(torch.nn.Module):
         selection = self._select_rows(ids)
         return selection, self.client.pull(selection.ids)
 
+    def _end_current_pass(self) -> None:
+        """Discards the rows that the pass has not used, as after an error. They would lack a later pass's pushes."""
+        while self._prefetches and self._prefetches[0].is_for_current_pass:
+            self._prefetches.popleft()
+
     def _take_prefetch(self, key: tuple[int, bytes]) -> _Prefetch | None:
         """Returns the oldest match. Discards skipped and expired entries, so that a much later batch cannot match."""
         self._forward_count += 1
@@ -108,7 +114,11 @@ def start_pull(inputs: Mapping[ServerModule, InputIds], *, is_for_current_pass: 
         future = get_common_client(ids).pull_async(ids)
         for module, selection in selections.items():
             enqueue = module._prefetches.appendleft if is_for_current_pass else module._prefetches.append
-            enqueue(_Prefetch(module._make_key(inputs[module]), selection, future, module._forward_count))
+            enqueue(
+                _Prefetch(
+                    module._make_key(inputs[module]), selection, future, module._forward_count, is_for_current_pass
+                )
+            )
         inputs = {module: inputs[module] for module in inputs if module not in selections}
 
 
