@@ -46,9 +46,21 @@ ConfigurationFile::ConfigurationFile(DataDirectory& directory, uint32_t thread_i
 void ConfigurationFile::store_changes(const ClusterMap& map, const MapFence& fence, const Registry& registry) {
   const Version version{map.cluster_id, {fence, map.version}, registry.get_version()};
   if (version == stored_version_ || std::exchange(is_writing_, true)) return;
+  if (replaced_) {
+    return directory_.get_file_system().replace_file(
+        fmt::format("{}.{:x}", path_, to_underlying(replaced_->map.cluster_id)),
+        encode_record_file(encode_message(*replaced_)),
+        std::bind_front(&ConfigurationFile::handle_archive_write, this));
+  }
   const StoredConfiguration configuration{map, {registry.get_highest_owner(), registry.get_changes()}, fence};
   directory_.get_file_system().replace_file(path_, encode_record_file(encode_message(configuration)),
                                             std::bind_front(&ConfigurationFile::handle_write, this, version));
+}
+
+void ConfigurationFile::handle_archive_write(const Status& status) {
+  is_writing_ = false;
+  if (!status.is_ok()) return directory_.record_write_error(status);
+  replaced_.reset();
 }
 
 void ConfigurationFile::handle_write(const Version& version, const Status& status) {

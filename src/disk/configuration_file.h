@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "disk/data_directory.h"
@@ -31,6 +32,9 @@ class ConfigurationFile {
 
   /// Starts a write, unless the file is current or a write is in flight. Call it periodically.
   void store_changes(const ClusterMap& map, const MapFence& fence, const Registry& registry);
+  /// Makes store_changes() first copy `replaced` to a file that no later configuration overwrites. The files of a
+  /// replaced cluster are useless without it.
+  void archive_configuration(StoredConfiguration replaced) { replaced_ = std::move(replaced); }
   [[nodiscard]] const MapPromise& get_stored_promise() const { return stored_version_.promise; }
 
  private:
@@ -43,11 +47,13 @@ class ConfigurationFile {
   };
 
   void handle_write(const Version& version, const Status& status);
+  void handle_archive_write(const Status& status);
 
   DataDirectory& directory_;
   std::string path_;
   std::function<void(MapVersion)> on_store_;
   Version stored_version_;
+  std::optional<StoredConfiguration> replaced_;
   bool is_writing_ = false;
 };
 

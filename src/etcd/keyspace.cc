@@ -46,15 +46,47 @@ nlohmann::json EtcdKeyspace::post_request(const std::string& path, const nlohman
   return response;
 }
 
+nlohmann::json EtcdKeyspace::make_put(std::string_view key, std::string_view value) const {
+  return {{"request_put", {{"key", encode_key(key)}, {"value", encode_base64(value)}}}};
+}
+
+nlohmann::json EtcdKeyspace::make_deletion(std::string_view first, std::string_view end) const {
+  return {{"request_delete_range", {{"key", encode_key(first)}, {"range_end", encode_key(end)}}}};
+}
+
+nlohmann::json EtcdKeyspace::make_comparison(std::string_view key, std::string_view expected_entry) const {
+  // A comparison of the value of an absent key always fails.
+  if (expected_entry.empty()) return {{"key", encode_key(key)}, {"target", "VERSION"}, {"version", 0}};
+  return {{"key", encode_key(key)}, {"target", "VALUE"}, {"value", encode_base64(expected_entry)}};
+}
+
+nlohmann::json EtcdKeyspace::post_transaction(nlohmann::json transaction) {
+  if (!generation_token_) return post_request("/v3/kv/txn", transaction);
+  transaction["compare"].push_back(make_comparison(kEtcdGenerationKey, *generation_token_));
+  transaction["failure"].push_back({{"request_range", {{"key", encode_key(kEtcdGenerationKey)}}}});
+  nlohmann::json response = post_request("/v3/kv/txn", transaction);
+  if (!response.value("succeeded", false) &&
+      get_range_value(response.at("responses").back().at("response_range")) != *generation_token_) {
+    throw GenerationMismatch();
+  }
+  return response;
+}
+
 std::string EtcdKeyspace::read_value(std::string_view key) {
-  const nlohmann::json response = post_request("/v3/kv/range", {{"key", encode_key(key)}});
-  return resolve_entry(key, get_range_value(response), response.at("header").at("revision"));
+  nlohmann::json transaction;
+  transaction["success"][0]["request_range"]["key"] = encode_key(key);
+  const nlohmann::json response = post_transaction(std::move(transaction));
+  const std::string entry = get_range_value(response.at("responses").at(0).at("response_range"));
+  return resolve_entry(key, entry, response.at("header").at("revision"));
 }
 
 EtcdKeyspace::SwapResult EtcdKeyspace::compare_and_swap(std::string_view key, std::string_view expected_value,
-                                                        std::string_view new_value) {
+                                                        std::string_view new_value,
+                                                        const std::vector<nlohmann::json>& operations) {
   for (std::string entry = make_entry(expected_value);;) {
-    const nlohmann::json response = post_request("/v3/kv/txn", prepare_swap(key, entry, new_value));
+    nlohmann::json transaction = prepare_swap(key, entry, new_value);
+    for (const nlohmann::json& operation : operations) transaction["success"].push_back(operation);
+    const nlohmann::json response = post_transaction(std::move(transaction));
     SwapResult result{.has_swapped = response.value("succeeded", false),
                       .revision = response.at("header").at("revision")};
     if (result.has_swapped) return result;
@@ -81,14 +113,9 @@ std::string EtcdKeyspace::resolve_entry(std::string_view key, const std::string&
 
 nlohmann::json EtcdKeyspace::prepare_swap(std::string_view key, std::string_view expected_entry,
                                           std::string_view value) {
-  using nlohmann::json;
-  json transaction;
-  // A comparison of the value of an absent key always fails.
-  transaction["compare"][0] = expected_entry.empty()
-                                  ? json{{"target", "VERSION"}, {"version", 0}}
-                                  : json{{"target", "VALUE"}, {"value", encode_base64(expected_entry)}};
-  transaction["compare"][0]["key"] = encode_key(key);
-  transaction["success"][0]["request_put"] = {{"key", encode_key(key)}, {"value", encode_base64(make_entry(value))}};
+  nlohmann::json transaction;
+  transaction["compare"][0] = make_comparison(key, expected_entry);
+  transaction["success"][0] = make_put(key, make_entry(value));
   transaction["failure"][0]["request_range"]["key"] = encode_key(key);
 
   // Invariant: a key refers only to chunks that exist. The swap checks its own, and deletes all others of the key.
@@ -101,13 +128,11 @@ nlohmann::json EtcdKeyspace::prepare_swap(std::string_view key, std::string_view
                                       {"result", "GREATER"},
                                       {"version", 0}});
   }
-  const auto delete_keys = [&](const std::string& first, const std::string& end) {
-    transaction["success"].push_back(
-        {{"request_delete_range", {{"key", encode_key(first)}, {"range_end", encode_key(end)}}}});
-  };
   // '0' is the character after '/'.
-  delete_keys(fmt::format("chunks/{}/", key), fmt::format("chunks/{}/{}/", key, hash));
-  delete_keys(fmt::format("chunks/{}/{}0", key, hash), fmt::format("chunks/{}0", key));
+  transaction["success"].push_back(
+      make_deletion(fmt::format("chunks/{}/", key), fmt::format("chunks/{}/{}/", key, hash)));
+  transaction["success"].push_back(
+      make_deletion(fmt::format("chunks/{}/{}0", key, hash), fmt::format("chunks/{}0", key)));
   return transaction;
 }
 

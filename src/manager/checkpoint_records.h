@@ -30,8 +30,8 @@ struct RestoreRecord {
 
   std::optional<CheckpointId> checkpoint;  // Set once etcd is ready for the new cluster.
   ClusterId previous_cluster{};
-  ClusterId new_cluster{};  // 0 until the first row may have been loaded.
-  bool suspends_managers = false;
+  ClusterId new_cluster{};         // 0 until the first row may have been loaded.
+  bool suspends_managers = false;  // Only set by 0.2.0 and earlier.
 };
 
 }  // namespace chainps

@@ -40,11 +40,11 @@ void record_outcome(CheckpointHistory& history, const std::string& directory, co
 
 }  // namespace
 
-CheckpointScheduler::CheckpointScheduler(ClusterFile cluster, StatusHandler status_handler)
-    : cluster_(std::move(cluster)),
-      status_handler_(std::move(status_handler)),
-      etcd_(cluster_),
-      thread_(start_polling_thread("schedule checkpoints", std::bind_front(&CheckpointScheduler::poll_history, this))) {
+CheckpointScheduler::CheckpointScheduler(ClusterFile cluster, std::shared_ptr<EtcdGeneration> generation,
+                                         StatusHandler status_handler)
+    : cluster_(std::move(cluster)), status_handler_(std::move(status_handler)), etcd_(cluster_) {
+  etcd_.require_generation(std::move(generation));
+  thread_ = start_polling_thread("schedule checkpoints", std::bind_front(&CheckpointScheduler::poll_history, this));
 }
 
 void CheckpointScheduler::poll_history(const std::stop_token& stop_token) {

@@ -16,7 +16,7 @@ class CheckpointScheduler {
   /// Called repeatedly on the scheduler's thread, once there is a checkpoint.
   using StatusHandler = std::function<void(CheckpointStatus)>;
 
-  CheckpointScheduler(ClusterFile cluster, StatusHandler status_handler);
+  CheckpointScheduler(ClusterFile cluster, std::shared_ptr<EtcdGeneration> generation, StatusHandler status_handler);
 
  private:
   void poll_history(const std::stop_token& stop_token);

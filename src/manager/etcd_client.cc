@@ -54,15 +54,30 @@ StoreResult EtcdClient::read_record(const std::string& key) {
 
 StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::string& expected_value,
                                          const std::string& new_value) {
-  return call_with_retries([&](EtcdKeyspace& keyspace) -> StoreResult {
-    EtcdKeyspace::SwapResult result = keyspace.compare_and_swap(key, expected_value, new_value);
-    if (!result.has_swapped) {
-      return {make_status(StatusCode::kConflict, "etcd record '{}' has changed", key), std::move(result.current_value)};
-    }
-    ++swap_count_;
-    latest_revision_ = result.revision;
-    return {.value = new_value};
+  return call_with_retries([&](EtcdKeyspace& keyspace) {
+    return record_swap(key, new_value, keyspace.compare_and_swap(key, expected_value, new_value));
   });
+}
+
+StoreResult EtcdClient::replace_cluster(const std::string& expected_map_record, const std::string& new_map_record) {
+  return call_with_retries([&](EtcdKeyspace& keyspace) {
+    const std::vector<nlohmann::json> operations = {
+        keyspace.make_put(kEtcdGenerationKey, make_generation_token(/*is_suspended=*/false)),
+        keyspace.make_deletion(kOwnersKey, std::string(kOwnersKey) + '\0'),
+        keyspace.make_deletion(get_catalog_page_key(0), get_catalog_page_key(9) + '~')};
+    return record_swap(kMapKey, new_map_record,
+                       keyspace.compare_and_swap(kMapKey, expected_map_record, new_map_record, operations));
+  });
+}
+
+StoreResult EtcdClient::record_swap(const std::string& key, const std::string& new_value,
+                                    EtcdKeyspace::SwapResult result) {
+  if (!result.has_swapped) {
+    return {make_status(StatusCode::kConflict, "etcd record '{}' has changed", key), std::move(result.current_value)};
+  }
+  ++swap_count_;
+  latest_revision_ = result.revision;
+  return {.value = new_value};
 }
 
 void EtcdClient::compact_history() {
@@ -81,7 +96,9 @@ StoreResult EtcdClient::call_with_retries(const EtcdOperation& operation) {
   const TimePoint deadline = std::chrono::steady_clock::now() + retry_duration_;
   while (true) {
     StoreResult result = call_any_member(operation);
-    if (result.status.code != StatusCode::kUnavailable || std::chrono::steady_clock::now() >= deadline) return result;
+    if (result.status.code != StatusCode::kUnavailable || result.is_outdated ||
+        std::chrono::steady_clock::now() >= deadline)
+      return result;
     std::this_thread::sleep_for(kEtcdRetryInterval);
   }
 }
@@ -92,6 +109,7 @@ StoreResult EtcdClient::call_member(EtcdConnection& connection, const EtcdOperat
     confirmed_term_.reset();  // An etcd that was rolled back repeats terms.
     open_checked_connection(connection, keyspace);
   }
+  if (generation_) keyspace.require_generation(generation_->pin_token(keyspace));
   if (!continuity_) return operation(keyspace);
   const auto mark_map = [&] { mark_stored_map(keyspace, RecoveryCause::kRestart); };
   for (;; confirmed_term_.reset()) {
@@ -113,6 +131,8 @@ StoreResult EtcdClient::call_any_member(const EtcdOperation& operation) {
       timeout_ = std::clamp(std::max(2 * get_elapsed(), timeout_ * 7 / 8), kMinTimeout, kMaxTimeout);
       timeout_round_count_ = 0;
       return result;
+    } catch (const GenerationMismatch& mismatch) {
+      return {.status = mismatch.get_status(), .is_outdated = true};
     } catch (const std::exception& error) {
       // The refusal of a member that answers says more than the silence of another.
       if (failure.is_ok() || dynamic_cast<const EtcdRefusal*>(&error) != nullptr) {

@@ -1,16 +1,19 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <string>
 
 #include "chainps/status.h"
 #include "etcd/continuity.h"
+#include "etcd/generation.h"
 
 namespace chainps {
 
 struct StoreResult {
   Status status;
   std::string value;
+  bool is_outdated = false;  // The status is kUnavailable because etcd has another generation.
 };
 
 /// The operations of ConfigStore as blocking calls to any member of an etcd cluster. Not thread-safe.
@@ -23,8 +26,15 @@ class EtcdClient {
   /// From now on, no call returns a result from after a restart of etcd until the map has been marked as possibly old.
   void enable_restart_detection(EtcdContinuity& continuity) { continuity_ = &continuity; }
 
+  /// From now on, every call is conditional on `generation`.
+  void require_generation(std::shared_ptr<EtcdGeneration> generation) { generation_ = std::move(generation); }
+  void require_generation(const std::string& token) { generation_ = std::make_shared<EtcdGeneration>(token); }
+  void accept_any_generation() { generation_.reset(); }
+
   StoreResult read_record(const std::string& key);
   StoreResult compare_and_swap(const std::string& key, const std::string& expected_value, const std::string& new_value);
+  /// Like a swap of the map, but it also starts a new generation, without owner numbers and tables.
+  StoreResult replace_cluster(const std::string& expected_map_record, const std::string& new_map_record);
   /// etcd keeps every old value until it is compacted. Does nothing unless enough swaps have accumulated, and
   /// chainps runs this etcd: a compaction affects the keys of every application.
   void compact_history();
@@ -32,6 +42,7 @@ class EtcdClient {
  private:
   using EtcdOperation = std::function<StoreResult(EtcdKeyspace&)>;
 
+  StoreResult record_swap(const std::string& key, const std::string& new_value, EtcdKeyspace::SwapResult result);
   StoreResult call_with_retries(const EtcdOperation& operation);
   /// Tries each member once, starting with the one that answered last.
   StoreResult call_any_member(const EtcdOperation& operation);
@@ -42,6 +53,7 @@ class EtcdClient {
   Duration retry_duration_;
   std::deque<EtcdConnection> members_;
   EtcdContinuity* continuity_ = nullptr;
+  std::shared_ptr<EtcdGeneration> generation_;
   std::optional<uint64_t> confirmed_term_;
   size_t member_index_ = 0;
   Duration timeout_;

@@ -15,9 +15,11 @@ namespace chainps {
 class EtcdStore final : public ConfigStore {
  public:
   /// Throws kInvalidArgument if the etcd settings of `cluster` are invalid.
-  EtcdStore(EventLoop& loop, const ClusterFile& cluster)
+  EtcdStore(EventLoop& loop, const ClusterFile& cluster, const std::shared_ptr<EtcdGeneration>& generation)
       : loop_(loop), continuity_(cluster), map_worker_{EtcdClient(cluster)}, registry_worker_{EtcdClient(cluster)} {
     map_worker_.client.enable_restart_detection(continuity_);
+    map_worker_.client.require_generation(generation);
+    registry_worker_.client.require_generation(generation);
   }
 
   void read_record(const std::string& key, Callback callback) override;

@@ -3,7 +3,6 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "manager/checkpoint_scheduler.h"
-#include "manager/etcd_records.h"
 #include "manager/etcd_store.h"
 #include "manager/manager_metrics.h"
 #include "membership/manager_node.h"
@@ -26,7 +25,7 @@ HostPort choose_metrics_address(const ManagerOptions& options, const Listener& l
 struct ManagerProcess::State {
   State(const ManagerOptions& options, const Credentials& credentials)
       : loop(credentials),
-        store(loop, options.cluster),
+        store(loop, options.cluster, generation),
         node(loop, store, {get_manager_settings(options.cluster), options.cluster.managers, options.manager_index}),
         listener(options.listen_address.empty()
                      ? choose_listen_address(options.cluster.managers[options.manager_index]).to_string()
@@ -37,7 +36,7 @@ struct ManagerProcess::State {
             Socket::listen_on(choose_metrics_address(options, listener)),
             {{"/metrics", MetricWriter::kContentType, [this] { return format_manager_metrics(query_status()); }},
              {"/targets", "application/json", [this] { return format_scrape_targets(query_status()); }}}),
-        checkpoints(options.cluster, [this](const CheckpointStatus& status) {
+        checkpoints(options.cluster, generation, [this](const CheckpointStatus& status) {
           loop.post([this, status] { node.set_checkpoint_status(status); });
         }) {
     listener.start({{&loop, &node}});
@@ -48,6 +47,26 @@ struct ManagerProcess::State {
     return query_loop(loop, [this] { return node.get_status(); });
   }
 
+  /// If etcd was wiped, or rolled back to a cluster that a restore has replaced, stores the current map that this
+  /// manager knows. The servers then confirm it, and return their owner numbers and tables.
+  void refill_store(EtcdClient& etcd, const std::string& stored_token) {
+    const bool is_wiped = stored_token.empty();
+    if (!is_wiped && stored_token != generation->get_token()) return;
+    const ClusterMap map = query_loop(loop, [this, is_wiped] {
+      return is_wiped && node.get_successor_map().version == kNoMapVersion ? node.get_map() : node.get_successor_map();
+    });
+    if (map.version == kNoMapVersion) return;
+    etcd.require_generation(stored_token);
+    const StoreResult stored_map = is_wiped ? StoreResult{} : etcd.read_record(kMapKey);
+    throw_if_error(stored_map.status);
+    const std::string record = mark_map_record(encode_record(map), RecoveryCause::kRollback);
+    const StoreResult result = etcd.replace_cluster(stored_map.value, record);
+    if (result.status.code == StatusCode::kUnavailable && !result.is_outdated) throw_if_error(result.status);
+    if (result.status.is_ok())
+      write_log("stored map {} of cluster {:016x}", map.version, to_underlying(map.cluster_id));
+  }
+
+  std::shared_ptr<EtcdGeneration> generation = std::make_shared<EtcdGeneration>();
   EventLoop loop;
   EtcdStore store;
   ManagerNode node;
@@ -64,15 +83,26 @@ ManagerProcess::ManagerProcess(const ManagerOptions& options) {
                 options.manager_index, options.cluster.managers.size());
   }
   state_ = std::make_unique<State>(options, options.cluster.read_credentials());
-  const auto follow_restore = [this, options, etcd = std::make_shared<EtcdClient>(options.cluster)](const auto&) {
-    // A manager that remembered the previous cluster would write it back, as after a rollback of etcd.
-    if (!read_record<RestoreRecord>(*etcd, RestoreRecord::kKey).suspends_managers) {
-      if (!state_) state_ = std::make_unique<State>(options, options.cluster.read_credentials());
-    } else if (std::exchange(state_, nullptr)) {
-      write_log("suspended until 'chainps restore' has replaced the cluster");
-    }
-  };
-  restore_watcher_ = start_polling_thread("watch for a restore", follow_restore);
+  restore_watcher_ =
+      start_polling_thread("watch for a restore", [this, options, etcd = std::make_shared<EtcdClient>(options.cluster)](
+                                                      const auto&) { follow_generation(options, *etcd); });
+}
+
+void ManagerProcess::follow_generation(const ManagerOptions& options, EtcdClient& etcd) {
+  const std::optional<std::string> own_token = state_ ? state_->generation->get_token() : std::nullopt;
+  etcd.accept_any_generation();
+  const StoreResult token = etcd.read_record(kEtcdGenerationKey);
+  throw_if_error(token.status);
+  if (is_generation_suspended(token.value)) {
+    if (std::exchange(state_, nullptr)) write_log("suspended until 'chainps restore' has replaced the cluster");
+    return;
+  }
+  if (own_token) state_->refill_store(etcd, token.value);
+  if (own_token && *own_token != token.value) {
+    write_log("etcd's records have been replaced, so this manager starts again");
+    state_.reset();
+  }
+  if (!state_) state_ = std::make_unique<State>(options, options.cluster.read_credentials());
 }
 
 ManagerProcess::~ManagerProcess() = default;

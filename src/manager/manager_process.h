@@ -10,6 +10,8 @@
 
 namespace chainps {
 
+class EtcdClient;
+
 struct ManagerOptions {
   ClusterFile cluster;
   uint32_t manager_index = 0;  // This manager's index among the cluster file's manager addresses.
@@ -37,6 +39,10 @@ class ManagerProcess {
 
  private:
   struct State;
+
+  /// Discards all that the manager knows if etcd has another generation, and starts again unless that is suspended.
+  void follow_generation(const ManagerOptions& options, EtcdClient& etcd);
+
   std::unique_ptr<State> state_;  // Null while a restore replaces the cluster in etcd.
   std::jthread restore_watcher_;
 };

@@ -7,6 +7,7 @@
 #include "manager/etcd_records.h"
 #include "membership/map_record.h"
 #include "os/polling.h"
+#include "os/unix_time.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {
@@ -30,8 +31,38 @@ std::optional<std::string> find_running_node(const ClusterFile& cluster, const s
   return probe.running_address;
 }
 
-void suspend_managers(const ClusterFile& cluster, EtcdClient& etcd, Duration timeout) {
-  write_record(etcd, RestoreRecord::kKey, RestoreRecord{.suspends_managers = true});
+/// Makes the later calls of `etcd` conditional on the stored generation, and returns its token.
+std::string require_stored_generation(EtcdClient& etcd) {
+  const StoreResult token = etcd.read_record(kEtcdGenerationKey);
+  throw_if_error(token.status);
+  etcd.require_generation(token.value);
+  return token.value;
+}
+
+/// Replaces the generation `expected_token`, makes the later calls of `etcd` conditional on the new one, and returns
+/// its token.
+std::string advance_generation(EtcdClient& etcd, const std::string& expected_token, bool is_suspended) {
+  const std::string token = make_generation_token(is_suspended);
+  etcd.accept_any_generation();
+  StoreResult result = etcd.compare_and_swap(kEtcdGenerationKey, expected_token, token);
+  // The first manager of a new etcd creates a token at any time.
+  if (result.status.code == StatusCode::kConflict && expected_token.empty() && !is_generation_suspended(result.value))
+    result = etcd.compare_and_swap(kEtcdGenerationKey, result.value, token);
+  if (result.status.code == StatusCode::kUnavailable) throw_if_error(result.status);
+  if (result.value != token) throw_error(StatusCode::kConflict, "another restore has replaced this one");
+  etcd.require_generation(token);
+  return token;
+}
+
+ClusterMap read_stored_map(EtcdClient& etcd) {
+  const StoreResult result = etcd.read_record(kMapKey);
+  MapRecord record;
+  throw_if_error(decode_map_record(result.status, result.value, record));
+  return record.map;
+}
+
+/// A silent manager can no longer use etcd. One that runs would still give the previous map to the new servers.
+void wait_for_suspended_managers(const ClusterFile& cluster, Duration timeout) {
   std::optional<std::string> address;
   const auto are_all_suspended = [&] {
     address = find_running_node(cluster, cluster.managers);
@@ -72,38 +103,43 @@ void check_new_cluster(const RestoreRecord& record, const StatusResponse& status
 void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
   const Manifest& manifest = checkpoint.get_manifest();
   EtcdClient etcd(cluster, timeout);
-  const StoreResult stored_map = etcd.read_record(kMapKey);
-  MapRecord map_record;
-  throw_if_error(decode_map_record(stored_map.status, stored_map.value, map_record));
-  const ClusterMap& map = map_record.map;
+  std::string token = require_stored_generation(etcd);
+  ClusterMap map = read_stored_map(etcd);
   std::vector<std::string> addresses;
   addresses.reserve(map.servers.size());
   for (const ServerRecord& server : map.servers) addresses.push_back(server.info.address);
   if (const auto address = find_running_node(cluster, addresses)) {
-    if (read_record<OwnerNumber>(etcd, kOwnersKey) == kOwnerDuringRestore &&
+    if (!is_generation_suspended(token) && read_record<OwnerNumber>(etcd, kOwnersKey) == kOwnerDuringRestore &&
         read_record<RestoreRecord>(etcd, RestoreRecord::kKey).checkpoint == manifest.id) {
       return;
     }
     throw_error(StatusCode::kConflict, "a restore replaces the cluster, so stop all servers first; one runs at {}",
                 *address);
   }
-  suspend_managers(cluster, etcd, timeout);
+  token = advance_generation(etcd, token, /*is_suspended=*/true);
+  wait_for_suspended_managers(cluster, timeout);
+  map = read_stored_map(etcd);
   write_record(etcd, kOwnersKey, kOwnerDuringRestore);
-  write_record(etcd, kMapKey, ClusterMap{});
+  write_record(etcd, kMapKey, make_restored_map(map, get_unix_time_s()));
   replace_catalog(etcd, manifest.tables);
   update_record<CheckpointHistory>(etcd, CheckpointHistory::kKey, [&](CheckpointHistory& history) {
     history.latest_directory = checkpoint.get_path();
     history.latest_unix_time_s = manifest.unix_time_s;
   });
   write_record(etcd, RestoreRecord::kKey, RestoreRecord{manifest.id, map.cluster_id});
+  advance_generation(etcd, token, /*is_suspended=*/false);
 }
 
 void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
+  EtcdClient etcd(cluster, timeout);
+  require_stored_generation(etcd);
+  const uint64_t generation = read_stored_map(etcd).origin.restore_generation;
   StatusResponse status;
-  while ((status = fetch_status(cluster, 24h)).map.ranges.empty()) {
+  // A manager that was paused may still describe the previous cluster.
+  while ((status = fetch_status(cluster, 24h)).map.ranges.empty() ||
+         status.map.origin.restore_generation < generation) {
     std::this_thread::sleep_for(kRestorePollInterval);
   }
-  EtcdClient etcd(cluster, timeout);
   update_record<RestoreRecord>(etcd, RestoreRecord::kKey, [&](RestoreRecord& record) {
     if (record.checkpoint != checkpoint.get_manifest().id)
       throw_error(StatusCode::kConflict, "another restore has replaced this one");

@@ -62,24 +62,51 @@ void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
 
 void ManagerNode::handle_close(ConnectionId connection, CloseReason /*reason*/) {
   channels_.remove_connection(connection);
+  foreign_servers_.remove_connection(connection);
+  early_heartbeats_.erase(connection);
   if (detector_.record_disconnection(connection)) decision_timer_.fire_within(0ms);
 }
 
-void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heartbeat) {
-  if (!is_valid_heartbeat(heartbeat)) return;
-  if (heartbeat.is_map_inherited && heartbeat.cluster_id != get_map().cluster_id) {
-    if (!publisher_.has_read_store()) return;
-    // Unless the store has lost that cluster, another has replaced it, in which this is a new server.
-    if (!publisher_.is_store_empty() && !publisher_.has_lost_maps()) {
-      heartbeat.map_version = kNoMapVersion;
-      heartbeat.registry = {};
-    }
+// Invariant: a manager takes no map, registry or report from a server before the store has told it its own cluster, and
+// none from another cluster. It would store them as its own.
+bool ManagerNode::screen_heartbeat(ConnectionId connection, ServerHeartbeat& heartbeat) {
+  if (!publisher_.has_read_store()) {
+    early_heartbeats_[connection] = {transport_.get_time(), std::move(heartbeat)};
+    return false;
   }
-  channels_.answer_heartbeat(connection, heartbeat, publisher_.get_fence());
+  const HistoryRelation relation = compare_history(get_map(), heartbeat);
+  if (relation == HistoryRelation::kReplaced && heartbeat.is_map_inherited) {
+    heartbeat.cluster_id = {};
+    heartbeat.map_version = kNoMapVersion;
+    heartbeat.registry = {};
+    heartbeat.promise = {};
+  } else if (relation != HistoryRelation::kSame) {
+    channels_.remove_connection(connection);
+    foreign_servers_.handle_heartbeat(connection, heartbeat, relation, get_map());
+    if (relation == HistoryRelation::kSuccessor && successor_map_.version == kNoMapVersion)
+      transport_.send_frame(connection, encode_message(MapRequest{}));
+    return false;
+  }
+  foreign_servers_.remove_connection(connection);
+  if (foreign_servers_.has_fork()) {
+    const ServiceSuspension suspension{get_map().cluster_id, foreign_servers_.check_conflicts()};
+    transport_.send_frame(connection, encode_message(suspension));
+  }
+  return true;
+}
+
+void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heartbeat) {
+  if (!is_valid_heartbeat(heartbeat) || !screen_heartbeat(connection, heartbeat)) return;
+  // A first map binds a server to its cluster, which a restore may have replaced while the store is unreachable.
+  if (heartbeat.map_version != kNoMapVersion || publisher_.get_store_status().is_ok() ||
+      get_map().find_server(heartbeat.server.id) != nullptr) {
+    channels_.answer_heartbeat(connection, heartbeat, publisher_.get_fence());
+  }
   if (channels_.is_rejected(connection)) return;
   if (servers_to_stop_.erase(heartbeat.server.id) > 0) transport_.send_frame(connection, encode_message(StopRequest{}));
   publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version, heartbeat.promise.fence);
-  registry_.apply_update({.highest_owner = heartbeat.registry.highest_owner});
+  if (heartbeat.cluster_id == get_map().cluster_id)
+    registry_.apply_update({.highest_owner = heartbeat.registry.highest_owner});
   recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
   // To a head that is cut off or deposed, all workers seem silent. Recovering them would stall their pushes.
   if (heartbeat.map_version >= get_map().version && detector_.is_witness(transport_.get_time())) {
@@ -94,13 +121,17 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
 }
 
 void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
-  if (update.map.version <= get_map().version) return;
-  const Status status = publisher_.adopt_map(std::move(update.map));
+  if (!publisher_.has_read_store()) return;
+  const HistoryRelation relation = compare_cluster(get_map(), update.map.cluster_id, update.map.origin);
+  if (relation == HistoryRelation::kSuccessor && validate_successor_map({}, update.map).is_ok())
+    successor_map_ = update.map;
+  if (relation != HistoryRelation::kSame || update.map.version <= get_map().version) return;
+  const Status status = publisher_.offer_map(std::move(update.map));
   if (!status.is_ok()) channels_.reject_connection(connection, status.message);
 }
 
 void ManagerNode::handle_message(ConnectionId /*connection*/, const RegistryUpdate& update) {
-  registry_.apply_update(update);
+  if (get_map().version != kNoMapVersion && update.cluster_id == get_map().cluster_id) registry_.apply_update(update);
 }
 
 void ManagerNode::handle_message(ConnectionId /*connection*/, const StopNotice& notice) {
@@ -157,6 +188,10 @@ StatusResponse ManagerNode::get_status() const {
   StatusResponse response =
       describe_cluster(get_map(), detector_.get_servers(), progress_, settings_, transport_.get_time());
   response.store_status = get_store_status();
+  if (Status conflict = foreign_servers_.check_conflicts(); !conflict.is_ok()) {
+    response.store_status = std::move(conflict);
+    response.is_healthy = false;
+  }
   response.silent_etcd_endpoints = store_.list_silent_members();
   response.failures = publisher_.get_failure_history().build_summary(transport_.get_time());
   if (publisher_.get_fence()) {
@@ -236,6 +271,9 @@ void ManagerNode::handle_new_map(bool is_proposer) {
   update_probes();
   settled_observations_.reset();
   decision_timer_.fire_within(0ms);
+  for (auto& [connection, entry] : std::exchange(early_heartbeats_, {})) {
+    if (transport_.get_time() - entry.first < settings_.failure_timeout) handle_message(connection, entry.second);
+  }
 }
 
 void ManagerNode::update_probes() {
@@ -332,6 +370,8 @@ bool ManagerNode::hears_established_server() const {
 }
 
 Status ManagerNode::check_readiness() const {
+  if (const Status conflict = foreign_servers_.check_conflicts(); !conflict.is_ok())
+    return {StatusCode::kUnavailable, conflict.message};
   // During a recovery, a missing witness may also have the only copy of a table's definition.
   if (get_map().ranges.empty() || publisher_.get_fence()) {
     const Status store_status = get_store_status();

@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "membership/config_store.h"
+#include "membership/drop_completer.h"
 #include "membership/failure_detector.h"
+#include "membership/foreign_servers.h"
 #include "membership/liveness_probe.h"
 #include "membership/manager_peers.h"
 #include "membership/manager_settings.h"
@@ -36,6 +38,8 @@ class ManagerNode : public ConnectionHandler {
   void handle_close(ConnectionId connection, CloseReason reason) override;
 
   [[nodiscard]] const ClusterMap& get_map() const { return publisher_.get_map(); }
+  /// Returns a map of the cluster that has replaced get_map()'s, if a server has shown one. Otherwise its version is 0.
+  [[nodiscard]] const ClusterMap& get_successor_map() const { return successor_map_; }
   [[nodiscard]] StatusResponse get_status() const;
   void set_checkpoint_status(CheckpointStatus status);
 
@@ -57,6 +61,8 @@ class ManagerNode : public ConnectionHandler {
   void handle_message(ConnectionId connection, const StatusRequest& request);
   void handle_message(ConnectionId connection, const ServerActionRequest& request);
 
+  /// Returns false if the server takes no part in this cluster. One with the files of a replaced cluster counts as new.
+  bool screen_heartbeat(ConnectionId connection, ServerHeartbeat& heartbeat);
   void handle_tick();
   /// The manager that wrote a record may fail before a server has a copy, so every manager reads them periodically.
   void load_registry();
@@ -88,8 +94,12 @@ class ManagerNode : public ConnectionHandler {
   FailureDetector detector_;
   ProgressMonitor progress_{get_map(), detector_.get_servers(), settings_.failure_timeout};
   ServerChannels channels_;
+  ForeignServers foreign_servers_{transport_};
+  ClusterMap successor_map_;
+  std::map<ConnectionId, std::pair<TimePoint, ServerHeartbeat>> early_heartbeats_;  // Until the store has been read.
   ManagerPeers peers_;
   RecoveryScheduler recoveries_;
+  DropCompleter drop_completer_{transport_, registry_, get_map()};
   std::map<ServerId, LivenessProbe> probes_;
   std::optional<Observations> settled_observations_;  // These need no change to the current map.
   std::set<ServerId> servers_to_stop_;                // Each gets a StopRequest in answer to its next heartbeat.

@@ -18,6 +18,7 @@ namespace {
 
 /// A reason may quote a path, and the map must fit in one request to etcd.
 constexpr size_t kMaxFailureReasonBytes = 200;
+constexpr size_t kMaxRemovedServerCount = 256;
 
 std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& servers, const ManagerSettings& settings) {
   std::set<std::string_view> addresses;
@@ -68,7 +69,7 @@ void admit_server(MapDecision& decision, const ServerInfo& server, const CatchUp
     if (record->is_drain_requested) record->state = ServerState::kDraining;
     decision.reasons.push_back(fmt::format("server {} is reachable again", server.name));
     if (record->state == ServerState::kSpare) return_tokens(decision, server.id, catch_up_candidates);
-  } else {
+  } else if (!contains_value(map.removed_servers, server.id)) {
     map.servers.push_back({server, ServerState::kSpare});
     decision.reasons.push_back(fmt::format("server {} registered at {}", server.name, server.address));
   }
@@ -124,7 +125,11 @@ void prune_servers(ClusterMap& map) {
     --record;
     const bool has_restarted = !newer_names.insert(record->info.name).second;
     if (record->is_available() || referenced.contains(record->info.id)) continue;
-    if (has_restarted || ++retained_count > kMaxRetainedDeadServers) record = map.servers.erase(record);
+    if (!has_restarted && ++retained_count <= kMaxRetainedDeadServers) continue;
+    // The process may be alive, and would register again.
+    if (record->state == ServerState::kRemoved) map.removed_servers.push_back(record->info.id);
+    if (map.removed_servers.size() > kMaxRemovedServerCount) map.removed_servers.erase(map.removed_servers.begin());
+    record = map.servers.erase(record);
   }
 }
 

@@ -11,6 +11,7 @@ namespace chainps {
 namespace {
 
 constexpr size_t kLineageLength = 32;
+constexpr size_t kMaxRecoveryCount = 32;
 /// Heartbeats announce new maps sooner. This read detects an outage or a rollback of the store.
 constexpr Duration kReadInterval = 500ms;
 constexpr Duration kRetryDelay = 50ms;
@@ -54,11 +55,42 @@ void MapPublisher::advance_recovery(const ServerViews& servers, const std::vecto
   if (map_.version < fence_->min_version || !is_automatic) {
     record_probe(is_automatic ? "map_recovered" : "map_recovered_by_operator");
     if (progress.missing_witnesses != progress.removed_witnesses) record_probe("map_recovered_without_witness");
-    write_successor(decide_recovered_map(map_, *fence_, servers, progress.removed_witnesses),
-                    std::max(map_.version + 1, fence_->min_version), fence_);
+    MapDecision decision = decide_recovered_map(map_, *fence_, servers, progress.removed_witnesses);
+    if (std::vector<MapRecovery>& recoveries = decision.map.recoveries; map_.version < fence_->min_version) {
+      if (recoveries.size() >= kMaxRecoveryCount) recoveries.erase(recoveries.begin());
+      recoveries.push_back({map_.version, transport_.generate_random(), progress.basis});
+    }
+    write_successor(std::move(decision), std::max(map_.version + 1, fence_->min_version), fence_);
   } else {
     write_map(map_, std::nullopt);
   }
+}
+
+// Invariant: a manager's first map comes from the store. So all managers follow one cluster, even if the servers offer
+// the maps of several after a wipe.
+Status MapPublisher::offer_map(ClusterMap map) {
+  if (map_.version != kNoMapVersion) return adopt_map(std::move(map));
+  if (Status status = validate_successor_map({}, map); !status.is_ok()) return status;
+  if (std::tie(map.origin.restore_generation, map.version) >
+      std::tie(lost_map_.origin.restore_generation, lost_map_.version)) {
+    lost_map_ = std::move(map);
+  }
+  return {};
+}
+
+Status MapPublisher::adopt_record(const MapRecord& stored) {
+  const ClusterMap& map = stored.map;
+  if (map_.version == kNoMapVersion && map.version == kNoMapVersion) {
+    // A restore of 0.2.0 has left a record without a generation.
+    map_.origin = map.origin;
+    if (!stored_record_.empty()) map_.origin.restore_generation = std::max<uint64_t>(map.origin.restore_generation, 1);
+    return {};
+  }
+  if (map_.version != kNoMapVersion && map.version != kNoMapVersion && map.cluster_id != map_.cluster_id) {
+    return make_status(StatusCode::kWrongCluster, "etcd has cluster {:016x}, but this manager has {:016x}; restart it",
+                       to_underlying(map.cluster_id), to_underlying(map_.cluster_id));
+  }
+  return map.version >= map_.version && map != map_ ? adopt_map(map) : Status{};
 }
 
 Status MapPublisher::adopt_map(ClusterMap map) {
@@ -123,8 +155,10 @@ void MapPublisher::write_map(const ClusterMap& map, const std::optional<MapFence
 
 void MapPublisher::write_successor(MapDecision decision, MapVersion version, const std::optional<MapFence>& fence) {
   ClusterMap& map = decision.map;
-  if (std::exchange(map.version, version) == kNoMapVersion)
+  if (std::exchange(map.version, version) == kNoMapVersion) {
     map.cluster_id = ClusterId{transport_.generate_random() | 1};
+    map.origin = map_.origin;
+  }
   // The lineage is indexed by the distance between versions.
   if (version != map_.version + 1) map.lineage.clear();
   if (map.lineage.size() >= kLineageLength) map.lineage.erase(map.lineage.begin());
@@ -152,9 +186,13 @@ void MapPublisher::handle_result(const Evidence& evidence, const Status& status,
     stored_version_ = stored.map.version;
     // A cluster that has not started has no witness. A server that has one of its maps still reveals the rollback.
     fence_ = stored_version_ != kNoMapVersion ? stored.fence : std::nullopt;
-    has_read_store_ = true;
-    if (stored_version_ >= map_.version && stored.map != map_) outcome = adopt_map(stored.map);
+    const bool is_first_read = !std::exchange(has_read_store_, true);
+    outcome = adopt_record(stored);
+    if (is_first_read && map_.version == kNoMapVersion) on_new_map_(false);
     if (fence_) record_reported_version(stored.map.cluster_id, stored_version_, *fence_);
+  }
+  if (outcome.is_ok() && map_.version == kNoMapVersion && lost_map_.version != kNoMapVersion) {
+    return write_map(lost_map_, MapFence{});
   }
   if (outcome.is_ok() && map_.version == kNoMapVersion && evidence.version != kNoMapVersion) {
     outcome = make_status(StatusCode::kDataLoss, "etcd has lost the map; waiting for a server that has version {}",

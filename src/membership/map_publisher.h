@@ -19,7 +19,8 @@ namespace chainps {
 /// starts the recovery of membership/map_recovery.h from an older one, which only a rollback of the store can produce.
 class MapPublisher {
  public:
-  /// `on_new_map` runs after each adoption. Its argument tells whether this manager proposed the map.
+  /// `on_new_map` runs after each adoption, and after the first read even if the store has no map. Its argument tells
+  /// whether this manager proposed the map.
   MapPublisher(Transport& transport, ConfigStore& store, std::function<void(bool)> on_new_map);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
@@ -29,10 +30,7 @@ class MapPublisher {
   /// Returns the outcome of the latest access to the store.
   [[nodiscard]] const Status& get_store_status() const { return store_status_; }
   [[nodiscard]] bool can_propose() const { return can_write() && !fence_ && map_.version >= get_evidence().version; }
-  [[nodiscard]] bool has_lost_maps() const { return fence_ && stored_cause_ == RecoveryCause::kRollback; }
   [[nodiscard]] bool has_read_store() const { return has_read_store_; }
-  /// Whether the store is new or was wiped. The restore of a checkpoint instead leaves a record of version 0.
-  [[nodiscard]] bool is_store_empty() const { return map_.version == kNoMapVersion && stored_record_.empty(); }
 
   /// Records that a server or a client has this map, and this fence. Both must have been in the store.
   void record_reported_version(ClusterId cluster, MapVersion version, const MapFence& fence = {});
@@ -42,8 +40,8 @@ class MapPublisher {
   [[nodiscard]] Status get_recovery_status(const ServerViews& servers) const;
   /// Takes the next step of a recovery, if it can do without `removed_servers`. Requires get_fence().
   void advance_recovery(const ServerViews& servers, const std::vector<ServerId>& removed_servers = {});
-  /// Adopts a map that has been stored, unless it is not a successor of get_map().
-  Status adopt_map(ClusterMap map);
+  /// Takes a map that has been stored, unless it is not a successor of get_map(). Requires has_read_store().
+  Status offer_map(ClusterMap map);
 
  private:
   /// What the store is known to have held.
@@ -59,6 +57,9 @@ class MapPublisher {
   [[nodiscard]] bool can_write() const { return !is_busy_ && store_status_.is_ok() && stored_version_ == map_.version; }
   [[nodiscard]] Evidence get_evidence() const;
   [[nodiscard]] RecoveryCause get_recovery_cause() const;
+  Status adopt_map(ClusterMap map);
+  /// Adopts the map of `stored` if it is newer. Returns an error if it belongs to another cluster.
+  Status adopt_record(const MapRecord& stored);
   void read_map();
   void write_map(const ClusterMap& map, const std::optional<MapFence>& fence);
   void write_successor(MapDecision decision, MapVersion version, const std::optional<MapFence>& fence);
@@ -74,6 +75,7 @@ class MapPublisher {
   Timer read_timer_;
   TimePoint next_write_check_time_;
   ClusterMap map_;
+  ClusterMap lost_map_;  // While neither the store nor this manager has a map: the newest that a server has offered.
   FailureHistory failure_history_;
   std::map<ClusterId, Evidence> reports_;
   // The latest record read, and its map version, fence and cause.

@@ -43,4 +43,15 @@ std::string mark_map_record(std::string_view record, RecoveryCause cause) {
   return record.empty() ? "" : encode_fence_prefix({}, cause).append(record);
 }
 
+ClusterMap make_restored_map(const ClusterMap& previous, int64_t unix_time_s) {
+  constexpr size_t kMaxReplacedClusterCount = 16;
+  ClusterOrigin origin = previous.origin;
+  // The time orders it behind the restores that etcd has lost. If the clock is wrong, their servers refuse to join.
+  origin.restore_generation = std::max<uint64_t>(origin.restore_generation + 1, std::max<int64_t>(unix_time_s, 0));
+  std::vector<ClusterId>& clusters = origin.replaced_clusters;
+  if (previous.version != kNoMapVersion) clusters.push_back(previous.cluster_id);
+  if (clusters.size() > kMaxReplacedClusterCount) clusters.erase(clusters.begin());
+  return {.origin = origin};
+}
+
 }  // namespace chainps

@@ -31,4 +31,7 @@ Status decode_map_record(const Status& status, std::string_view record, MapRecor
 /// Returns `record` with the default fence, whether or not its map is readable. An earlier kRollback remains the cause.
 std::string mark_map_record(std::string_view record, RecoveryCause cause);
 
+/// Returns the map of version 0 with which a restore replaces `previous`.
+ClusterMap make_restored_map(const ClusterMap& previous, int64_t unix_time_s);
+
 }  // namespace chainps

@@ -10,13 +10,19 @@
 namespace chainps {
 namespace {
 
-std::set<ServerId> list_witnesses(const ClusterMap& map) {
+/// Returns the servers from whose data any later epoch of a range must start.
+std::set<ServerId> list_range_witnesses(const ClusterMap& map) {
   std::set<ServerId> witnesses;
   for (const RangeConfig& range : map.ranges) {
     // While a range has members, a former member is useless without the log of a current joiner.
     const auto servers = range.members.empty() ? range.list_referenced_servers() : range.list_participants();
     witnesses.insert(servers.begin(), servers.end());
   }
+  return witnesses;
+}
+
+std::set<ServerId> list_witnesses(const ClusterMap& map) {
+  std::set<ServerId> witnesses = list_range_witnesses(map);
   for (const ServerRecord& record : map.servers) {
     if (record.is_available()) witnesses.insert(record.info.id);
   }
@@ -45,20 +51,12 @@ bool has_returned_without_data(const ServerInfo& witness, const ServerViews& ser
   return has_returned;
 }
 
-/// A lost epoch has two participants, unless all others had crashed. So one machine cannot hide it. Some witness must
-/// have accepted the fence, though: a later recovery from the same map asks no other server, and would repeat its
-/// version.
-bool may_continue_without(const ClusterMap& map, const ServerViews& servers, const std::vector<ServerId>& witnesses,
-                          bool has_confirmed_witness) {
-  const auto get_info = [&](ServerId witness) -> const ServerInfo& { return map.find_server(witness)->info; };
-  const auto is_first_machine = [&](const ServerInfo& witness) {
-    const ServerInfo& first = get_info(witnesses.front());
-    return witness.has_data_of(first) || first.has_data_of(witness);
-  };
-  const auto is_empty = [&](const ServerInfo& witness) { return has_returned_without_data(witness, servers); };
-  return (map.replica_count > 1 && has_confirmed_witness &&
-          std::ranges::all_of(witnesses, is_first_machine, get_info)) ||
-         std::ranges::all_of(witnesses, is_empty, get_info);
+bool is_one_machine(const ClusterMap& map, const std::vector<ServerId>& servers) {
+  const ServerInfo& first = map.find_server(servers.front())->info;
+  return std::ranges::all_of(servers, [&](ServerId server) {
+    const ServerInfo& info = map.find_server(server)->info;
+    return info.has_data_of(first) || first.has_data_of(info);
+  });
 }
 
 bool has_confirmed_map(const ServerView& server, const ClusterMap& map, const MapFence& fence) {
@@ -87,14 +85,6 @@ void promote_caught_up_joiners(const ClusterMap& map, const ServerViews& servers
     std::erase_if(range.former_members,
                   [&](const FormerMember& former_member) { return former_member.server == joiner; });
   }
-}
-
-void advance_epoch(RangeConfig& range, Epoch epoch) {
-  if (auto& history = range.joiner_history; !history.empty() && history.back().epoch == range.epoch) {
-    if (history.back().joiners == range.joiners) history.pop_back();
-    history.push_back({epoch, range.joiners});
-  }
-  range.epoch = epoch;
 }
 
 }  // namespace
@@ -127,8 +117,25 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
   std::vector<ServerId> awaited;
   for (const ServerId witness : witnesses)
     (contains_value(removed_servers, witness) ? progress.removed_witnesses : awaited).push_back(witness);
-  progress.has_quorum = awaited.empty() || (cause == RecoveryCause::kRestart && !confirmers.empty() &&
-                                            may_continue_without(map, servers, awaited, has_confirmed_witness));
+
+  const std::set<ServerId> range_witnesses = list_range_witnesses(map);
+  const auto is_range_witness = [&](ServerId witness) { return range_witnesses.contains(witness); };
+  if (std::ranges::any_of(progress.removed_witnesses, is_range_witness)) {
+    progress.basis = RecoveryBasis::kAcceptedLoss;
+  } else if (std::ranges::all_of(range_witnesses, [&](ServerId witness) { return confirmers.contains(witness); })) {
+    progress.basis = RecoveryBasis::kLiveWitnesses;
+  }
+
+  // Invariant: no silent server of a range is left out in step 2. It may have continued with servers that this map does
+  // not list, and a later recovery from the same map could hear only that server, and repeat this one's version.
+  // In step 4 one holder of the recovered map suffices, because any later recovery hears it.
+  const auto is_empty = [&](ServerId witness) {
+    return has_returned_without_data(map.find_server(witness)->info, servers);
+  };
+  progress.has_quorum =
+      awaited.empty() || (cause == RecoveryCause::kRestart && !confirmers.empty() &&
+                          (progress.basis == RecoveryBasis::kLiveWitnesses || std::ranges::all_of(awaited, is_empty) ||
+                           (is_recovered && has_confirmed_witness && is_one_machine(map, awaited))));
   return progress;
 }
 
@@ -155,7 +162,8 @@ MapDecision decide_recovered_map(const ClusterMap& map, const MapFence& fence, c
   for (RangeConfig& range : decision.map.ranges) {
     promote_caught_up_joiners(decision.map, servers, range);
     // No epoch exceeds the version of its map, so this one is above every lost epoch.
-    advance_epoch(range, std::max(range.epoch + 1, Epoch{to_underlying(fence.min_version)}));
+    range.epoch = std::max(range.epoch + 1, Epoch{to_underlying(fence.min_version)});
+    if (!range.members.empty()) decision.map.record_serving_epoch(range);
   }
   return decision;
 }

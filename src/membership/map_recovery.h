@@ -18,7 +18,7 @@
 //  4. Once each witness has that map too, they remove the fence, and reconfiguration resumes.
 //
 // The witnesses are the available servers, and those from whose data any later epoch of a range must start.
-// After a mere restart of the store, one machine may be missing among them, so that a power loss needs no operator.
+// After a mere restart of the store, spares may be missing among them, or else machines that have returned empty.
 // journal/configuration-store.md explains why no smaller quorum suffices, and which rollbacks remain undetectable.
 namespace chainps {
 
@@ -32,6 +32,7 @@ struct RecoveryProgress {
   bool has_quorum = false;
   /// Every witness has confirmed in its own process. Otherwise a server that is yet to connect may reveal a lost map.
   bool is_conclusive = false;
+  RecoveryBasis basis = RecoveryBasis::kDirectories;
 };
 
 RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, RecoveryCause cause,

@@ -11,9 +11,9 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
   Channel& channel = channels_[connection];
   channel.server_name = heartbeat.server.name;
   channel.is_first_thread = heartbeat.thread_index == 0;
-  if (map_version_ != kNoMapVersion && heartbeat.map_version != kNoMapVersion && heartbeat.cluster_id != cluster_id_) {
-    reject_connection(connection, "it belongs to another cluster");
-  }
+  // Versions of different clusters are not comparable.
+  const ClusterId previous_cluster = std::exchange(channel.cluster_id, heartbeat.cluster_id);
+  if (previous_cluster != ClusterId{} && previous_cluster != heartbeat.cluster_id) channel.map_version = kNoMapVersion;
   if (channel.is_rejected || transport_.get_queued_bytes(connection) > 0) return;
 
   channel.map_version = std::max(channel.map_version, heartbeat.map_version);
@@ -23,7 +23,8 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
     transport_.send_frame(connection, encode_message(MapFenceRequest{cluster_id_, *fence}));
   }
   if (!channel.is_first_thread) return;
-  exchange_registry(connection, heartbeat.registry);
+  if (map_version_ != kNoMapVersion && heartbeat.cluster_id == cluster_id_)
+    exchange_registry(connection, heartbeat.registry);
   const auto hint = prefault_hints_.find(heartbeat.server.id);
   const uint64_t prefault_bytes = hint == prefault_hints_.end() ? 0 : hint->second;
   if (std::exchange(channel.prefault_bytes, prefault_bytes) != prefault_bytes) {
@@ -46,7 +47,9 @@ void ServerChannels::set_map(const ClusterMap& map) {
   if (map.version >= map_version_ + kRecoveryVersionGap) {
     for (auto& [connection, channel] : channels_) channel.is_rejected = false;
   }
-  cluster_id_ = map.cluster_id;
+  if (std::exchange(cluster_id_, map.cluster_id) != map.cluster_id) {
+    for (auto& [connection, channel] : channels_) channel.requested_version = kNoMapVersion;
+  }
   map_version_ = map.version;
   map_frame_ = encode_message(MapUpdate{map});
 }
@@ -56,7 +59,8 @@ void ServerChannels::broadcast_map() {
 }
 
 void ServerChannels::broadcast_registry() {
-  for (const Buffer& frame : registry_.encode_updates(std::exchange(broadcast_version_, registry_.get_version()))) {
+  for (const Buffer& frame :
+       registry_.encode_updates(std::exchange(broadcast_version_, registry_.get_version()), cluster_id_)) {
     for (const auto& [connection, channel] : channels_) {
       if (channel.is_first_thread && !channel.is_rejected) transport_.send_frame(connection, frame);
     }
@@ -84,7 +88,8 @@ void ServerChannels::exchange_registry(ConnectionId connection, const RegistryVe
     transport_.send_frame(connection, encode_message(RegistryRequest{version}));
   // Only the copy with more changes can tell what the other lacks.
   if (version.change_count < server_version.change_count) return;
-  for (Buffer& frame : registry_.encode_updates(server_version)) transport_.send_frame(connection, std::move(frame));
+  for (Buffer& frame : registry_.encode_updates(server_version, cluster_id_))
+    transport_.send_frame(connection, std::move(frame));
 }
 
 }  // namespace chainps

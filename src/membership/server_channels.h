@@ -32,6 +32,7 @@ class ServerChannels {
  private:
   struct Channel {
     std::string server_name;
+    ClusterId cluster_id{};    // Of the server's map.
     MapVersion map_version{};  // The newest that the server has or was sent.
     MapVersion requested_version{};
     std::optional<uint64_t> prefault_bytes;

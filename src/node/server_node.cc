@@ -118,6 +118,7 @@ Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
     return make_status(StatusCode::kWrongCluster, "server '{}' has cluster id {:x}, but the client has {:x}",
                        options_.info.name, to_underlying(map_.cluster_id), to_underlying(hello->cluster_id));
   }
+  if (Status status = history_guard_.check_service(); !status.is_ok()) return status;
   clients_.add_connection(connection, *hello);
   transport_.send_frame(connection, encode_message(MapNotice{map_.version}));
   return {};
@@ -156,9 +157,13 @@ void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& fra
   } else if (const auto hint = decode_message<PrefaultHint>(frame)) {
     context_.memory.set_prefault_hint(hint->total_bytes);
   } else if (const auto update = decode_message<RegistryUpdate>(frame)) {
-    registry_.apply_update(*update);
+    if (update->cluster_id == map_.cluster_id && !history_guard_.get_abandoning_recovery())
+      registry_.apply_update(*update);
+  } else if (const auto suspension = decode_message<ServiceSuspension>(frame)) {
+    suspend_service(*suspension);
   } else if (const auto query = decode_message<RegistryRequest>(frame)) {
-    for (Buffer& reply : registry_.encode_updates(query->known)) transport_.send_frame(connection, std::move(reply));
+    for (Buffer& reply : registry_.encode_updates(query->known, map_.cluster_id))
+      transport_.send_frame(connection, std::move(reply));
   } else {
     adopt_map(frame);
   }
@@ -193,20 +198,21 @@ bool ServerNode::replaces_cluster(const ClusterMap& map) const {
   return is_map_inherited_ && map.cluster_id != map_.cluster_id;
 }
 
-Status ServerNode::validate_map(const ClusterMap& map) const {
+Status ServerNode::validate_map(const ClusterMap& map) {
   if ((map.durability == Durability::kDisk) != (options_.info.disk_id != DiskId{})) {
     return make_status(StatusCode::kConflict,
                        "the cluster was created with durability '{}', but the cluster file differs",
                        kDurabilityNames.at(map.durability == Durability::kDisk));
   }
   if (!replaces_cluster(map)) {
-    const Status status = validate_successor_map(map_, map);
+    Status status = map.cluster_id == map_.cluster_id ? history_guard_.check_successor(map) : Status{};
+    if (status.is_ok()) status = validate_successor_map(map_, map);
     return status.is_ok() ? replicas_.validate_memberships(map) : status;
   }
-  if (directory_.has_inherited_files(map.cluster_id)) {
-    return make_status(StatusCode::kWrongCluster,
-                       "etcd was rolled back to cluster {:x}, which {:x} has replaced in '{}'",
-                       to_underlying(map.cluster_id), to_underlying(map_.cluster_id), directory_.get_path());
+  // Invariant: only a later restore takes the data directory from a cluster, whose only map may be stored here.
+  if (map.origin.restore_generation <= map_.origin.restore_generation) {
+    return make_status(StatusCode::kWrongCluster, "'{}' belongs to cluster {:016x}, which {:016x} has not replaced",
+                       directory_.get_path(), to_underlying(map_.cluster_id), to_underlying(map.cluster_id));
   }
   return validate_successor_map({}, map);
 }
@@ -223,9 +229,11 @@ void ServerNode::adopt_map(const Buffer& frame) {
     if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
       write_error("refused cluster map version {}: {}", update->map.version, status.message);
     }
+    if (history_guard_.get_abandoning_recovery()) clients_.close_connections();
     return;
   }
   if (replaces_cluster(update->map)) {
+    configuration_file_.archive_configuration({map_, {registry_.get_highest_owner(), registry_.get_changes()}, fence_});
     registry_ = {};
     fence_ = {};
   }
@@ -236,6 +244,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   map_frame_ = frame.compact();
   is_map_inherited_ = false;
   map_error_.clear();
+  history_guard_.record_adopted_map();
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
   links_.broadcast_frame(map_frame_);
   replicas_.adopt_map(previous_map);
@@ -246,6 +255,12 @@ void ServerNode::adopt_map(const Buffer& frame) {
   if (is_eviction) clients_.close_connections();
   directory_.remove_obsolete_inherited_files();
   tick_timer_.fire_within(0s);
+}
+
+void ServerNode::suspend_service(const ServiceSuspension& suspension) {
+  if (!history_guard_.record_suspension(suspension)) return;
+  if (options_.thread_index == 0) write_error("this server refuses clients: {}", suspension.reason.message);
+  clients_.close_connections();
 }
 
 void ServerNode::accept_fence(const MapFenceRequest& request) {
@@ -274,8 +289,7 @@ void ServerNode::handle_tick() {
   gateway_.handle_tick();
   peer_survey_.handle_tick();
   directory_.remove_released_files();
-  // A manager whose map was refused may belong to another cluster, and so may its registry.
-  const bool has_new_registry = registry_.get_version() != inherited_registry_version_ && map_error_.empty();
+  const bool has_new_registry = registry_.get_version() != inherited_registry_version_;
   if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{} || has_new_registry)) {
     configuration_file_.store_changes(map_, fence_, registry_);
   }
@@ -315,7 +329,9 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .promise = promise,
           .survey_results = peer_survey_.list_results(),
           .repair_traffic = context_.repair_traffic,
-          .load = load_meter_.get_load()};
+          .load = load_meter_.get_load(),
+          .origin = map_.origin,
+          .abandoning_recovery = history_guard_.get_abandoning_recovery()};
 }
 
 }  // namespace chainps

@@ -6,6 +6,7 @@
 #include "disk/configuration_file.h"
 #include "disk/timed_file_system.h"
 #include "node/file_survey.h"
+#include "node/history_guard.h"
 #include "node/loop_delay_monitor.h"
 #include "node/manager_connections.h"
 #include "node/map_subscriptions.h"
@@ -68,8 +69,9 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   void handle_manager_frame(ConnectionId connection, const Buffer& frame);
   void answer_map_request(ConnectionId connection, const MapRequest& request);
   [[nodiscard]] bool replaces_cluster(const ClusterMap& map) const;
-  [[nodiscard]] Status validate_map(const ClusterMap& map) const;
+  Status validate_map(const ClusterMap& map);
   void adopt_map(const Buffer& frame);
+  void suspend_service(const ServiceSuspension& suspension);
   void accept_fence(const MapFenceRequest& request);
   void handle_stored_map(MapVersion version);
   /// Whether the next process on the data directory would start from the stored configuration.
@@ -84,6 +86,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   Buffer map_frame_;
   MapFence fence_;
   bool is_map_inherited_;  // An earlier process adopted `map_`, perhaps in a cluster that has been replaced since.
+  HistoryGuard history_guard_{transport_, options_.info, map_};
   MapSubscriptions map_subscriptions_{transport_};
   MapVersion refused_map_version_{};
   std::string map_error_;

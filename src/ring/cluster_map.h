@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "chainps/status.h"
 #include "ring/arc.h"
+#include "ring/cluster_history.h"
 
 // etcd and the data directories store these structs. wire/codec.h has the rules for changing them.
 namespace chainps {
@@ -189,6 +190,12 @@ struct ClusterMap {
   bool shuffles_tokens = false;     // See ManagerSettings.
   bool is_balance_pending = false;  // The shares are uneven until a range can be split.
   Durability durability = Durability::kMemory;
+  ClusterOrigin origin;
+  std::vector<MapRecovery> recoveries;  // The latest, oldest first.
+  std::vector<ServerId>
+      removed_servers;  // The latest that an operator has removed, and that `servers` no longer lists.
+
+  static constexpr std::array kEarlierFieldCounts = {10, 10};
 
   [[nodiscard]] const ServerRecord* find_server(ServerId server) const;
   [[nodiscard]] ServerRecord* find_server(ServerId server);

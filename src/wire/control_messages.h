@@ -76,6 +76,15 @@ struct MapFenceRequest {
   MapFence fence;
 };
 
+/// From a manager: the server thread is to refuse clients with `reason`, if it belongs to this cluster. That lasts for
+/// kDuration or, after kWrongCluster, until the process ends.
+struct ServiceSuspension {
+  static constexpr FrameType kType = FrameType::kServiceSuspension;
+  static constexpr Duration kDuration = 1s;
+  ClusterId cluster_id{};
+  Status reason;
+};
+
 enum class ReplicaPhase : uint32_t {
   kIdle,           // Holds only a former member's replica or a joiner log.
   kSyncing,        // A member that waits for SYNC.
@@ -184,6 +193,8 @@ struct ServerHeartbeat {
   std::vector<SurveyResult> survey_results;
   RepairTraffic repair_traffic;
   ThreadLoad load;
+  ClusterOrigin origin;
+  std::optional<MapRecovery> abandoning_recovery;  // Because of which the thread refuses the managers' maps.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -32,6 +32,7 @@ enum class FrameType : uint32_t {
   kCommitNotice = 24,
   kSurveyRequest = 32,
   kMapFenceRequest = 40,
+  kServiceSuspension = 41,
 
   // wire/worker_report.h
   kWorkerReport = 46,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <set>
 #include <vector>
@@ -34,8 +35,10 @@ struct RegistryRequest {
 
 struct RegistryUpdate {
   static constexpr FrameType kType = FrameType::kRegistryUpdate;
+  static constexpr std::array kEarlierFieldCounts = {2, 2};
   OwnerNumber highest_owner = 0;
   std::vector<CatalogChange> changes;
+  ClusterId cluster_id{};  // A receiver in another cluster ignores the update.
 };
 
 /// What the managers have issued apart from maps: owner numbers, and the changes of the table catalog.
@@ -60,7 +63,7 @@ class Registry {
     return highest_owner_ >= version.highest_owner && has_prefix(version);
   }
   /// Returns RegistryUpdate frames with everything that a copy with version `known` may lack.
-  [[nodiscard]] std::vector<Buffer> encode_updates(const RegistryVersion& known) const;
+  [[nodiscard]] std::vector<Buffer> encode_updates(const RegistryVersion& known, ClusterId cluster_id = {}) const;
 
   void apply_update(const RegistryUpdate& update);
 

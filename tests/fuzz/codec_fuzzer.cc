@@ -41,6 +41,7 @@ void for_each_example(const Visitor& visitor) {
                                    TableRequest{.spec = spec},
                                    TableResponse{.tables = {{TableId{1}, spec}}},
                                    SuspectList{.suspects = make_ids({1, 2})},
+                                   ServiceSuspension{},
                                    RegistryRequest{},
                                    RegistryUpdate{},
                                    StatusRequest{},

@@ -54,6 +54,9 @@ class Simulation {
   /// Chooses the directory.
   Checkpointer& start_checkpoint(CheckpointOptions options);
 
+  /// Call it when a rollback that no node can detect abandons log entries, whose indexes are then used again.
+  void forget_delivered_frames() { frame_monitor_ = {}; }
+
   /// Summarizes the time, the type and the size of every delivered frame.
   [[nodiscard]] uint64_t get_event_hash() const { return event_hash_; }
 

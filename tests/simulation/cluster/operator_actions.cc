@@ -86,11 +86,34 @@ void remove_erased_participants(Simulation& simulation) {
   }
 }
 
+/// A server that has followed a lost map keeps its data until an operator chooses a branch. This one chooses the
+/// recovered map, so the checkers fail if the other has acknowledged anything.
+void erase_abandoned_servers(Cluster& cluster) {
+  for (SimulatedServer* server : cluster.list_live_servers()) {
+    const auto is_abandoned = [](const ServerNode& node) {
+      return node.build_heartbeat().abandoning_recovery.has_value();
+    };
+    if (std::ranges::none_of(server->nodes, is_abandoned)) continue;
+    write_trace("empty the data directory of {}", server->info.name);
+    server->crash();
+    for (const ServerId user : server->data_disk.users) cluster.get_server(user).has_lost_files = true;
+    server->data_disk.restore_image({});
+    cluster.restart_server(*server);
+  }
+}
+
 }  // namespace
 
 void request_server_action(Simulation& simulation, ServerAction action, const SimulatedServer& server) {
   write_trace("request action {} for {}", to_underlying(action), server.info.name);
   send_to_managers(simulation, encode_message(ServerActionRequest{.action = action, .servers = {server.info.id}}));
+}
+
+void accept_loss_of_server(Simulation& simulation, const SimulatedServer& server) {
+  write_trace("accept the loss of {}", server.info.name);
+  send_to_managers(simulation,
+                   encode_message(ServerActionRequest{
+                       .action = ServerAction::kRemove, .servers = {server.info.id}, .accepts_data_loss = true}));
 }
 
 void restore_store(Simulation& simulation, const VirtualStore::Records& backup, RecoveryCause cause) {
@@ -104,6 +127,7 @@ void start_removing_dead_witnesses(Simulation& simulation) {
   simulation.scheduler.schedule_task(1s, [&simulation] {
     remove_dead_witnesses(simulation);
     remove_erased_participants(simulation);
+    erase_abandoned_servers(simulation.cluster);
     start_removing_dead_witnesses(simulation);
   });
 }

@@ -23,4 +23,7 @@ bool try_split_range(Simulation& simulation, RingPosition position);
 /// Stores `map`, a changed copy of the latest map, as the next version, and sends it to the managers.
 void publish_successor_map(Simulation& simulation, ClusterMap map);
 
+/// Sends `chainps remove --accept-data-loss` once.
+void accept_loss_of_server(Simulation& simulation, const SimulatedServer& server);
+
 }  // namespace chainps::simulation

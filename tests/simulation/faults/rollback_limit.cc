@@ -83,8 +83,7 @@ void exclude_undetectable_rollbacks(Cluster& cluster) {
         new_record.fence != old_record.fence || !has_later_epoch_served(cluster, old_record.map)) {
       return new_value;
     }
-    const size_t dispensable_count = old_record.cause == RecoveryCause::kRestart ? 1 : 0;
-    if (count_machines_with_newer_map(cluster, old_record) > dispensable_count) return new_value;
+    if (count_machines_with_newer_map(cluster, old_record) > 0) return new_value;
     record_probe("undetectable_rollback");
     write_trace("the rollback to map {} is undetectable, so the store receives the latest map", old_record.map.version);
     return mark_map_record(encode_record(cluster.get_map()), old_record.cause);

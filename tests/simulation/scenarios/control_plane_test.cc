@@ -152,7 +152,8 @@ TEST(ControlPlane, ARebuiltReplicaSurvivesTheLossOfItsPromotion) {
     restore_store(scenario, image, RecoveryCause::kRestart);
     scenario.cluster.restart_managers();
     start_removing_dead_witnesses(scenario);
-    scenario.wait_until("the recovered map", [&] { return scenario.get_range().rebuild.has_value(); });
+    scenario.scheduler.run_for(5s);
+    EXPECT_TRUE(scenario.cluster.get_map().recoveries.empty());
   });
 }
 

@@ -95,7 +95,7 @@ TEST(DiskDurability, SurvivesASecondPowerLossInEachEpochOfTheRecovery) {
 
 TEST(DiskDurability, RecoversWithoutAMachineThatDoesNotReturn) {
   run_scenario(make_durable_options(), [](Scenario& scenario) {
-    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    cut_power_except_store(scenario.cluster, scenario.scheduler.get_random());
     for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
       if (server != &scenario.get_member(kTail)) scenario.cluster.restart_server(*server);
     }

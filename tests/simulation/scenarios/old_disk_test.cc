@@ -16,11 +16,12 @@ void push_one_row(Scenario& scenario) {
   scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
 }
 
-/// Cuts all power after a push that the disk of `server` then lacks.
+/// Cuts the power after a push that the disk of `server` then lacks. The store keeps running, because after its restart
+/// the managers would wait for every disk, and so hide the rules of a rebuild.
 void cut_power_with_old_disk(Scenario& scenario, SimulatedServer& server) {
   const VirtualDisk::Image image = server.data_disk.take_image();
   push_one_row(scenario);
-  cut_power(scenario.cluster, scenario.scheduler.get_random());
+  cut_power_except_store(scenario.cluster, scenario.scheduler.get_random());
   server.data_disk.restore_image(image);
 }
 
@@ -185,7 +186,7 @@ TEST(EmptyDisk, OneDiskSufficesOnceAnOperatorHasRemovedTheOthers) {
   run_scenario(make_old_disk_options(6), [](Scenario& scenario) {
     const std::vector<const SimulatedServer*> absent_servers = {&scenario.get_member(kHead),
                                                                 &scenario.get_member(kTail)};
-    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    cut_power_except_store(scenario.cluster, scenario.scheduler.get_random());
     restore_power_except(scenario, absent_servers);
     for (const bool accepts_data_loss : {false, true}) {
       for (const SimulatedServer* server : absent_servers) {

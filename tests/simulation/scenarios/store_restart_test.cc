@@ -67,7 +67,29 @@ TEST(StoreRestart, AMajorityOfStaleDisksServesNothingAfterTheManagersReturnToOld
   });
 }
 
-// The other two servers are a quorum of the old map, so faults/rollback_limit.h keeps random seeds from checking this.
+TEST(StoreRestart, OneSilentMemberMayHaveContinuedWithServersThatTheOldMapDoesNotList) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    run_scenario(make_store_restart_options(3, durability), [](Scenario& scenario) {
+      Cluster& cluster = scenario.cluster;
+      const VirtualStore::Records image = cluster.get_store().records;
+      SimulatedServer& head = scenario.get_member(kHead);
+      const std::array stale_isolations = {scenario.isolate_process(scenario.get_member(kMiddle), RuleEffect::kRefuse),
+                                           scenario.isolate_process(scenario.get_member(kTail), RuleEffect::kRefuse)};
+      const std::array current_servers = {&head, &cluster.add_server(), &cluster.add_server()};
+      scenario.wait_until("the promotions", [&] {
+        return std::ranges::all_of(
+            current_servers, [&](const auto* server) { return scenario.get_range().has_member(server->info.id); });
+      });
+      scenario.expect_progress();
+
+      for (const SimulatedServer* server : current_servers) scenario.isolate_process(*server, RuleEffect::kRefuse);
+      revert_manager_disks(scenario, image);
+      for (const RuleId isolation : stale_isolations) scenario.network.remove_rule(isolation);
+      expect_wait_for_servers(scenario, {&head});
+    });
+  }
+}
+
 TEST(StoreRestart, AnyReachableHolderRevealsAnEpochOfOneListedServer) {
   enum class Holder : uint8_t { kListedServer, kUnlistedServer, kWorker };
   for (const Holder holder : {Holder::kListedServer, Holder::kUnlistedServer, Holder::kWorker}) {
@@ -107,18 +129,38 @@ TEST(StoreRestart, AnyReachableHolderRevealsAnEpochOfOneListedServer) {
   }
 }
 
-TEST(StoreRestart, NeedsNoOperatorIfOneServerIsGoneOrTwoReturnEmpty) {
-  for (const bool is_gone : {false, true}) {
-    run_scenario(make_store_restart_options(4, Durability::kMemory), [&](Scenario& scenario) {
+TEST(StoreRestart, NeedsNoOperatorIfSparesAreGoneOrTwoMembersReturnEmpty) {
+  for (const bool are_spares_gone : {false, true}) {
+    SimulationOptions options = make_store_restart_options(3, Durability::kMemory);
+    options.cluster.spare_count = 2;
+    run_scenario(options, [&](Scenario& scenario) {
       scenario.cluster.get_store().restart_members();
       scenario.cluster.restart_managers();
-      scenario.get_member(kHead).crash(CrashKind::kPowerLoss);
-      if (!is_gone) {
+      if (are_spares_gone) {
+        for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
+          if (server->info.starts_as_spare) server->crash(CrashKind::kPowerLoss);
+        }
+      } else {
         for (const ChainPosition position : {kHead, kTail})
           scenario.cluster.restart_server(scenario.get_member(position));
       }
+      scenario.wait_until("the recovered map", [&] { return !scenario.cluster.get_map().recoveries.empty(); });
       scenario.wait_for_repair();
       EXPECT_TRUE(take_probe_counts().contains("map_recovered_without_witness"));
+    });
+  }
+}
+
+TEST(StoreRestart, LosesNothingIfAnOperatorRemovesAMemberThatIsGone) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    run_scenario(make_store_restart_options(4, durability), [](Scenario& scenario) {
+      scenario.cluster.get_store().restart_members();
+      scenario.cluster.restart_managers();
+      SimulatedServer& head = scenario.get_member(kHead);
+      head.crash(CrashKind::kPowerLoss);
+      expect_wait_for_servers(scenario, {&head});
+      accept_loss_of_server(scenario, head);
+      scenario.wait_for_repair();
     });
   }
 }
@@ -137,7 +179,7 @@ TEST(StoreRestart, TheEarlierProcessOfASilentServerDoesNotCountAsItsReturn) {
   });
 }
 
-TEST(StoreRestart, TheMissingServerRejoinsAfterItHasFollowedALostSplit) {
+TEST(StoreRestart, ARemovedMemberThatHasFollowedALostSplitRefusesTheRecoveredMap) {
   run_scenario(make_store_restart_options(3, Durability::kMemory), [](Scenario& scenario) {
     Cluster& cluster = scenario.cluster;
     const VirtualStore::Records image = cluster.get_store().records;
@@ -154,10 +196,13 @@ TEST(StoreRestart, TheMissingServerRejoinsAfterItHasFollowedALostSplit) {
     const RuleId isolation = scenario.isolate_process(server, RuleEffect::kRefuse);
     revert_manager_disks(scenario, image);
     cluster.get_store().is_available = true;
+    expect_wait_for_servers(scenario, {&server});
+    accept_loss_of_server(scenario, server);
     scenario.wait_until("the recovered map", [&] { return cluster.get_map().ranges.size() == 1; });
     cluster.get_store().is_available = false;
     scenario.network.remove_rule(isolation);
     scenario.wait_until("the refusal", [&] { return !server.nodes[0].build_heartbeat().map_error.empty(); });
+    server.crash();
   });
 }
 

@@ -66,7 +66,8 @@ struct ManagerNodeTest : testing::Test {
     for (const auto& [connection, request] : take_messages<MapRequest>())
       transport.deliver_frame(connection, encode_message(MapUpdate{map}));
     for (const auto& [connection, request] : take_messages<RegistryRequest>()) {
-      for (const Buffer& frame : registry.encode_updates(request.known)) transport.deliver_frame(connection, frame);
+      for (const Buffer& frame : registry.encode_updates(request.known, map.cluster_id))
+        transport.deliver_frame(connection, frame);
     }
   }
 
@@ -116,6 +117,7 @@ TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   ClusterMap expected_map = original;
   expected_map.version = expected_map.version + kRecoveryVersionGap;
   expected_map.lineage = map.lineage;
+  expected_map.recoveries = {{original.version, map.recoveries.at(0).tag, RecoveryBasis::kLiveWitnesses}};
   for (RangeConfig& range : expected_map.ranges) range.epoch = Epoch{to_underlying(expected_map.version)};
   EXPECT_EQ(store.records[kMapKey], encode_record(expected_map));
   EXPECT_GT(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, highest_owner);

@@ -1,0 +1,173 @@
+"""Managers, servers and etcd backups that outlive the cluster to which they belong."""
+
+import re
+import shutil
+
+import pytest
+from harness import list_servers, wait_until
+from test_etcd_members import back_up_directories, restore_directories, run_trainer, wait_for_log, wipe_directories
+
+import chainps
+
+
+def start_and_save(cluster, *init_arguments):
+    """Returns a checkpoint of step 5."""
+    cluster.configure_nodes(*init_arguments, ranges=3, thread_count=1)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    assert run_trainer(cluster, 5) == 5
+    cluster.run_command("checkpoint", "--output", cluster.directory / "checkpoint")
+    return cluster.directory / "checkpoint"
+
+
+def restore_checkpoint(cluster, checkpoint, servers):
+    command = ["chainps", "restore", checkpoint, "--cluster", cluster.source_file]
+    restore = cluster.hosts["client"].start_process(*command, log_name="restore")
+    wait_until(lambda: "Start the servers" in restore.log_file.read_text() or restore.poll() is not None)
+    cluster.start_nodes(*servers)
+    assert restore.wait(120) == 0
+
+
+def add_servers(cluster):
+    return [cluster.add_server(thread_count=1) for _ in range(3)]
+
+
+def read_row_through_manager(cluster, name):
+    path = cluster.file.with_name("one-manager.toml")
+    path.write_text(re.sub(r"(?m)^managers = .*$", f'managers = ["{name}:7100"]', cluster.file.read_text()))
+    with chainps.connect(path, timeout=60) as client:
+        return client.get_table("table").pull([0])[0, 0]
+
+
+def test_manager_that_was_paused_during_a_restore_writes_nothing_back(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    cluster.run_command("drop-table", "table")
+    with pytest.raises(chainps.NotFoundError):
+        read_row_through_manager(cluster, "manager-2")
+    cluster.pause_nodes("manager-2")
+    cluster.kill_nodes(*cluster.servers)
+    restore_checkpoint(cluster, checkpoint, cluster.servers)
+    assert run_trainer(cluster, 5) == 10
+
+    cluster.resume_nodes("manager-2")
+    assert [read_row_through_manager(cluster, name) for name in reversed(cluster.managers)] == [10, 10, 10]
+
+
+def test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    old_servers = list(cluster.servers)
+    with pytest.raises(chainps.WrongClusterError), chainps.connect(cluster.file) as survivor:
+        old_table = survivor.get_table("table")
+        cluster.pause_nodes(*old_servers)
+        new_servers = add_servers(cluster)
+        restore_checkpoint(cluster, checkpoint, new_servers)
+        assert run_trainer(cluster, 5) == 10
+        cluster_id = cluster.get_status()["cluster_id"]
+
+        # The restarted managers hear only the old servers, and hear them before etcd has a quorum.
+        cluster.kill_nodes(*cluster.managers)
+        cluster.pause_nodes(*new_servers)
+        cluster.resume_nodes(*old_servers)
+        cluster.start_nodes(*cluster.managers)
+        assert cluster.wait_for_status(lambda status: status["ranges"])["cluster_id"] == cluster_id
+        for name in old_servers:
+            wait_for_log(cluster, name, "refuses clients: a restore has replaced")
+        old_table.pull([0])
+        pytest.fail("the replaced cluster has answered")
+    cluster.resume_nodes(*new_servers)
+    assert run_trainer(cluster) == 10
+
+
+def test_etcd_backup_from_before_a_restore_yields_to_the_restored_cluster(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster, "--durability", "disk")
+    cluster.run_command("drop-table", "table")
+    back_up_directories(cluster, *cluster.managers)
+    cluster.kill_nodes(*cluster.servers)
+    wipe_directories(cluster, *cluster.servers)
+    restore_checkpoint(cluster, checkpoint, cluster.servers)
+    assert run_trainer(cluster, 5) == 10
+
+    cluster.kill_nodes(*cluster.processes)
+    restore_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.node_commands)
+    assert run_trainer(cluster, timeout=60) == 10
+
+
+def test_saved_servers_keep_their_model_if_new_servers_start_a_cluster_in_a_wiped_etcd(namespace_cluster):
+    cluster = namespace_cluster
+    start_and_save(cluster, "--durability", "disk")
+    old_servers = list(cluster.servers)
+    cluster.kill_nodes(*cluster.processes)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers, *add_servers(cluster))
+    cluster.wait_until_ready()
+
+    cluster.start_nodes(*old_servers)
+    status = cluster.wait_for_status(lambda status: status["etcd_error"] or len(status["servers"]) == 6)
+    assert "has the data of cluster" in status["etcd_error"]
+    assert not status["healthy"]
+
+    cluster.kill_nodes(*cluster.processes)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers, *old_servers)
+    assert run_trainer(cluster, timeout=60) == 5
+
+
+def test_servers_keep_the_map_of_a_cluster_that_a_restore_has_replaced(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster, "--durability", "disk")
+    assert run_trainer(cluster, 5) == 10
+    cluster_id = cluster.get_status()["cluster_id"].lstrip("0")
+    cluster.kill_nodes(*cluster.servers)
+    restore_checkpoint(cluster, checkpoint, cluster.servers)
+    assert run_trainer(cluster) == 5
+
+    cluster.kill_nodes(*cluster.processes)
+    wipe_directories(cluster, *cluster.managers)
+    for name in cluster.servers:
+        directory = cluster.get_data_directory(name)
+        (directory / f"configuration-0.{cluster_id}").rename(directory / "configuration-0")
+    cluster.start_nodes(*cluster.node_commands)
+    assert run_trainer(cluster, timeout=60) == 10
+
+
+def test_newer_directories_stop_a_cluster_that_continued_from_an_old_one_and_bring_their_rows_back(namespace_cluster):
+    cluster = namespace_cluster
+    start_and_save(cluster, "--durability", "disk")
+    old_servers = list(cluster.servers)
+    directory, backup = cluster.get_data_directory("server-2"), cluster.directory / "backup"
+    cluster.pause_nodes("server-2")
+    shutil.copytree(directory, backup, ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.resume_nodes("server-2")
+    cluster.kill_nodes("server-0", "server-1")
+    new_servers = add_servers(cluster)[:2]
+    cluster.start_nodes(*new_servers)
+    cluster.wait_for_status(
+        lambda status: status["healthy"] and set(new_servers) < set(list_servers(status, "serving"))
+    )
+    assert run_trainer(cluster, 5) == 10
+
+    # No node that starts now knows of the new servers.
+    cluster.kill_nodes(*cluster.processes)
+    wipe_directories(cluster, *cluster.managers, "server-2")
+    backup.rename(directory)
+    cluster.start_nodes(*cluster.managers, *old_servers)
+    cluster.wait_until_ready()
+    cluster.start_nodes(*new_servers)
+    status = cluster.wait_for_status(lambda status: status["etcd_error"] or len(list_servers(status, "serving")) == 5)
+    assert "its rows may be old" in status["etcd_error"]
+    for name in old_servers:
+        wait_for_log(cluster, name, "refuses clients")
+
+    cluster.kill_nodes(*cluster.processes)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers, *new_servers)
+    error = wait_until(
+        lambda: cluster.get_status()["etcd_error"] or "",
+        lambda error: "--accept-data-loss" in error and not any(name in error for name in new_servers),
+    )
+    cluster.run_command(*error.split("chainps ")[1].split())
+    assert run_trainer(cluster, timeout=60) == 10
