@@ -1,5 +1,6 @@
 """Handles of sparse tables and dense tensors."""
 
+import collections
 from typing import TYPE_CHECKING, TypeAlias
 
 import numpy as np
@@ -18,6 +19,9 @@ Ids: TypeAlias = ArrayLike | None
 Rows: TypeAlias = NDArray[np.float32]
 
 _WHOLE_TENSOR = np.empty(0, np.uint64)
+
+# By table name, over all clients of this process. Rows that were pulled ahead are outdated by any later pull.
+pull_counts = collections.Counter[str]()
 
 
 class Table:
@@ -108,6 +112,7 @@ class Table:
 
     def _make_pull(self, ids: Ids) -> "_native.Pull":
         id_array, shape = self._select_rows(ids)
+        pull_counts[self.name] += 1
         return self._native, id_array, np.empty(shape, np.float32)
 
     def _make_push(self, update: tuple[Ids, ArrayLike], parameter: str, lr: float | None) -> "_native.Push":

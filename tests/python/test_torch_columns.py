@@ -117,3 +117,24 @@ def test_update_between_lookups_is_visible(cluster, client, modules, matrix, upd
             other_client.get_table(modules[1].table.name).push(matrix[:, 1], torch.ones(8, 2))
         client.sync()
     assert_current_rows(modules[1:], matrix.unbind(1)[1:])
+
+
+@pytest.mark.parametrize("reader", ["no_grad", "table", "weight"])
+def test_lookup_is_no_older_than_an_earlier_read(cluster, modules, matrix, reader):
+    module, ids = modules[1], matrix[:, 1]
+    modules[0](matrix[:, 0])
+    with cluster.connect() as other:
+        other.get_table(module.table.name).push(ids, torch.ones(len(ids), 2))
+    with torch.no_grad():
+        read_rows = {"no_grad": module, "table": module.table.pull, "weight": lambda ids: module.weight.clone()[ids]}
+        expected = read_rows[reader](ids).tolist()
+    assert module(ids).tolist() == expected
+
+
+def test_lookup_reflects_a_push_that_was_acknowledged_after_the_first(modules, matrix):
+    module, ids = modules[1], matrix[:, 1]
+    for _ in range(20):  # The first lookup overtakes about half of the pushes.
+        future = module.table.push_async(ids, torch.ones(len(ids), 2))
+        modules[0](matrix[:, 0])
+        future.result()
+        assert_current_rows([module], [ids])

@@ -4,7 +4,8 @@ A column is the input of a lookup, as a part of a source tensor. The sources are
 `embedding(batch[name])`, or else the tensor of which the inputs are views, as in `embedding(hashed_ids[:, i])`. A
 column group is a sequence of lookups, by distinct modules, with the same sources. Its first lookup also pulls for the
 modules that followed it last time, with the ids that are now in their columns. This is only a prediction: a module uses
-those rows only if its actual ids are equal, and they are discarded with the group.
+those rows only if its actual ids are equal, and they are discarded with the group. The program has not asked for a
+prediction, so it must not be older than a row that the process has read, or a push that was acknowledged, by then.
 """
 
 import contextlib
@@ -17,7 +18,7 @@ from torch.multiprocessing.reductions import StorageWeakRef
 
 from chainps._arguments import convert_ids
 from chainps.errors import InvalidArgumentError, NotFoundError
-from chainps.table import Rows, Table
+from chainps.table import Rows, Table, pull_counts
 from chainps.torch.call_arguments import list_id_arguments
 from chainps.torch.module import InputIds, Selection, ServerModule, merge_selections
 
@@ -42,6 +43,7 @@ class _Prediction(NamedTuple):
     key: tuple[int, bytes]
     selection: Selection
     rows: dict[Table, Rows]
+    pull_count: int  # Of the module's table, including this pull.
 
 
 class _Sources:
@@ -68,8 +70,9 @@ class _ColumnPredictor(threading.local):
         if module._prefetches or type(input) is not torch.Tensor or not (module.training and torch.is_grad_enabled()):
             return module._fetch_rows(ids)
         layout = _get_layout(input)
-        # A push or sync ends the group, because the lookups after it must reflect it.
-        client_state = (id(module.client), module.client._update_count)
+        # A push, its acknowledgement or a sync ends the group, because the lookups after it must reflect it.
+        client = module.client
+        client_state = (id(client), client._update_count, client._native.get_last_step())
         if client_state != self._client_state or id(module) in self._group or not self._sources.find_source(layout):
             self._client_state = client_state
             self._start_group(module, input)
@@ -77,7 +80,11 @@ class _ColumnPredictor(threading.local):
         assert source is not None
         self._group[id(module)] = _Column(weakref.ref(module), layout, *source)
         prediction = self._predictions.pop(module, None)
-        if prediction is None or prediction.key != module._make_key(ids):
+        if (
+            prediction is None
+            or prediction.key != module._make_key(ids)
+            or prediction.pull_count != _count_pulls(prediction.selection)
+        ):
             return module._fetch_rows(ids)
         return prediction.selection, prediction.rows
 
@@ -98,9 +105,15 @@ class _ColumnPredictor(threading.local):
 
     def _pull_predictions(self, first_module: ServerModule, inputs: dict[ServerModule, InputIds]) -> None:
         selections, ids = merge_selections(inputs)
+        counts = {module: _count_pulls(selection) + 1 for module, selection in selections.items()}
         rows = first_module.client.pull(ids)
         for module, selection in selections.items():
-            self._predictions[module] = _Prediction(module._make_key(inputs[module]), selection, rows)
+            self._predictions[module] = _Prediction(module._make_key(inputs[module]), selection, rows, counts[module])
+
+
+def _count_pulls(selection: Selection) -> int:
+    (table,) = selection.ids
+    return pull_counts[table.name]
 
 
 def _get_layout(tensor: torch.Tensor) -> _Layout:
