@@ -12,7 +12,8 @@ constexpr size_t kBatchesPerSlice = 16;
 
 uint64_t hash_metadata(const RangeState& state) {
   uint64_t digest = hash_encoded_value(state.take_snapshot(), 0);
-  for (const Buffer& fragment : state.sessions.list_fragments()) {
+  for (const Buffer& staged : state.sessions.list_fragments()) {
+    const Buffer fragment = state.sessions.get_fragment_filter().select_rows(staged);
     // The header's routing fields differ between replicas that received the entry in different epochs.
     const auto& header = get_header<RequestHeader>(fragment);
     const std::vector<uint64_t> fields{to_underlying(header.worker), header.sequence, header.step,

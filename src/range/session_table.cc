@@ -18,19 +18,27 @@ bool is_applied_on_arrival(const Buffer& fragment) {
 
 /// An extra fragment is kept even if a split has left it no rows. Each part then applies the same fragments per entry
 /// as the whole range would, so members that split at different indexes stay identical.
-bool needs_staging(const Buffer& fragment) {
-  return get_header<RequestHeader>(fragment).is_extra_fragment() || count_rows(fragment) > 0;
+bool needs_staging(const Buffer& fragment, const FragmentFilter& filter) {
+  return get_header<RequestHeader>(fragment).is_extra_fragment() || filter.count_own_rows(fragment) > 0;
 }
 
 }  // namespace
 
+Buffer FragmentFilter::select_rows(const Buffer& fragment) const {
+  return is_shared(fragment) ? restrict_request(fragment, range, *arc) : fragment;
+}
+
+uint64_t FragmentFilter::count_own_rows(const Buffer& fragment) const {
+  return is_shared(fragment) ? count_rows_in_arc(fragment, *arc) : count_rows(fragment);
+}
+
 SessionTable::SessionTable(TableSet& tables, RowReservations& reservations, const SessionTable& whole, RangeId range,
                            const Arc& arc)
     : SessionTable(tables, reservations) {
+  filter_ = {range, arc};
   restore_records(whole.list_records(), whole.owner_floor_, whole.deleted_bounds_);
   for (const Buffer& fragment : whole.list_fragments()) {
-    Buffer part = restrict_request(fragment, range, arc);
-    if (needs_staging(part) || is_applied_on_arrival(part)) restore_fragment(std::move(part));
+    if (needs_staging(fragment, filter_) || is_applied_on_arrival(fragment)) restore_fragment(fragment);
   }
 }
 
@@ -69,7 +77,7 @@ bool SessionTable::advance_commit(WorkerId worker, const Commit& commit, size_t 
   auto fragment = session->staged.begin();
   for (size_t extra_fragment_count = 0; fragment != end; ++fragment) {
     if (fragment->fragment_index > 0 && ++extra_fragment_count > max_extra_fragment_count) break;
-    tables_.apply_fragment(fragment->frame);
+    tables_.apply_fragment(filter_.select_rows(fragment->frame));
     fragment->reservation.release_rows(/*are_created=*/true);
     staged_bytes_ -= fragment->frame.size();
   }
@@ -127,7 +135,7 @@ Outcome SessionTable::stage_fragment(const Buffer& fragment, RowReservation rese
     tables_.apply_fragment(fragment);
     reservation.release_rows(/*are_created=*/true);
     insert_fragment(*session, fragment.slice(0, sizeof(RequestHeader)).compact());
-  } else if (needs_staging(fragment)) {
+  } else if (needs_staging(fragment, filter_)) {
     insert_fragment(*session, fragment, std::move(reservation));
   }
   return {};
@@ -165,7 +173,7 @@ Outcome SessionTable::fence_session(const RequestHeader& request, OwnerNumber ow
     const auto& header = get_header<RequestHeader>(fragment.frame);
     reply.staged.push_back({.sequence = header.sequence,
                             .step = header.step,
-                            .row_count = count_rows(fragment.frame),
+                            .row_count = filter_.count_own_rows(fragment.frame),
                             .total_row_count = header.total_row_count,
                             .is_applied = !fragment.awaits_commit()});
   }

@@ -33,6 +33,19 @@ struct DeletedSessionBounds {
   uint64_t initial_sequence = 1;
 };
 
+/// Staged fragments can amount to gigabytes, which a split must not copy in one loop iteration. Its parts therefore
+/// share the fragments of the whole, and select their own rows when they use one.
+struct FragmentFilter {
+  RangeId range{};
+  std::optional<Arc> arc;  // Set in a part of a split.
+
+  [[nodiscard]] bool is_shared(const Buffer& fragment) const {
+    return arc && get_header<RequestHeader>(fragment).arc != *arc;
+  }
+  [[nodiscard]] Buffer select_rows(const Buffer& fragment) const;
+  [[nodiscard]] uint64_t count_own_rows(const Buffer& fragment) const;
+};
+
 /// The session records and staged fragments of one range: the part of its state that makes pushes exactly-once.
 class SessionTable {
  public:
@@ -63,8 +76,9 @@ class SessionTable {
   [[nodiscard]] Commit get_commit(WorkerId worker) const;
   /// In worker order.
   [[nodiscard]] std::vector<SessionRecord> list_records() const;
-  /// In worker and sequence order.
+  /// In worker and sequence order. Pass each to get_fragment_filter() before using its rows.
   [[nodiscard]] std::vector<Buffer> list_fragments() const;
+  [[nodiscard]] const FragmentFilter& get_fragment_filter() const { return filter_; }
   /// All but the records of named workers whose home position is in `arc`, in no particular order.
   [[nodiscard]] std::vector<SessionRecord> list_deletable_records(const Arc& arc) const;
   [[nodiscard]] size_t get_record_count() const { return sessions_.size(); }
@@ -107,6 +121,7 @@ class SessionTable {
   OwnerNumber owner_floor_ = 0;
   DeletedSessionBounds deleted_bounds_;
   size_t staged_bytes_ = 0;
+  FragmentFilter filter_;
 };
 
 }  // namespace chainps

@@ -2,13 +2,14 @@
 
 namespace chainps {
 
-FragmentBacklog::FragmentBacklog(const RangeLog& log) {
+FragmentBacklog::FragmentBacklog(const RangeLog& log) : filter_(log.get_state().sessions.get_fragment_filter()) {
   std::ranges::move(log.get_state().sessions.list_fragments(), std::back_inserter(fragments_));
 }
 
 Buffer FragmentBacklog::take_message(const ChainMessageBuilder& messages) {
   if (has_credit()) credit_bytes_ -= fragments_.front().size();
-  Buffer message = messages.build_message(FrameType::kStreamFragment, kNoLogIndex, fragments_.front().get_bytes());
+  Buffer message = messages.build_message(FrameType::kStreamFragment, kNoLogIndex,
+                                          filter_.select_rows(fragments_.front()).get_bytes());
   fragments_.pop_front();
   return message;
 }

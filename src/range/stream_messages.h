@@ -29,6 +29,7 @@ class FragmentBacklog {
 
  private:
   std::deque<Buffer> fragments_;
+  FragmentFilter filter_;
   size_t credit_bytes_ = 0;
 };
 

@@ -8,6 +8,11 @@
 namespace chainps {
 namespace {
 
+uint32_t count_section_rows(const Section& section, const Arc& arc) {
+  return static_cast<uint32_t>(std::ranges::count_if(
+      section.ids, [&](uint64_t id) { return arc.contains(get_ring_position(section.header.table, id)); }));
+}
+
 Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
   std::vector<SectionHeader> headers;
   const auto& request_header = get_header<RequestHeader>(request);
@@ -16,8 +21,7 @@ Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
   size_t body_bytes = merged_headers.size();
   for_each_section(request, [&](const Section& section) {
     SectionHeader& header = headers.emplace_back(section.header);
-    header.row_count = static_cast<uint32_t>(std::ranges::count_if(
-        section.ids, [&](uint64_t id) { return arc.contains(get_ring_position(header.table, id)); }));
+    header.row_count = count_section_rows(section, arc);
     body_bytes += header.get_section_bytes();
   });
 
@@ -67,6 +71,12 @@ size_t count_read_bytes(const Buffer& request) {
 uint64_t count_rows(const Buffer& request) {
   uint64_t row_count = 0;
   for_each_section(request, [&](const Section& section) { row_count += section.ids.size(); });
+  return row_count;
+}
+
+uint64_t count_rows_in_arc(const Buffer& request, const Arc& arc) {
+  uint64_t row_count = 0;
+  for_each_section(request, [&](const Section& section) { row_count += count_section_rows(section, arc); });
   return row_count;
 }
 

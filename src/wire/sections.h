@@ -113,6 +113,7 @@ void for_each_read_section(const Buffer& request, const Visitor& visitor) {
 /// Returns the size of the values that `request` reads.
 size_t count_read_bytes(const Buffer& request);
 uint64_t count_rows(const Buffer& request);
+uint64_t count_rows_in_arc(const Buffer& request, const Arc& arc);
 /// Returns the fragments that were merged into `entry`, without their sections.
 std::vector<Buffer> list_merged_fragments(const Buffer& entry);
 

@@ -5,6 +5,7 @@
 #include "../wire/request_builder.h"
 #include "range/table_set.h"
 #include "rows/heap_memory.h"
+#include "unit/range/staged_log.h"
 
 namespace chainps {
 namespace {
@@ -46,6 +47,28 @@ TEST(RowSeparation, EndsWithTheRowsOfARangeThatWasNeverShared) {
   EXPECT_FALSE(left.is_shared());
   EXPECT_EQ(export_table(left), export_table(expected));
   EXPECT_EQ(left.get_state_bytes(), expected.get_state_bytes());
+}
+
+TEST(SplitRange, SharesTheStagedFragmentsAndAppliesEachRowOnce) {
+  HeapMemory memory;
+  RangeLog whole(memory, kNoLogIndex);
+  const std::vector<Buffer> entries = build_large_push_entries({});
+  for (const Buffer& entry : entries) whole.try_append(entry);
+  whole.apply_entries(whole.get_last_index());
+
+  const size_t buffer_bytes = Buffer::get_referenced_bytes();
+  RangeLog first(whole, RangeId{1}, {0, UINT64_MAX / 2});
+  RangeLog second(whole, RangeId{2}, {UINT64_MAX / 2 + 1, UINT64_MAX});
+  EXPECT_LE(Buffer::get_referenced_bytes(), buffer_bytes + Buffer::kBlockBytes);
+
+  for (RangeLog* part : {&first, &second}) {
+    part->get_state().sessions.advance_commit(get_header<RequestHeader>(entries.back()).worker, {1});
+  }
+  std::vector<float> row(kStagedDim);
+  for (uint64_t id = 0; id < 4 * kStagedFragmentCount; ++id) {
+    first.get_state().tables.find_table(kTable)->read_rows({&id, 1}, row.data());  // The parts still share it.
+    EXPECT_EQ(row[0], 1);
+  }
 }
 
 }  // namespace
