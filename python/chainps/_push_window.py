@@ -1,29 +1,121 @@
 """Numbers the pushes of one batch of a `chainps.torch.Job`, and skips those that an earlier process has made."""
 
 import dataclasses
+from collections.abc import Callable
+from typing import NamedTuple
 
 from chainps import _native
+from chainps._arguments import convert_timeout
 from chainps.errors import ResourceExhaustedError
 
-# The nth push of a batch has the step `base_step + n`, so a worker's last step names a batch and a push within it.
-STEPS_PER_BATCH = 1_000_000
+# A job has its own steps, which are unrelated to the client's. The nth push of a batch has the job step
+# `base_step + n * STEPS_PER_PUSH`, and the writes to parameters after it have the following ones. Whether a write
+# changes anything can depend on the rows, so writes must not shift the steps of the pushes.
+STEPS_PER_PUSH = 1_000_000
+STEPS_PER_BATCH = 1_000_000 * STEPS_PER_PUSH
+
+
+class _SentPush(NamedTuple):
+    job_step: int
+    table_ids: set[int]
+    step: int | None  # The caller's argument.
+    previous_last_step: int  # The client's, before the push.
+
+
+class ProgressRecorder:
+    """Stores a rank's job step on the servers, as a part of each of its pushes.
+
+    Invariant: a stored job step means that the caller has received the outcome of each earlier push, or that the push
+    was applied. A push is therefore sent only after its predecessor has completed.
+    """
+
+    def __init__(self, client: _native.Client, make_assignment: Callable[[int], "_native.Push"]) -> None:
+        self._client = client
+        self._make_assignment = make_assignment
+        self._acknowledged_job_step: int | None = None
+        self._unacknowledged_push: _SentPush | None = None
+
+    def find_retried_job_step(self, step: int | None) -> int | None:
+        """Returns the job step of the push that a push with `step` retries, if there is one."""
+        sent = self._get_unacknowledged_push()
+        if step is None:
+            return None
+        if step == self._client.get_last_step():
+            return self._acknowledged_job_step
+        return sent.job_step if sent is not None and sent.step in (None, step) else None
+
+    def await_last_push(self, timeout: float | None) -> _SentPush | None:
+        """Returns the last push if it has failed. Raises its error if the caller has not received that."""
+        if self._get_unacknowledged_push() is not None:
+            self._client.flush(convert_timeout(timeout))
+        return self._get_unacknowledged_push()
+
+    def add_assignment(self, pushes: list["_native.Push"], job_step: int, step: int | None) -> None:
+        if step != (last_step := self._client.get_last_step()):
+            self._unacknowledged_push = _SentPush(job_step, _list_table_ids(pushes), step, last_step)
+        pushes.append(self._make_assignment(job_step))
+
+    def _get_unacknowledged_push(self) -> _SentPush | None:
+        sent = self._unacknowledged_push
+        if sent is not None and self._client.get_last_step() > sent.previous_last_step:
+            self._acknowledged_job_step, self._unacknowledged_push = sent.job_step, None
+        return self._unacknowledged_push
 
 
 @dataclasses.dataclass
 class PushWindow:
+    """The job steps of one batch. An offset is a job step minus `base_step`."""
+
+    recorder: ProgressRecorder
     base_step: int
-    push_count: int = 0
-    applied_count: int = 0  # The first pushes of the batch, which the servers already have.
+    is_open: Callable[[], bool]  # Whether the program is still in the loop that has received the batch.
+    is_padding: bool
+    applied_offset: int  # The servers already have the pushes and writes up to this one.
     # Rank 0 pushes some tables for all ranks, so for those the servers may have more pushes of the batch.
-    applied_counts_by_table: dict[str, int] = dataclasses.field(default_factory=dict)
+    applied_offsets_by_table: dict[str, int]
+    offset: int = 0  # Of the last push or write.
 
-    def is_next_update_applied(self, table_name: str) -> bool:
-        return self.push_count < self.applied_counts_by_table.get(table_name, 0)
+    def is_next_push_skipped(self) -> bool:
+        return self._get_next_push_offset() <= self.applied_offset
 
-    def admit_push(self, client: _native.Client) -> bool:
-        """Selects the step of the next push, and returns whether to send it."""
-        self.push_count += 1
-        if self.push_count >= STEPS_PER_BATCH:
-            raise ResourceExhaustedError(f"one batch of a job may make at most {STEPS_PER_BATCH - 1} pushes")
-        client.set_min_default_step(self.base_step + self.push_count)
-        return self.push_count > self.applied_count
+    def admit_push(self, pushes: list["_native.Push"], step: int | None, timeout: float | None, is_write: bool) -> bool:
+        """Returns whether to send `pushes`, after it has removed their applied parts and added their job step."""
+        if (job_step := self.recorder.find_retried_job_step(step)) is None:
+            failed_push = self.recorder.await_last_push(timeout)
+            # A retry keeps its job step, because a restarted process may need no retry.
+            if failed_push is None or not self._is_retry(failed_push, pushes, is_write):
+                self._advance_offset(is_write)
+            if self.offset <= self.applied_offset:
+                return False
+            job_step = self.base_step + self.offset
+        pushes[:] = self._select_unapplied_parts(pushes)
+        self.recorder.add_assignment(pushes, job_step, step)
+        return True
+
+    def _get_next_push_offset(self) -> int:
+        return (self.offset // STEPS_PER_PUSH + 1) * STEPS_PER_PUSH
+
+    def _advance_offset(self, is_write: bool) -> None:
+        offset = self.offset + 1 if is_write else self._get_next_push_offset()
+        if offset >= STEPS_PER_BATCH or (is_write and offset % STEPS_PER_PUSH == 0):
+            raise ResourceExhaustedError(
+                f"one batch of a job may make at most {STEPS_PER_BATCH // STEPS_PER_PUSH - 1} pushes, and "
+                f"{STEPS_PER_PUSH - 1} writes to parameters after each"
+            )
+        self.offset = offset
+
+    def _is_retry(self, failed_push: _SentPush, pushes: list["_native.Push"], is_write: bool) -> bool:
+        return (
+            failed_push.job_step == self.base_step + self.offset
+            and is_write == (self.offset % STEPS_PER_PUSH > 0)
+            and failed_push.table_ids == _list_table_ids(self._select_unapplied_parts(pushes))
+        )
+
+    def _select_unapplied_parts(self, pushes: list["_native.Push"]) -> list["_native.Push"]:
+        if not (applied_offsets := self.applied_offsets_by_table):
+            return pushes
+        return [push for push in pushes if self.offset > applied_offsets.get(push[0].get_spec().name, -1)]
+
+
+def _list_table_ids(pushes: list["_native.Push"]) -> set[int]:
+    return {push[0].get_id() for push in pushes}

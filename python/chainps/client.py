@@ -70,7 +70,9 @@ def connect(
         convert_integer("max_pending_bytes", max_pending_bytes),
         check_type("bfloat16", bfloat16, bool, "a bool"),
     )
-    return Client(native, Path(cluster_file).absolute(), worker_id, timeout)
+    client = Client(native, Path(cluster_file).absolute(), worker_id, timeout)
+    client._is_bfloat16 = bfloat16
+    return client
 
 
 class Client:
@@ -89,15 +91,17 @@ class Client:
         self._initial_step = native.get_last_step()
         # By worker hash, the last steps of the DistributedDataParallel ranks at their latest common backward pass.
         self._rank_steps: dict[int, int] = {}
-        self._has_job = False  # Whether chainps.torch.resume() has succeeded.
+        self._is_bfloat16 = False
+        self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
         self._update_count = 0  # Advances with each push, flush and sync, after which earlier pulls are outdated.
         self._timeout = _DEFAULT_TIMEOUT_S if timeout is None else timeout
         self._auxiliary_client: Client | None = None
         self._job_sessions: dict[str, Client] = {}  # Each writes the state of a job, and is closed with this client.
-        # Each publishes writes to the parameters of chainps.torch. Any use of a table runs the entry of its name.
-        self._deferred_writes: dict[Hashable, Callable[[], None]] = {}
+        # Each publishes writes to the parameters of chainps.torch. By key, then by owner. Any use of a table runs those
+        # whose key is its name.
+        self._deferred_writes: dict[Hashable, dict[object, Callable[[], None]]] = {}
         self._deferred_write_lock = threading.RLock()
         weakref.finalize(self, _close_abandoned_client, native)
         _live_clients.add(self)
@@ -105,8 +109,8 @@ class Client:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if exception_type is None:
+    def __exit__(self, _: object, exception: BaseException | None, _traceback: object) -> None:
+        if exception is None or (isinstance(exception, SystemExit) and exception.code in (None, 0)):
             self.close()
         else:
             self._end_deferred_writes()
@@ -188,15 +192,13 @@ class Client:
             PushTimeoutError: The push is still in flight. Until it is awaited or repeated, `step` is required.
         """
         pushes = _make_pushes(updates, "gradients", lr)
-        if (window := self._push_window) is not None and window.applied_counts_by_table and step is None:
-            pushes = [push for push in pushes if not window.is_next_update_applied(push[0].get_spec().name)]
-        if self._admit_push(step):
+        if self._admit_push(pushes, step, timeout):
             run_push(lambda receipt: self._native.push(pushes, convert_step(step), convert_timeout(timeout), receipt))
 
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         pushes = _make_pushes(updates, "gradients", lr)
-        if not self._admit_push(step):
+        if not self._admit_push(pushes, step, None):
             return Future(self._native.pull_async([]), None, self)  # Completes at once.
         return run_push(
             lambda receipt: Future(self._native.push_async(pushes, convert_step(step), receipt), None, self)
@@ -217,9 +219,9 @@ class Client:
         whether only the pull failed. Repeating the call with its step is safe.
         """
         pushes = _make_pushes(updates, "gradients", lr)
-        if not self._admit_push(step):
+        pulls, rows = _make_pulls(ids)  # A deferred write that this publishes precedes the push.
+        if not self._admit_push(pushes, step, timeout):
             return self.pull(ids, timeout=timeout)
-        pulls, rows = _make_pulls(ids)
         run_push(
             lambda receipt: self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout), receipt)
         )
@@ -228,7 +230,7 @@ class Client:
     def assign(self, updates: Updates, step: int | None = None, *, timeout: float | None = None) -> None:
         """A push of `(ids, values)` that overwrites rows and resets their optimizer state."""
         pushes = _make_pushes(updates, "values", None)
-        if self._admit_push(step):
+        if self._admit_push(pushes, step, timeout):
             run_push(lambda receipt: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt))
 
     def flush(self, timeout: float | None = None) -> None:
@@ -273,14 +275,17 @@ class Client:
                 self._auxiliary_client = self._open_session(None)
             return self._auxiliary_client
 
-    def _defer_write(self, key: Hashable, write: Callable[[], None]) -> None:
+    def _defer_write(self, key: Hashable, write: Callable[[], None], owner: object = None) -> None:
         if not self._deferred_writes:
             atexit.register(self._run_deferred_writes_at_exit)  # This also keeps the client from garbage collection.
-        self._deferred_writes[key] = write
+        self._deferred_writes.setdefault(key, {})[owner] = write
 
-    def _remove_deferred_write(self, key: Hashable) -> None:
-        if self._deferred_writes.pop(key, None) and not self._deferred_writes:
-            atexit.unregister(self._run_deferred_writes_at_exit)
+    def _remove_deferred_write(self, key: Hashable, owner: object = None) -> None:
+        writes = self._deferred_writes.get(key, {})
+        if writes.pop(owner, None) and not writes:
+            del self._deferred_writes[key]
+            if not self._deferred_writes:
+                atexit.unregister(self._run_deferred_writes_at_exit)
 
     def _run_deferred_writes_at_exit(self) -> None:
         if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
@@ -296,8 +301,9 @@ class Client:
     def _run_deferred_write(self, key: Hashable) -> None:
         if key in self._deferred_writes:
             with self._deferred_write_lock:
-                if write := self._deferred_writes.get(key):
-                    write()
+                for owner in list(self._deferred_writes.get(key, ())):
+                    if write := self._deferred_writes.get(key, {}).get(owner):  # An earlier one may have run it.
+                        write()
 
     def _run_deferred_writes(self) -> None:
         self._update_count += 1
@@ -307,19 +313,33 @@ class Client:
             self._auxiliary_client.flush()
 
     def _end_deferred_writes(self) -> None:
-        for key in list(self._deferred_writes):
-            self._remove_deferred_write(key)
+        for key, writes in list(self._deferred_writes.items()):
+            for owner in list(writes):
+                self._remove_deferred_write(key, owner)
         while self._job_sessions:
             _close_abandoned_client(self._job_sessions.popitem()[1]._native)
         auxiliary_client, self._auxiliary_client = self._auxiliary_client, None
         if auxiliary_client is not None:
             _close_abandoned_client(auxiliary_client._native)
 
-    def _admit_push(self, step: int | None) -> bool:
-        """Returns False for a push that `chainps.torch.Job` knows to be applied already. A retry by `step` is sent."""
+    def _get_push_window(self) -> PushWindow | None:
+        window = self._push_window
+        return window if window is not None and window.is_open() else None
+
+    def _admit_push(
+        self, pushes: list["_native.Push"], step: int | None, timeout: float | None, *, is_write: bool = False
+    ) -> bool:
+        """Returns False for a push that a `chainps.torch.Job` has applied already. A job adds its progress."""
         self._last_step_error = None
         self._update_count += 1
-        return step is not None or self._push_window is None or self._push_window.admit_push(self._native)
+        window = self._get_push_window()
+        return window is None or window.admit_push(pushes, convert_step(step), timeout, is_write)
+
+    def _send_write(self, send: Callable[..., None], push: "_native.Push") -> None:
+        """Sends a write to a parameter of chainps.torch with a method of `_native`. Returns when all workers see it."""
+        if self._admit_push(pushes := [push], None, None, is_write=True):
+            run_push(lambda receipt: send(pushes, None, None, receipt))
+            self._native.flush(None)
 
 
 def _close_abandoned_client(native: _native.Client) -> None:

@@ -55,6 +55,7 @@ class Table:
 
     def pull_optimizer_state(self, ids: ArrayLike, *, timeout: float | None = None) -> Rows:
         """Returns each row's optimizer state, in the layout that include/chainps/table_spec.h specifies."""
+        self.client._run_deferred_write(self.name)
         id_array = convert_ids(ids)
         state = np.empty((*id_array.shape, self._native.get_spec().get_state_dim()), np.float32)
         self.client._native.pull_optimizer_state([(self._native, id_array, state)], convert_timeout(timeout))
@@ -95,10 +96,16 @@ class Table:
         """A push that overwrites what `pull_optimizer_state` returns. The rows keep their values."""
         id_array = convert_ids(ids)
         shape = (*id_array.shape, self._native.get_spec().get_state_dim())
-        push = (self._native, id_array, convert_values(f"state of table {self.name!r}", state, shape), None)
-        if self.client._admit_push(step):
+        push: _native.Push = (
+            self._native,
+            id_array,
+            convert_values(f"state of table {self.name!r}", state, shape),
+            None,
+        )
+        self.client._run_deferred_write(self.name)
+        if self.client._admit_push(pushes := [push], step, timeout):
             assign_state = self.client._native.assign_optimizer_state
-            run_push(lambda receipt: assign_state([push], convert_step(step), convert_timeout(timeout), receipt))
+            run_push(lambda receipt: assign_state(pushes, convert_step(step), convert_timeout(timeout), receipt))
 
     def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:
         """Returns the converted ids and the shape of their values."""

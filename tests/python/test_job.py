@@ -80,10 +80,10 @@ class Trainer:
 def test_crashes_at_any_push_or_within_a_save_repeat_nothing(cluster, name, options, monkeypatch):
     generator, admit_push = random.Random(0), chainps.Client._admit_push
 
-    def admit_push_or_crash(*arguments):
+    def admit_push_or_crash(*arguments, **options):
         if generator.random() < 0.08:
             raise SimulatedCrashError
-        return admit_push(*arguments)
+        return admit_push(*arguments, **options)
 
     monkeypatch.setattr(chainps.Client, "_admit_push", admit_push_or_crash)
     for crash_count in itertools.count():

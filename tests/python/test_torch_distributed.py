@@ -2,6 +2,7 @@
 
 import copy
 import datetime
+import importlib
 import multiprocessing
 import os
 import time
@@ -10,13 +11,15 @@ from concurrent.futures import ProcessPoolExecutor
 import pytest
 import torch
 from torch import distributed, nn
+from torch.distributed.device_mesh import init_device_mesh
 from torch.nn.parallel import DistributedDataParallel
 from torch.testing import assert_close
+from torch.utils.checkpoint import checkpoint
 
 pytest.importorskip("torch", minversion="2.3")
 
 import chainps
-from chainps.torch import Dense, Embedding, Optimizer
+from chainps.torch import Dense, Embedding, Optimizer, resume
 
 RANK_COUNT, ID_COUNT, DIM = 2, 16, 4
 ALL_IDS = torch.arange(ID_COUNT)
@@ -240,3 +243,163 @@ def load_rows_repeatedly(client, rank, name):
 
 def test_simultaneous_loads_keep_the_optimizer_state(run_ranks, name):
     assert run_ranks(load_rows_repeatedly, name) == [1, 1]
+
+
+def build_counters(client, name, row_count=1, initial_value=0):
+    options = {"optimizer": chainps.SGD(1), "initializer": chainps.Constant(initial_value)}
+    return Embedding(row_count, 1, client=client, name=name, **options)
+
+
+def read_rows_of_all_ranks(table, ids):
+    table.client.flush()
+    distributed.barrier()
+    return table.pull(ids).ravel().tolist()
+
+
+def take_unusual_step(client, rank, name, form):
+    embedding, tower, ids = build_counters(client, name), nn.Linear(1, 1), torch.tensor([0])
+    nn.init.constant_(tower.weight, -1)
+    wrapper = DistributedDataParallel(nn.Sequential(embedding, tower) if form == "model forward" else tower)
+    if form == "model forward":
+        wrapper.forward(ids).sum().backward()
+    elif form == "tower forward":
+        wrapper.forward(embedding(ids)).sum().backward()
+    elif form == "reentrant checkpoint":
+        checkpoint(wrapper, embedding(ids), use_reentrant=True).sum().backward()
+    else:
+        inputs = (vectors := embedding(ids)).detach().requires_grad_()
+        wrapper(inputs).sum().backward()
+        vectors.backward(inputs.grad)
+    Optimizer(embedding).step()
+    return read_rows_of_all_ranks(embedding.table, ids)
+
+
+@pytest.mark.parametrize("form", ["model forward", "tower forward", "reentrant checkpoint", "two parts"])
+def test_every_form_of_a_backward_pass_averages_the_row_gradients(run_ranks, name, form):
+    assert run_ranks(take_unusual_step, name, form) == [[1], [1]]
+
+
+def halve_weight_in_turn(client, rank, name, is_dense, is_loaded):
+    layer = build_counters(client, name, initial_value=7)
+    if is_dense:
+        layer = nn.Embedding.from_pretrained(torch.full((1, 1), 7.0), freeze=False)
+    module = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)) if is_dense else layer
+    if is_loaded:
+        layer.load_state_dict({"weight": torch.full((1, 1), 8.0)})
+    else:
+        tower = DistributedDataParallel(nn.Linear(1, 1))
+        nn.init.constant_(tower.module.weight, -1)
+        tower(module(torch.tensor([0]))).sum().backward()
+        Optimizer(module).step()
+    for writing_rank in range(RANK_COUNT):
+        distributed.barrier()
+        if rank == writing_rank:
+            layer.weight.data.mul_(0.5)
+            client.flush()
+    return read_rows_of_all_ranks(layer.weight.table, [0])
+
+
+@pytest.mark.parametrize(("is_dense", "is_loaded"), [(False, True), (True, True), (True, False)])
+def test_equal_writes_of_the_ranks_are_applied_once(run_ranks, name, is_dense, is_loaded):
+    assert run_ranks(halve_weight_in_turn, name, is_dense, is_loaded) == [[4], [4]]
+
+
+def reduce_weight(client, rank, name):
+    with pytest.raises(chainps.UnsupportedOperationError, match="already share"):
+        distributed.all_reduce(build_counters(client, name).weight.data)
+
+
+def test_reducing_a_weight_is_refused(run_ranks, name):
+    run_ranks(reduce_weight, name)
+
+
+class TwoEmbeddings(nn.ModuleList):
+    def forward(self, ids):
+        return -RANK_COUNT * (self[0](ids) + self[1](ids)).sum()
+
+
+def train_with_padding(anonymous_client, rank, name, wraps_whole_model):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        rows, tower = build_counters(client, name, 3), nn.Embedding.from_pretrained(torch.zeros(3, 1), freeze=False)
+        model = TwoEmbeddings([rows, tower if wraps_whole_model else DistributedDataParallel(tower)])
+        model = DistributedDataParallel(model) if wraps_whole_model else model
+        optimizers = [Optimizer(rows), torch.optim.SGD(tower.parameters(), 1)]
+        for batch in resume(client, {}).iterate_batches(range(3)):
+            model.zero_grad()
+            model(torch.tensor([batch])).backward()
+            for optimizer in optimizers:
+                optimizer.step()
+        return read_rows_of_all_ranks(rows.table, range(3)) + tower.weight.flatten().tolist()
+
+
+@pytest.mark.parametrize("wraps_whole_model", [False, True])
+def test_padding_batch_adds_no_gradient(run_ranks, name, wraps_whole_model):
+    assert run_ranks(train_with_padding, name, wraps_whole_model) == [[1] * 6] * RANK_COUNT
+
+
+def resume_sharded_layer(anonymous_client, rank, name):
+    tensors = importlib.import_module("torch.distributed.tensor")  # PyTorch 2.3 lacks it.
+    layer, mesh = nn.Linear(2, 2), init_device_mesh("cpu", (RANK_COUNT,))
+    layer.weight = nn.Parameter(tensors.distribute_tensor(layer.weight.detach(), mesh, [tensors.Shard(0)]))
+    with (
+        chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client,
+        pytest.raises(chainps.UnsupportedOperationError, match="DistributedDataParallel instead"),
+    ):
+        resume(client, {"tower": layer})
+
+
+def test_job_refuses_sharded_layers(run_ranks, name):
+    run_ranks(resume_sharded_layer, name)
+
+
+def train_during_a_swap(client, rank, name):
+    """Rank 0 evaluates other weights, while rank 1 has begun its next forward pass."""
+    layer = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+    model, ids = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)), torch.tensor([0])
+    wrapper = DistributedDataParallel(model)
+    wrapper(ids).neg().sum().backward()
+    Optimizer(model).step()
+    layer.weight.data.fill_(7)
+    values = [model(ids).item()]
+    for restoring_rank in (1, 0):
+        distributed.barrier()
+        if rank == restoring_rank:
+            layer.weight.data.fill_(1)
+            values.append(model(ids).item())
+    return values
+
+
+def test_rank_does_not_read_the_swapped_weights_of_another(run_ranks, name):
+    assert run_ranks(train_during_a_swap, name) == [[7, 1]] * RANK_COUNT
+
+
+def push_restored_gradient(client, rank, name, wraps_whole_model):
+    embedding, other_embedding = build_counters(client, name), build_counters(client, f"{name} other")
+    nn.init.constant_((tower := nn.Linear(1, 1)).weight, -1)
+    model = nn.Sequential(embedding, tower if wraps_whole_model else DistributedDataParallel(tower))
+    model = DistributedDataParallel(model) if wraps_whole_model else model
+    model(torch.tensor([0])).sum().backward()
+    gradient = embedding.weight.grad.flatten().clone()
+    model.zero_grad()
+    embedding.weight.grad = gradient.view(1, 1)
+    Optimizer(embedding).step()
+    Optimizer(other_embedding).step(lambda: other_embedding([0]).neg().sum().backward())
+    return [read_rows_of_all_ranks(module.table, [0]) for module in (embedding, other_embedding)]
+
+
+@pytest.mark.parametrize("wraps_whole_model", [False, True])
+def test_restored_gradient_counts_once_and_an_unrelated_one_per_rank(run_ranks, name, wraps_whole_model):
+    assert run_ranks(push_restored_gradient, name, wraps_whole_model) == [[[1], [RANK_COUNT]]] * RANK_COUNT
+
+
+def read_before_step(client, rank, name):
+    wrapper = DistributedDataParallel(embedding := build_counters(client, name))
+    wrapper(torch.tensor([0])).neg().sum().backward()
+    time.sleep(0.3 * rank)  # Lets rank 0 reach its step first.
+    value = embedding.weight.item()
+    Optimizer(embedding).step()
+    return value, embedding.weight.item()
+
+
+def test_slower_rank_reads_the_old_values_until_its_step(run_ranks, name):
+    assert run_ranks(read_before_step, name) == [(0, 1)] * RANK_COUNT

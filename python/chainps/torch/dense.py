@@ -74,7 +74,10 @@ class Dense(ServerModule):
 
     def pull_parameters(self) -> None:
         """Updates the parameters and buffers of `module` from the servers."""
-        self._fetch_parameters()
+        if self.client._is_bfloat16:
+            self._store.pull_parameters()
+        else:
+            self._fetch_parameters()
         self._store.pull_buffers()
 
     @run_eagerly
@@ -83,12 +86,18 @@ class Dense(ServerModule):
         self._store.check_parameters()
         self._fetch_parameters()
         self._store.enter_phase(Phase.READING)
+        for parameter in self._store.parameters.values():
+            parameter.is_read = True
         if not self.module.training:
             self._store.pull_buffers()
 
     @run_eagerly
     def _finish_forward(self) -> None:
         self._store.publish_buffers()
+        if (
+            self.client._is_bfloat16 and not torch.is_grad_enabled()
+        ):  # No backward pass will replace the rounded values.
+            self._store.invalidate_parameters(self._store.parameters.values())
 
     def _fetch_parameters(self) -> None:
         if self._prefetches:

@@ -1,6 +1,6 @@
 """Keeps the parameters and buffers of a local module consistent with tensors on the servers."""
 
-import math
+import contextlib
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch import distributed
 from torch.nn.modules.module import register_module_parameter_registration_hook
 from torch.utils._pytree import tree_leaves
 
@@ -16,10 +17,12 @@ from chainps.errors import InvalidArgumentError, NotFoundError, UnsupportedOpera
 from chainps.table import Ids, Rows, Table
 from chainps.torch.buffers import decode_buffer, encode_buffer
 from chainps.torch.gradient import GradientRows
+from chainps.torch.load_policy import has_other_ranks
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
-from chainps.torch.sessions import get_auxiliary_client, initialize_once, overwrite_rows
+from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
+from chainps.torch.writes import EditKind, edit_rows, overwrite_rows
 
 _CHECKSUM_MODULUS = 1 << 32
 
@@ -27,6 +30,7 @@ _CHECKSUM_MODULUS = 1 << 32
 class DenseParameter(ServerParameter):
     """An ordinary tensor that holds the values of the last pull."""
 
+    has_local_values = True
     store: "DenseStore"
     key: str  # Its name in the module.
 
@@ -39,6 +43,12 @@ class DenseParameter(ServerParameter):
 
     def enter_phase(self, phase: Phase) -> None:
         self.store.enter_phase(phase)
+        if phase == Phase.TRAINING:
+            self.store.has_gradients = True
+            self.store.invalidate_parameters([self])  # The forward pass may have used a prefetch, or rounded values.
+
+    def share_writes(self, group: "distributed.ProcessGroup") -> None:
+        self.store.writer_group = group
 
     def make_zero_gradient(self) -> GradientRows:
         return GradientRows(None, torch.zeros(self.shape, dtype=self.dtype, device=self.device))
@@ -48,11 +58,12 @@ class DenseParameter(ServerParameter):
         return self.store.ids[self.table], rows.values
 
     def finish_push(self) -> None:
+        self.store.discard_shared_write(self.key)
         self.__class__ = _StaleParameter
 
 
 class _StaleParameter(DenseParameter):
-    """The class of a parameter between a push and the next pull. Any use of its values performs that pull."""
+    """The class of a parameter whose values may be outdated. Any use of them pulls first."""
 
     _METADATA = frozenset(
         ["grad", "requires_grad", "requires_grad_", "is_leaf", "shape", "size", "dim", "numel", "dtype", "device"]
@@ -76,6 +87,8 @@ class DenseStore:
 
     def __init__(self, module: torch.nn.Module, name: str, settings: TableSettings) -> None:
         self.write_count = 0
+        self.has_gradients = False  # Whether a backward pass has reached the parameters.
+        self.writer_group: distributed.ProcessGroup | None = None  # The ranks that all make the same writes.
         self.tables: dict[str, Table] = {}
         self.ids: dict[Table, NDArray[np.int64] | None] = {}  # None, except for a matrix in a sparse table.
         self.parameters: dict[str, DenseParameter] = {}
@@ -102,7 +115,7 @@ class DenseStore:
             self.adopt_parameter(key, parameter)
         self.pull_parameters()
         self.pull_buffers()
-        self._client._defer_write(("dense", name), self.publish_writes)
+        self._client._defer_write(("dense", name), self._synchronize_parameters)
         self._hook_handles = [layer.register_forward_pre_hook(_begin_reading) for layer in module.modules()]
 
     def adopt_parameter(self, key: str, parameter: torch.nn.Parameter) -> None:
@@ -139,15 +152,42 @@ class DenseStore:
 
     def pull_parameters(self) -> None:
         self.publish_writes()
-        self.set_parameters(self._client.pull(self.select_parameters()))
+        if self._client._is_bfloat16:  # A write or a saved state must not start from rounded values.
+            self._client._native.flush(None)
+            values = self._pull(self._auxiliary_tables, self._parameter_keys)
+            self.set_parameters({self.tables[key]: array for key, array in values.items()})
+        else:
+            self.set_parameters(self._client.pull(self.select_parameters()))
+
+    def invalidate_parameters(self, parameters: Iterable[DenseParameter]) -> None:
+        """Makes their next use pull, unless several ranks must start an equal write from equal values."""
+        if self._phase == Phase.TRAINING and has_other_ranks() and not self.has_gradients:
+            return  # The values are those of a load.
+        for parameter in parameters:
+            if not self._is_written_by_other_rank(parameter.key):
+                parameter.__class__ = _StaleParameter
+
+    def discard_shared_write(self, key: str) -> None:
+        """Call it after a common step, before which the first rank has published the same write."""
+        if self._is_written_by_other_rank(key):
+            self._known_values[key] = self._read_local(key)
+
+    def _synchronize_parameters(self) -> None:
+        """Runs in each flush and sync of the client, after which reads must reflect all acknowledged pushes."""
+        with contextlib.suppress(NotFoundError):  # A write to a dropped tensor is void.
+            self.publish_writes()
+        if self._phase != Phase.INITIALIZING:
+            self.invalidate_parameters(self.parameters.values())
 
     @torch.inference_mode(False)  # Inference tensors could not be trained later.
     def set_parameters(self, values: Mapping[Table, Rows]) -> None:
         with self._lock:
             for key, parameter in self.parameters.items():
-                if self._is_written_by_other_rank(key) and self._is_modified(key):
-                    continue  # That rank may not have published the same write yet.
+                # The first rank may be ahead or behind with its writes, so the others pull only after a common step.
+                is_replica = self.has_gradients and type(parameter) is DenseParameter
                 parameter.__class__ = DenseParameter
+                if self._is_written_by_other_rank(key) and (is_replica or self._is_modified(key)):
+                    continue
                 known = self._known_values[key] = values[parameter.table].reshape(parameter.shape)
                 # Copying in place would invalidate the graph of an earlier forward pass.
                 parameter.data = torch.from_numpy(known).to(parameter, copy=True)
@@ -174,7 +214,7 @@ class DenseStore:
             keys = [key for key in keys or self.tables if not self._is_written_by_other_rank(key)]
             if values := {key: self._read_local(key) for key in keys if self._is_modified(key)}:
                 if self._phase == Phase.TRAINING:
-                    self._overwrite_elements(values)
+                    self._edit_tensors(values)
                 else:
                     initialize_once(
                         self._client,
@@ -190,13 +230,13 @@ class DenseStore:
         with self._lock:
             self.enter_phase(Phase.READING)
             self._client._native.sync(None)
-            values = {key: self._encode_tensor(key, tensor) for key, tensor in tensors.items()}
+            values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
             current_values = self._pull(self._auxiliary_tables, list(values))
             if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
                 authorize(self.tables[changed_keys[0]])
             self._phase = Phase.TRAINING
             for key in changed_keys:
-                self._overwrite_tensor(key, values[key])
+                overwrite_rows(self.tables[key], *self._split_blocks(key, values[key]))
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
             self._known_values |= values
@@ -240,29 +280,34 @@ class DenseStore:
             for key in self._buffer_keys:
                 values.pop(key, None)
 
-    def _overwrite_elements(self, values: Mapping[str, Rows]) -> None:
+    def _edit_tensors(self, values: Mapping[str, Rows]) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
         self._client._native.flush(None)
-        for key, current in self._pull(self._auxiliary_tables, list(values)).items():
-            merged = np.where(values[key] == self._round_known_values(key), current, values[key])
-            if not np.array_equal(merged, current):
-                self._overwrite_tensor(key, merged)
+        for key, new_values in values.items():
+            ids, rows = self._split_blocks(key, new_values)
+            if key in self._buffer_keys:  # The words of an integer change together.
+                overwrite_rows(self.tables[key], ids, rows)
+                continue
+            # The operator is unknown. During training, a difference keeps the pushes that have arrived since the pull.
+            known_values = self._known_values[key]
+            old_values = np.where(new_values == self._round_known_values(key), new_values, known_values)
+            kind = EditKind.ADDITION if self.has_gradients and new_values.any() else EditKind.ASSIGNMENT
+            edit_rows(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind)
 
-    def _overwrite_tensor(self, key: str, values: Rows) -> None:
-        table = self._auxiliary_tables[key]
-        ids = np.arange(math.ceil(values.size / table.dim))
-        rows = table.pull(ids)  # The last row of a tensor may end with padding.
-        rows.flat[: values.size] = values
-        overwrite_rows(table, ids, rows)
+    def _split_blocks(self, key: str, values: Rows) -> tuple[NDArray[np.int64], Rows]:
+        """Returns the ids and rows of a tensor. The last row may end with padding."""
+        dim = self.tables[key].dim
+        rows = np.pad(values.ravel(), (0, -values.size % dim)).reshape(-1, dim)
+        return np.arange(len(rows)), rows
 
     def _is_written_by_other_rank(self, key: str) -> bool:
         """Includes buffers: the wrapper's broadcast modifies them, with values that rank 0 may have replaced since."""
         parameters = [self.parameters[key]] if key in self.parameters else self.parameters.values()
+        if key in self.parameters and self.writer_group is not None and self.writer_group.rank() != 0:
+            return True
         return self._phase == Phase.TRAINING and any(parameter.is_written_by_other_rank() for parameter in parameters)
 
     def _is_modified(self, key: str) -> bool:
-        if type(self.parameters.get(key)) is _StaleParameter:
-            return False
         return not np.array_equal(self._read_local(key), self._round_known_values(key))
 
     def _get_tensor(self, key: str) -> torch.Tensor:
@@ -271,7 +316,12 @@ class DenseStore:
         return self._module.get_buffer(key) if key in self._buffer_keys else self._module.get_parameter(key)
 
     def _read_local(self, key: str) -> Rows:
-        return self._encode_tensor(key, self._get_tensor(key))
+        with torch._C.DisableTorchFunctionSubclass():  # Reading a stale parameter would pull it.
+            return self._encode_tensor(key, self._get_tensor(key))
+
+    def _encode_entry(self, key: str, entry: torch.Tensor) -> Rows:
+        """The encoding of a buffer depends on its dtype, to which PyTorch converts the entry."""
+        return self._encode_tensor(key, entry.to(self._get_tensor(key).dtype) if key in self._buffer_keys else entry)
 
     def _encode_tensor(self, key: str, tensor: torch.Tensor) -> Rows:
         tensor = tensor.detach()
@@ -288,7 +338,7 @@ class DenseStore:
         return zlib.crc32(b"".join(values[key].tobytes() for key in self._parameter_keys))
 
     def _open_tables(self, session: Client) -> dict[str, Table]:
-        return {key: session.get_table(table.name) for key, table in self.tables.items()}
+        return {key: rebind_table(table, session) for key, table in self.tables.items()}
 
     def _pull(self, tables: Mapping[str, Table], keys: list[str]) -> dict[str, Rows]:
         if not keys:

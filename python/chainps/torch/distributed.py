@@ -36,6 +36,7 @@ class _Report:
     gradients: dict[_Key, _Gradient] = dataclasses.field(default_factory=dict)
     norms: dict[_Key, list[float]] = dataclasses.field(default_factory=dict)  # One for each of NORM_ORDERS.
     last_steps: dict[int, int] = dataclasses.field(default_factory=dict)  # Of the clients that push next, by hash.
+    keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
 
 
 class _GradientExchange:
@@ -71,7 +72,7 @@ class _GradientExchange:
         trainable_parameters = [parameter for parameter in list_live_parameters() if parameter.requires_grad]
         # The newest comes first, because ranks collect the garbage of earlier models at different times.
         other_parameters = _index_parameters([p for p in reversed(trainable_parameters) if p.process_group is None])
-        report = _Report()
+        report = _Report(keys=list(other_parameters))
         for key, parameter in self._wrapped_parameters.items():
             if rows := parameter.get_gradient_rows():
                 report.gradients[key] = (rows.ids, rows.values.float().numpy(force=True))
@@ -90,10 +91,18 @@ class _GradientExchange:
             if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
                 _set_average_gradient(parameter, gradients, len(reports))
                 self._enter_lockstep(parameter)
+                parameter.backward_group = self._wrapper.process_group
+        common_keys = set(other_parameters).intersection(*(report.keys for report in reports))
         for key, parameter in other_parameters.items():
-            if norms := [report.norms[key] for report in reports if key in report.norms]:
+            norms = [report.norms[key] for report in reports if key in report.norms]
+            if norms or parameter.is_read:  # The gradient of a parameter that was read may still be on its way.
+                parameter.backward_group = self._wrapper.process_group
+            if norms:
                 _set_global_norms(parameter, norms, len(reports))
-                self._enter_lockstep(parameter)
+                if parameter.has_local_values:  # Under `Join`, a rank without inputs takes no step.
+                    parameter.has_common_step = key in common_keys and not self._wrapper._join_config.enable
+                if parameter.has_common_step or not parameter.has_local_values:
+                    self._enter_lockstep(parameter)
 
     def _enter_lockstep(self, parameter: ServerParameter) -> None:
         parameter.enter_phase(Phase.TRAINING)
@@ -107,8 +116,8 @@ class _GradientExchange:
 
 def _can_await_push(client: Client) -> bool:
     """Returns whether other ranks will see the next push. A job may skip it, and an anonymous session may vanish."""
-    window = client._push_window
-    return client.worker_id is not None and (window is None or window.push_count >= window.applied_count)
+    window = client._get_push_window()
+    return client.worker_id is not None and (window is None or not window.is_next_push_skipped())
 
 
 def _index_parameters(parameters: list[ServerParameter]) -> dict[_Key, ServerParameter]:
@@ -171,20 +180,30 @@ def _set_global_norms(parameter: ServerParameter, norms_by_rank: list[list[float
     }
 
 
-@run_eagerly
-def _finish_forward(wrapper: Any, inputs: Any, outputs: Any) -> None:
-    if wrapper._chainps_exchange is not None:
-        wrapper._chainps_exchange.watch_outputs(outputs)
-
-
-class _JoinHookFactory:
-    """Replaces the `join_hook` method of a wrapper, whose hook must mirror every collective of a training step."""
+class _WrapperMethod:
+    """Replaces a method of one wrapper, without keeping that alive. A copy of the wrapper receives its own."""
 
     def __init__(self, wrapper: DistributedDataParallel) -> None:
         self._get_wrapper = weakref.ref(wrapper)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _JoinHookFactory, (self._get_wrapper(),)
+        return type(self), (self._get_wrapper(),)
+
+
+class _PostForward(_WrapperMethod):
+    """Watches the outputs. A forward hook would miss a direct call of `wrapper.forward`."""
+
+    @run_eagerly
+    def __call__(self, outputs: Any) -> Any:
+        wrapper: Any = self._get_wrapper()
+        outputs = type(wrapper)._post_forward(wrapper, outputs)
+        if wrapper._chainps_exchange is not None:
+            wrapper._chainps_exchange.watch_outputs(outputs)
+        return outputs
+
+
+class _JoinHookFactory(_WrapperMethod):
+    """Replaces `join_hook`, whose hook must mirror every collective of a training step."""
 
     def __call__(self, **kwargs: Any) -> Any:
         wrapper: Any = self._get_wrapper()
@@ -220,7 +239,7 @@ def _prepare_wrapper(wrapper: Any, name: str, module: torch.nn.Module) -> None:
         _disable_reducer(wrapper, parameters)
     wrapper._chainps_exchange = _GradientExchange(wrapper, parameters)
     wrapper.join_hook = _JoinHookFactory(wrapper)
-    wrapper.register_forward_hook(_finish_forward)
+    wrapper._post_forward = _PostForward(wrapper)
 
 
 def _publish_initial_writes(parameters: list[ServerParameter], group: "distributed.ProcessGroup") -> None:

@@ -125,7 +125,6 @@ class _EmbeddingBase(ServerModule):
 
     @property
     def table(self) -> Table:
-        self.client._run_deferred_write(self._state)
         return self._get_weight().table
 
     @property
@@ -176,11 +175,11 @@ class _EmbeddingBase(ServerModule):
         return weight
 
     def _get_write_count(self) -> int:
-        self.client._run_deferred_write(self._state)
-        return self._get_weight().matrix.write_count
+        matrix = self._get_weight().matrix
+        self.client._run_deferred_write(matrix.table.name)
+        return matrix.write_count
 
     def _select_rows(self, ids: InputIds) -> Selection:
-        self.client._run_deferred_write(self._state)
         if ids is None:
             raise ArgumentTypeError(f"ids of {self.table.name!r} must be integers, got None")
         if self.scale_grad_by_freq:  # The gradient of functional.embedding_bag then depends on the order of the rows.

@@ -1,23 +1,24 @@
 """Resumes training so that the servers and the local layers each train on every batch once."""
 
 import contextlib
-import io
-import pickle
+import functools
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
-import torch
 from torch import distributed
 
 from chainps._arguments import check_type, convert_integer, convert_string
-from chainps._push_window import STEPS_PER_BATCH, PushWindow
+from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, ProgressRecorder, PushWindow
 from chainps.client import Client
 from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentError, UnsupportedOperationError
 from chainps.torch.batches import EpochBatches, prefetch_batches
-from chainps.torch.job_record import JobRecord, Schedule, make_push_window
-from chainps.torch.job_store import JOB_PREFIX, JobStore
+from chainps.torch.job_record import JobRecord, Schedule, find_applied_offsets
+from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state
+from chainps.torch.job_store import JOB_PREFIX, JobStore, make_progress_assignment
 from chainps.torch.load_policy import keep_server_rows
+from chainps.torch.loop_tracker import track_calling_loop
+from chainps.torch.padding import mask_gradients
 from chainps.torch.parameter import ServerParameter, list_live_parameters
 
 _Value = TypeVar("_Value")
@@ -69,7 +70,11 @@ class Job:
         self._ranks = _Ranks(process_group)
         if client.worker_id is None:
             raise InvalidArgumentError('client must have a worker_id, as in connect(file, f"trainer-{rank}"), got None')
-        workers = self._ranks.gather_values((client.worker_id, client._native.get_last_step()))
+        check_replicated_objects(self._objects)
+        client._push_window = None
+        client._native.flush(None)  # An earlier attempt with this client may have a push in flight.
+        client._native.forget_timed_out_pushes()
+        workers = self._ranks.gather_values((client.worker_id, client._initial_step))
         self._worker_ids = [worker_id for worker_id, _ in workers]
         if len(set(self._worker_ids)) < len(workers):
             raise InvalidArgumentError(f"each rank must have its own worker_id, got {self._worker_ids!r:.200}")
@@ -79,16 +84,21 @@ class Job:
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
         self._record = record or JobRecord()
         self._earlier_schedules = self._record.schedules
+        self._next_base_step = record.schedules[-1].get_end_step() if record and record.schedules else 0
+        table = client.get_table(JOB_PREFIX + self.name)
+        make_assignment = functools.partial(make_progress_assignment, table, self._ranks.rank)
+        self._recorder = ProgressRecorder(client._native, make_assignment)
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self.is_new = record is None
-        self.epoch = self._record.epoch
+        self.epoch = self._first_epoch = self._record.epoch
+        self._has_finished_batch = False
         self.batch_index = self._record.next_batch_index
         self.is_repeat = self.is_padding = False
         if self.is_new:
-            _decode_state(self._encode_state())  # A state that cannot be loaded is reported before any training.
+            encode_state(self._objects)  # A state that cannot be loaded is reported before any training.
         else:
             self._load_state()
-        client._has_job = True
+        client._resumed_jobs.add(table.name)
 
     def iterate_batches(
         self,
@@ -118,47 +128,81 @@ class Job:
         if self._previous_epoch is not None and epoch <= self._previous_epoch:
             raise InvalidArgumentError(f"epoch must exceed {self._previous_epoch}, that of the last call, got {epoch}")
         batches = EpochBatches(dataset, epoch, batch_size, shuffle, seed, loader_options)
-        batching = batches.describe_batching()
-        if epoch > self.epoch or not self._record.schedules:
-            self.epoch, self._record, self._earlier_schedules = epoch, JobRecord(epoch, 0, batching), []
-        elif epoch == self.epoch and batching != self._record.batching:
+        if epoch == self.epoch and self._record.schedules and batches.describe_batching() != self._record.batching:
             raise ConflictError(
-                f"job {self.name!r} began epoch {epoch} with {self._record.batching}, got {batching}; finish the epoch "
-                "with the same batches, or pass a higher epoch"
+                f"job {self.name!r} began epoch {epoch} with {self._record.batching}, got "
+                f"{batches.describe_batching()}; finish the epoch with the same batches, or pass a higher epoch"
             )
-        elif epoch == self.epoch and self._previous_epoch is not None:
-            self._load_state()  # Undoes what the program did after each complete epoch, such as stepping a scheduler.
-        self._previous_epoch = epoch
-        return self._run_epoch(batches, prefetch) if epoch == self.epoch else iter(())
+        is_first_call, self._previous_epoch = self._previous_epoch is None, epoch
+        return self._run_epoch(epoch, batches, prefetch, is_first_call) if epoch >= self._first_epoch else iter(())
 
-    def _run_epoch(self, batches: EpochBatches, prefetch: Callable[[Any], object] | None) -> Iterator[Any]:
+    def _begin_epoch(self, epoch: int, batches: EpochBatches, is_first_call: bool) -> None:
+        """Runs when the first batch is requested, because a program may create the iterators of all epochs at once."""
+        if epoch > self.epoch or not self._record.schedules:
+            self.epoch, self._earlier_schedules = epoch, []
+            self._record = JobRecord(epoch, 0, batches.describe_batching())
+        elif epoch == self.epoch and not is_first_call:
+            self._load_state()  # Undoes what the program did after each complete epoch, such as stepping a scheduler.
         self._saved_state = b""
+        self._check_current_epoch(epoch)
+
+    def _check_current_epoch(self, epoch: int) -> None:
+        if epoch != self.epoch:
+            raise UnsupportedOperationError(
+                f"a batch of epoch {epoch} was requested after job {self.name!r} began epoch {self.epoch}; iterate "
+                "over the epochs one after another"
+            )
+
+    def _run_epoch(
+        self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None, is_first_call: bool
+    ) -> Iterator[Any]:
+        self._client._push_window = None  # That of a batch which the program has abandoned.
+        self._begin_epoch(epoch, batches, is_first_call)
         if self._record.next_batch_index >= batches.batch_count:
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
-        base_step = schedule.base_step
+        base_step, is_save_due = schedule.base_step, False
         loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
         if prefetch is not None:
             loader = prefetch_batches(loader, prefetch)
         for iteration_count, (group, batch) in enumerate(zip(schedule.iterate_groups(), loader, strict=True), 1):
-            self.batch_index = group[rank % len(group)]
-            window = make_push_window(self._earlier_schedules, self.batch_index, base_step)
-            self.is_repeat, self.is_padding = window.applied_count > 0, rank >= len(group)
+            self.batch_index, self.is_padding = group[rank % len(group)], rank >= len(group)
+            applied_offset, offsets_by_table = find_applied_offsets(self._earlier_schedules, self.batch_index)
+            self.is_repeat = applied_offset > 0
             if self.is_padding:
-                window.applied_count = STEPS_PER_BATCH
-            self._client._push_window = window
-            try:
+                applied_offset = STEPS_PER_BATCH
+            is_open = track_calling_loop()
+            window = PushWindow(self._recorder, base_step, is_open, self.is_padding, applied_offset, offsets_by_table)
+            with self._open_window(window):
                 yield batch
-            finally:
-                if self._client._push_window is window:  # An abandoned iterator may be finalized during a later epoch.
-                    self._client._push_window = None
-            if self.batch_index == 0 and self.epoch == 0:
+                self._check_current_epoch(epoch)
+                window.is_open = lambda: True
+                self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
+            if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self.is_new):
                 _check_first_batch(window)
+            self._has_finished_batch = True
             base_step += STEPS_PER_BATCH
-            if iteration_count % self._save_interval == 0 or group.stop == batches.batch_count:
+            is_save_due = is_save_due or iteration_count % self._save_interval == 0
+            if group.stop == batches.batch_count or (is_save_due and not self._is_accumulating(window)):
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
-                base_step = self._save_snapshot(remaining_boundaries).base_step
+                base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
+
+    @contextlib.contextmanager
+    def _open_window(self, window: PushWindow) -> Iterator[None]:
+        self._client._push_window = window
+        try:
+            with mask_gradients(self._client) if window.is_padding else contextlib.nullcontext():
+                yield
+        finally:
+            if self._client._push_window is window:  # An abandoned iterator may be finalized during a later epoch.
+                self._client._push_window = None
+
+    def _is_accumulating(self, window: PushWindow) -> bool:
+        """Returns whether a rank has kept its gradients for a later batch's push. A restart would lose them."""
+        gradients = [parameter.get_gradient_rows() for parameter in self._list_parameters()]
+        has_gradient = any(rows and not rows.is_pushed and not rows.is_cleared for rows in gradients)
+        return any(self._ranks.gather_values(has_gradient and window.offset < STEPS_PER_PUSH))
 
     def _plan_boundaries(self, batch_count: int) -> list[int]:
         """If rank 0 pushes for all ranks, no iteration may mix applied batches with others."""
@@ -183,9 +227,9 @@ class Job:
     def _save_snapshot(self, boundaries: list[int]) -> Schedule:
         """Saves the state before the batch `boundaries[0]`, and returns the schedule from there on."""
         self._client.sync()  # A checkpoint that has this save then also has every rank's earlier pushes.
-        last_steps = self._ranks.gather_values(self._client._native.get_last_step())
-        base_step = (max(last_steps) // STEPS_PER_BATCH + 1) * STEPS_PER_BATCH
-        schedule = Schedule(self._worker_ids, last_steps, base_step, boundaries, self._list_gathered_tables())
+        last_steps = self._ranks.gather_values(self._next_base_step)  # Also waits for the other ranks.
+        schedule = Schedule(self._worker_ids, last_steps, last_steps[0], boundaries, self._list_gathered_tables())
+        self._next_base_step = schedule.get_end_step()
         self._earlier_schedules = self._select_schedules(boundaries[0])
         self._record.next_batch_index = boundaries[0]
         self._record.table_names = sorted({parameter.table.name for parameter in self._list_parameters()})
@@ -195,26 +239,41 @@ class Job:
 
     def _write_snapshot(self) -> None:
         assert self._store is not None
-        self._store.write_snapshot(self._record, self._encode_state())
+        self._store.write_snapshot(self._record, encode_state(self._objects))
 
-    def _read_snapshot(self, last_steps: dict[str, int]) -> tuple[JobRecord | None, bytes]:
-        """Completes the saved record with the steps that its workers have reached since."""
+    def _read_snapshot(self, client_steps: dict[str, int]) -> tuple[JobRecord | None, bytes]:
+        """Completes the saved record with the job steps that its ranks have reached since.
+
+        Args:
+            client_steps: By worker id, the `last_step` of each current rank when it connected.
+        """
         assert self._store is not None
         if (record := self._store.read_record()) is None:
             return None, b""
-        schedule = record.schedules[-1]
-        absent_ids = [worker_id for worker_id in schedule.worker_ids if worker_id not in last_steps]
+        schedule, state = record.schedules[-1], self._store.read_state()
+        absent_ids = [worker_id for worker_id in schedule.worker_ids if worker_id not in client_steps]
         with ThreadPoolExecutor() as executor:
-            last_steps |= zip(absent_ids, executor.map(self._fence_worker, absent_ids), strict=True)
-        for rank, worker_id in enumerate(schedule.worker_ids):
-            if last_steps[worker_id] < schedule.last_steps[rank]:
+            client_steps |= zip(absent_ids, executor.map(self._fence_worker, absent_ids), strict=True)
+        if self._store.version == 1:
+            self._convert_record(record, client_steps)
+            self._store.write_snapshot(record, state)  # From now on, other pushes of the workers cannot affect it.
+        stored_steps = self._store.read_last_steps(len(schedule.worker_ids))
+        schedule.last_steps = list(map(max, schedule.last_steps, stored_steps))
+        return record, state
+
+    def _convert_record(self, record: JobRecord, client_steps: dict[str, int]) -> None:
+        """Upgrades a record of format version 1, whose progress is the workers' `last_step`."""
+        last_schedule = record.schedules[-1]
+        for rank, worker_id in enumerate(last_schedule.worker_ids):
+            if client_steps[worker_id] < last_schedule.last_steps[rank]:
                 raise ConflictError(
-                    f"job {self.name!r} was saved after step {schedule.last_steps[rank]} of {worker_id!r}, but this "
-                    f"cluster has only step {last_steps[worker_id]}; drop the table {JOB_PREFIX + self.name!r} to "
-                    "start a new job"
+                    f"job {self.name!r} was saved after step {last_schedule.last_steps[rank]} of {worker_id!r}, but "
+                    f"this cluster has only step {client_steps[worker_id]}; drop the table {JOB_PREFIX + self.name!r} "
+                    "to start a new job"
                 )
-            schedule.last_steps[rank] = last_steps[worker_id]
-        return record, self._store.read_state()
+            last_schedule.last_steps[rank] = client_steps[worker_id]
+        for schedule in record.schedules:
+            schedule.convert_client_steps()
 
     def _fence_worker(self, worker_id: str) -> int:
         """Returns the final step of a former rank. Opening its session stops its pushes, even if it still runs."""
@@ -228,14 +287,8 @@ class Job:
         parameters = self._list_parameters()
         return sorted({parameter.table.name for parameter in parameters if parameter.process_group is not None})
 
-    def _encode_state(self) -> bytes:
-        file = io.BytesIO()
-        with keep_server_rows():
-            torch.save({key: value.state_dict() for key, value in self._objects.items()}, file)
-        return file.getvalue()
-
     def _load_state(self) -> None:
-        states = _decode_state(self._saved_state)
+        states = decode_state(self._saved_state)
         if states.keys() != self._objects.keys():
             raise ConflictError(
                 f"job {self.name!r} was saved with the objects {sorted(states)}, got {sorted(self._objects)}; pass "
@@ -278,17 +331,9 @@ def _check_objects(objects: Mapping[str, Any]) -> dict[str, Any]:
     return dict(objects)
 
 
-def _decode_state(content: bytes) -> dict[str, Any]:
-    try:
-        # Any worker can write to the table, so loading it must not run code.
-        return dict(torch.load(io.BytesIO(content), map_location="cpu", weights_only=True))
-    except pickle.UnpicklingError as error:
-        raise InvalidArgumentError(f"each state_dict() of objects must hold tensors and plain data: {error}") from None
-
-
 def _check_first_batch(window: PushWindow) -> None:
     """Detects a loop that reads ahead, for which a save would count a batch that has not been trained on."""
-    if window.push_count == 0:
+    if window.offset < STEPS_PER_PUSH:
         raise UnsupportedOperationError(
             "the second batch of iterate_batches() was taken before any push for the first; call optimizer.step() in "
             "each iteration, accumulate gradients over parts of one batch, and pass prefetch= instead of reading ahead"

@@ -1,4 +1,4 @@
-"""Tells from the workers' last steps which batches of a job the servers have applied."""
+"""Tells from the ranks' last job steps which batches of a job the servers have applied."""
 
 import dataclasses
 import itertools
@@ -6,19 +6,19 @@ import json
 from collections.abc import Iterator
 from typing import Any, Self
 
-from chainps._push_window import STEPS_PER_BATCH, PushWindow
+from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH
 
 
 @dataclasses.dataclass
 class Schedule:
     """Assigns batches to one set of ranks. In each iteration every rank trains on one batch.
 
-    The nth push of iteration i has the step `base_step + i * STEPS_PER_BATCH + n`.
+    The nth push of iteration i has the job step `base_step + i * STEPS_PER_BATCH + n * STEPS_PER_PUSH`.
     """
 
     worker_ids: list[str]  # By rank.
     last_steps: list[int]  # By rank. As of the save, until a later process has fenced the workers and updated them.
-    base_step: int  # Above every step that the workers had at the save.
+    base_step: int  # Above every step of the job's earlier schedules.
     boundaries: list[int]  # The first batch index, those that must begin an iteration, and the number of batches.
     gathered_tables: list[str]  # Those for which rank 0 pushes the gradients of all ranks.
 
@@ -28,8 +28,17 @@ class Schedule:
             for first in range(start, end, len(self.worker_ids)):
                 yield range(first, min(first + len(self.worker_ids), end))
 
-    def count_applied_pushes(self, batch_index: int, *, is_gathered: bool = False) -> int:
-        """Returns STEPS_PER_BATCH if the rank has proceeded to a later batch."""
+    def get_end_step(self) -> int:
+        """Returns a step above all those of this schedule."""
+        return self.base_step + (self.boundaries[-1] - self.boundaries[0] + 1) * STEPS_PER_BATCH
+
+    def convert_client_steps(self) -> None:
+        """Format version 1 has the clients' steps, one per push. The writes after a push count as applied with it."""
+        self.last_steps = [(step + 1) * STEPS_PER_PUSH - 1 if step > self.base_step else 0 for step in self.last_steps]
+        self.base_step *= STEPS_PER_PUSH
+
+    def get_applied_offset(self, batch_index: int, *, is_gathered: bool = False) -> int:
+        """Returns the batch's last applied step minus its base, or STEPS_PER_BATCH if a later batch has one."""
         rank_count, first_iteration = len(self.worker_ids), 0
         for start, end in itertools.pairwise(self.boundaries):
             if start <= batch_index < end:
@@ -70,11 +79,13 @@ class JobRecord:
         return json.dumps(dataclasses.asdict(self)).encode()
 
 
-def make_push_window(earlier_schedules: list[Schedule], batch_index: int, base_step: int) -> PushWindow:
-    window = PushWindow(base_step)
+def find_applied_offsets(earlier_schedules: list[Schedule], batch_index: int) -> tuple[int, dict[str, int]]:
+    """Returns `PushWindow.applied_offset` and `PushWindow.applied_offsets_by_table`."""
+    applied_offset = 0
+    offsets_by_table: dict[str, int] = {}
     for schedule in earlier_schedules:
-        window.applied_count = max(window.applied_count, schedule.count_applied_pushes(batch_index))
-        gathered_count = schedule.count_applied_pushes(batch_index, is_gathered=True)
+        applied_offset = max(applied_offset, schedule.get_applied_offset(batch_index))
+        gathered_offset = schedule.get_applied_offset(batch_index, is_gathered=True)
         for name in schedule.gathered_tables:
-            window.applied_counts_by_table[name] = max(window.applied_counts_by_table.get(name, 0), gathered_count)
-    return window
+            offsets_by_table[name] = max(offsets_by_table.get(name, 0), gathered_offset)
+    return applied_offset, offsets_by_table

@@ -5,32 +5,36 @@ import struct
 import numpy as np
 from numpy.typing import NDArray
 
+from chainps import _native
 from chainps.client import Client
 from chainps.errors import ConflictError
-from chainps.table import Table
+from chainps.table import Rows, Table
 from chainps.torch.job_record import JobRecord
 from chainps.torch.sessions import pull_rows, split_requests
 
 # Starts the name of a job's table, which is also the worker id that writes it. src/safetensors/export.cc omits these.
 JOB_PREFIX = "chainps.job/"
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 3
 _DIM = 1024
 _BYTES_PER_VALUE = 3  # Rows hold only finite values, and float32 represents every 24-bit integer.
 _ROW_BYTES = _DIM * _BYTES_PER_VALUE
 
 # The table holds byte strings, each in consecutive rows from the id `region << 32`. Region 0 is the header: the format
 # version, the slot of the latest save, and the sizes of its record and state. Slot s has the regions 2s+1 and 2s+2.
+# Region 5 has a row for each rank, with the job step of its last push. Version 1 used the client's last step instead.
 _HEADER = struct.Struct("<4Q")
+_PROGRESS_REGION = 5
+_STEP_BYTES = 24
 
 
 class JobStore:
     def __init__(self, table: Table) -> None:
         self.table = table
         header = _HEADER.unpack(self._read_region(0, _HEADER.size))
-        version, self._slot, self._record_size, self._state_size = header
-        if version > _FORMAT_VERSION:
-            raise ConflictError(f"table {table.name!r} has format version {version}, expected {_FORMAT_VERSION}")
+        self.version, self._slot, self._record_size, self._state_size = header
+        if self.version > _FORMAT_VERSION:
+            raise ConflictError(f"table {table.name!r} has format version {self.version}, expected {_FORMAT_VERSION}")
 
     @classmethod
     def open_for_writing(cls, client: Client, job_name: str) -> "JobStore":
@@ -39,7 +43,9 @@ class JobStore:
         if previous_session := client._job_sessions.pop(name, None):
             previous_session.close()
         session = client._job_sessions[name] = client._open_session(name)
-        return cls(session.create_table(name, _DIM))
+        table = session.create_table(name, _DIM)
+        session.sync()
+        return cls(table)
 
     def read_record(self) -> JobRecord | None:
         """Returns None before the first save."""
@@ -47,6 +53,13 @@ class JobStore:
 
     def read_state(self) -> bytes:
         return self._read_region(2 * self._slot + 2, self._state_size)
+
+    def read_last_steps(self, rank_count: int) -> list[int]:
+        """Returns each rank's job step, which includes all pushes that were acknowledged before the call."""
+        self.table.client.sync()
+        content = self._read_region(_PROGRESS_REGION, rank_count * _ROW_BYTES)
+        starts = range(0, len(content), _ROW_BYTES)
+        return [int.from_bytes(content[start : start + _STEP_BYTES], "little") for start in starts]
 
     def write_snapshot(self, record: JobRecord, state: bytes) -> None:
         """Is atomic: it fills the unused slot, and then selects that with one assignment."""
@@ -63,19 +76,28 @@ class JobStore:
 
     def _write_region(self, region: int, content: bytes) -> None:
         ids = _make_ids(region, len(content))
-        triples = np.frombuffer(content.ljust(len(ids) * _ROW_BYTES, b"\0"), np.uint8).reshape(len(ids), _DIM, -1)
         for part in split_requests(len(ids), _DIM):
-            words = np.pad(triples[part], [(0, 0), (0, 0), (0, 1)]).view("<u4")
-            self.table.assign(ids[part], words[..., 0])
+            self.table.assign(ids[part], _encode_rows(content[part.start * _ROW_BYTES : part.stop * _ROW_BYTES]))
 
 
-def find_training_job(client: Client, table_name: str) -> str | None:
-    """Returns the table name of a job that trains `table_name`."""
-    for table in client.list_tables():
-        record = JobStore(table).read_record() if table.name.startswith(JOB_PREFIX) else None
-        if record is not None and table_name in record.table_names:
-            return table.name
-    return None
+def make_progress_assignment(table: Table, rank: int, job_step: int) -> "_native.Push":
+    """Returns the part of a push that stores its `job_step` in the job's `table`."""
+    ids = np.array([(_PROGRESS_REGION << 32) + rank], np.uint64)
+    return table._native, ids, _encode_rows(job_step.to_bytes(_STEP_BYTES, "little")), _native.WriteKind.ASSIGN
+
+
+def list_training_jobs(client: Client, table_name: str) -> list[str]:
+    """Returns the table names of the jobs that train `table_name`."""
+    tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == _DIM]
+    records = {table.name: JobStore(table).read_record() for table in tables}
+    return [name for name, record in records.items() if record is not None and table_name in record.table_names]
+
+
+def _encode_rows(content: bytes) -> Rows:
+    triples = np.frombuffer(content + bytes(-len(content) % _ROW_BYTES), np.uint8).reshape(-1, _BYTES_PER_VALUE)
+    words = np.zeros((len(triples), 4), np.uint8)
+    words[:, :_BYTES_PER_VALUE] = triples
+    return words.view("<u4").astype(np.float32).reshape(-1, _DIM)
 
 
 def _make_ids(region: int, byte_count: int) -> NDArray[np.int64]:

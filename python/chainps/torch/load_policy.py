@@ -3,19 +3,22 @@
 import contextlib
 import contextvars
 import enum
+import inspect
 import time
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias
 
+import torch
 from torch import distributed
 
 from chainps.client import FIRST_AUXILIARY_STEP, Client
 from chainps.errors import ConflictError, TimeoutError
 from chainps.table import Table
-from chainps.torch.job_store import find_training_job
+from chainps.torch.anonymous_trainers import count_later_trainers, read_step_counts
+from chainps.torch.job_store import list_training_jobs
 from chainps.torch.sessions import get_auxiliary_client
 
-# The last step of each training worker, by the hash of its id.
+# The last step of each training worker, by the hash of its id, and the results of `read_step_counts`.
 WorkerSteps: TypeAlias = Mapping[int, int]
 
 _POLL_INTERVAL_S = 0.005
@@ -45,8 +48,33 @@ def is_keeping_rows() -> bool:
     return _policy.get() is _Policy.KEEP
 
 
+def find_loading_steps() -> WorkerSteps | None:
+    """Returns the steps that were saved with the state that this thread is loading, or None outside a load.
+
+    A local layer that shares an embedding's weight loads it with `copy_`, which only the call stack tells from an edit.
+    """
+    frame = inspect.currentframe()
+    while frame is not None and frame.f_code is not torch.nn.Module.load_state_dict.__code__:
+        frame = frame.f_back
+    if frame is None:
+        return None
+    metadata = getattr(frame.f_locals["state_dict"], "_metadata", {})
+    return next(filter(None, map(get_recorded_steps, metadata.values())), {})
+
+
+def has_other_ranks() -> bool:
+    return distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1
+
+
 def read_worker_steps(client: Client) -> dict[int, int]:
-    """Returns once pulls reflect those steps. Omits the sessions that write initial values, states and jobs."""
+    """Returns once pulls reflect those steps."""
+    steps = _await_last_steps(client) | read_step_counts(client)
+    client._native.sync(None)  # One range's report of a push does not mean that all have applied it.
+    return steps
+
+
+def _await_last_steps(client: Client) -> dict[int, int]:
+    """Omits the sessions that write initial values, states and jobs."""
     deadline, own_hash = time.monotonic() + client._timeout, client._native.get_worker_hash()
     # If this rank has pushed its share of a common backward pass, a saved state must have the other ranks' shares too.
     has_pushed = own_hash in client._rank_steps and client._native.get_last_step() > client._rank_steps[own_hash]
@@ -54,7 +82,6 @@ def read_worker_steps(client: Client) -> dict[int, int]:
         workers = client._native.list_workers(None)
         steps = {worker.worker_hash: worker.last_step for worker in workers if worker.last_step < FIRST_AUXILIARY_STEP}
         if not has_pushed or all(steps.get(worker, 0) > step for worker, step in client._rank_steps.items()):
-            client._native.sync(None)  # One range's report of a push does not mean that all have applied it.
             return steps
         if time.monotonic() > deadline:
             raise TimeoutError(f"another rank has not pushed its last gradients after {client._timeout} s")
@@ -82,13 +109,14 @@ def authorize_overwrite(table: Table, saved_steps: WorkerSteps) -> None:
     own_hash, own_step = client._native.get_worker_hash(), client._native.get_last_step()
     if _policy.get() is _Policy.CHECK:
         auxiliary_client = get_auxiliary_client(client)
-        if not client._has_job and (job_table := find_training_job(auxiliary_client, table.name)):
+        if job_tables := set(list_training_jobs(auxiliary_client, table.name)) - client._resumed_jobs:
             advice = "load initial weights after chainps.torch.resume(), if job.is_new. Otherwise "
-            raise _make_conflict_error(table, f"the job in {job_table!r} has trained", advice)
+            raise _make_conflict_error(table, f"the job in {min(job_tables)!r} has trained", advice)
         # The ranks of a process group run one program, and so return to a saved state together.
-        if not (distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1):
-            steps = read_worker_steps(auxiliary_client).items()
-            if count := sum(worker != own_hash and step > saved_steps.get(worker, 0) for worker, step in steps):
+        if not has_other_ranks():
+            steps = _await_last_steps(auxiliary_client).items()
+            count = sum(worker != own_hash and step > saved_steps.get(worker, 0) for worker, step in steps)
+            if count := count or count_later_trainers(table, saved_steps):
                 raise _make_conflict_error(table, f"may hold later pushes of other workers ({count})")
     if own_step == client._initial_step and own_step > saved_steps.get(own_hash, 0):
         client._last_step_error = (

@@ -12,18 +12,25 @@ from numpy.typing import NDArray
 from torch import distributed
 
 from chainps.client import Client
-from chainps.errors import UnsupportedOperationError
+from chainps.errors import NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
-from chainps.torch.load_policy import is_keeping_rows
+from chainps.torch.load_policy import (
+    WorkerSteps,
+    authorize_overwrite,
+    find_loading_steps,
+    has_other_ranks,
+    is_keeping_rows,
+)
 from chainps.torch.parameter import Phase, make_ambiguous_write_error
 from chainps.torch.sessions import (
     get_auxiliary_client,
     initialize_once,
-    overwrite_rows,
     pull_rows,
+    rebind_table,
     split_requests,
 )
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
+from chainps.torch.writes import EditKind, edit_rows, overwrite_rows
 
 _MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bits.
 
@@ -33,7 +40,7 @@ class TableMatrix:
 
     Initial writes go to a local draft, which is published before this client next uses the table, flushes or ends.
     Another worker therefore never starts from the result of half an initialization. A row is untrained if the servers
-    do not store it, or if it still has the value that this module's initialization gave it.
+    do not store it, or if they store nothing but this module's initialization.
     """
 
     def __init__(self, table: Table, row_count: int | None) -> None:
@@ -47,12 +54,14 @@ class TableMatrix:
         self.views: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # Tensors, by id().
         self._padding_id: int | None = None
         self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
+        self._published_ids = np.empty(0, np.int64)  # The rows that this module's initialization stores.
         self._draft: Rows | None = None
+        self._loaded_rows: tuple[int, Rows] | None = None  # With the client's last step at the load.
 
     def initialize_rows(self, weight: torch.Tensor) -> None:
         """Gives the values of `weight` to the rows that the servers do not store."""
-        rows = self._published_rows = weight.float().numpy(force=True)
-        ids = np.arange(len(rows))
+        rows = self._published_rows = weight.to(torch.float32, copy=True).numpy(force=True)
+        ids = self._published_ids = np.arange(len(rows))
         self._assign_once(lambda table: ids[~_test_stored(table, ids)], rows.__getitem__)
 
     def initialize_padding(self, padding_id: int) -> None:
@@ -61,6 +70,7 @@ class TableMatrix:
         ids = np.array([padding_id])
         initial_row = compute_initial_rows(self.table, ids)
         if initial_row.any():
+            self._published_ids = ids
             self._assign_once(
                 lambda table: ids[(table.pull(ids) == initial_row).all(1)], lambda _: np.zeros_like(initial_row)
             )
@@ -68,7 +78,7 @@ class TableMatrix:
     def reset_rows(self) -> None:
         """Returns to the table's initializer."""
         if self.phase != Phase.TRAINING and (self._published_rows is not None or self._draft is not None):
-            with self.edit_rows(range(self.shape[0])) as rows:
+            with self.edit_rows(range(self.shape[0]), EditKind.ASSIGNMENT) as rows:
                 rows[:] = self._compute_default_rows(np.arange(len(rows)))
         elif self.phase != Phase.INITIALIZING:
             table = self.get_exact_table()
@@ -76,9 +86,7 @@ class TableMatrix:
             if self.phase == Phase.READING and (ids != self._padding_id).any():
                 raise make_ambiguous_write_error(table.name)
             for part in split_requests(len(ids), table.dim):
-                table.assign(ids[part], self._compute_default_rows(ids[part]))
-            table.client.flush()
-            self.write_count += 1
+                self.overwrite_rows(ids[part], self._compute_default_rows(ids[part]))
 
     def can_materialize(self, row_count: int) -> bool:
         """Returns whether `row_count` rows can be addressed by index and copied into this process."""
@@ -94,20 +102,30 @@ class TableMatrix:
 
     def read_rows(self, ids: range) -> Rows:
         self.check_size(len(ids))
-        return pull_rows(self.get_exact_table(), np.arange(ids.start, ids.stop))
+        table = self.get_exact_table()
+        if (loaded_rows := self._get_loaded_rows()) is not None:
+            return loaded_rows[ids.start : ids.stop].copy()
+        return pull_rows(table, np.arange(ids.start, ids.stop))
 
     @contextlib.contextmanager
-    def edit_rows(self, ids: range) -> Iterator[Rows]:
+    def edit_rows(self, ids: range, kind: EditKind) -> Iterator[Rows]:
         """Yields rows to modify in place."""
-        if is_keeping_rows():  # A layer that shares the weight loads its entry of a state dictionary this way.
-            yield self.read_rows(ids)
+        if (saved_steps := find_loading_steps()) is not None:  # A layer that shares the weight loads its entry.
+            yield (rows := self.read_rows(ids))
+            if not is_keeping_rows():
+                self.load_rows(np.arange(ids.start, ids.stop), rows, saved_steps)
             return
+        if self._draft is None:
+            self.table.client._run_deferred_write(self.table.name)  # Of another module, or of a state dictionary.
         self.write_count += 1
         if self.phase == Phase.TRAINING:
             old_rows = self.read_rows(ids)
             yield (rows := old_rows.copy())
-            indices = np.flatnonzero((rows != old_rows).any(1))
-            self.overwrite_rows(ids.start + indices, rows[indices])
+            loaded_rows = self._get_loaded_rows()
+            kind = kind if loaded_rows is None else EditKind.ASSIGNMENT
+            edit_rows(self.table, np.arange(ids.start, ids.stop), old_rows, rows, kind)
+            if loaded_rows is not None:
+                loaded_rows[ids.start : ids.stop] = rows
             return
         self.check_size(self.shape[0])
         if self._published_rows is None:
@@ -116,39 +134,82 @@ class TableMatrix:
             all_ids = np.arange(self.shape[0])
             if self.phase == Phase.READING and not self._test_untrained(self.get_exact_table(), all_ids).all():
                 raise make_ambiguous_write_error(self.table.name)
-            self.table.client._run_deferred_write(self.table.name)  # That of another module with this table.
             self._draft = self._published_rows.copy()
-            self.table.client._defer_write(self.table.name, self._publish_draft)
+            self.table.client._defer_write(self.table.name, self._publish_draft, self)
         yield self._draft[ids.start : ids.stop]
 
     def enter_phase(self, phase: Phase) -> None:
+        self._get_loaded_rows()  # Frees an outdated copy.
         if phase > self.phase:
             self.table.client._run_deferred_write(self.table.name)
             self.phase = phase
             if phase == Phase.TRAINING:
                 self._published_rows = None
 
+    def load_rows(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
+        """Writes only the differences, so that an untrained row still takes no memory on the servers."""
+        table, is_changed = self.get_exact_table(), np.empty(len(ids), bool)
+        is_stored = _test_stored(table, ids)
+        for part in split_requests(len(ids), table.dim):
+            is_changed[part] = (table.pull(ids[part]) != rows[part]).any(1)
+        if is_stored[is_changed].any():
+            authorize_overwrite(self.table, saved_steps)
+        self.enter_phase(Phase.TRAINING)
+        self.overwrite_rows(ids[is_changed], rows[is_changed])
+        # Ranks may edit the loaded rows before DistributedDataParallel tells which of them writes. Until training, each
+        # therefore edits its own copy, as with torch.nn. Equal edits then assign equal values, and so count once.
+        if has_other_ranks() and self.is_bounded and np.array_equal(ids, np.arange(min(len(ids) + 1, self.shape[0]))):
+            self._loaded_rows = (self.table.client._native.get_last_step(), rows.copy())
+
+    def _get_loaded_rows(self) -> Rows | None:
+        if self._loaded_rows is not None:
+            last_step, rows = self._loaded_rows
+            if last_step == self.table.client._native.get_last_step() and self.writer_group is None:
+                return rows
+        self._loaded_rows = None
+        return None
+
     def _publish_draft(self) -> None:
         assert self._draft is not None
         ids = np.flatnonzero((self._draft != self._published_rows).any(1))
-        self._assign_once(lambda table: ids[self._test_untrained(table, ids)], self._draft.__getitem__)
+        with contextlib.suppress(NotFoundError):  # The initialization of a dropped table is void.
+            self._assign_once(lambda table: ids[self._test_untrained(table, ids)], self._draft.__getitem__)
+        self._published_ids = np.union1d(self._published_ids, ids)
         self._published_rows, self._draft = self._draft, None
-        self.table.client._remove_deferred_write(self.table.name)
+        self.table.client._remove_deferred_write(self.table.name, self)
 
     def _test_untrained(self, table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:
+        stored_ids = table.list_ids().view(np.int64)
+        stored_ids = stored_ids[stored_ids.view(np.uint64) < self.shape[0]]
+        # Training or a load can give one row its initial value again, so only the whole table tells.
+        parts = split_requests(len(stored_ids), table.dim)
+        if all(self._has_initial_rows(table, stored_ids[part]) for part in parts):
+            return np.ones(len(ids), bool) if self._draft is None else ~self._test_drafted(table, ids, stored_ids)
+        return ~np.isin(ids, stored_ids)
+
+    def _has_initial_rows(self, table: Table, ids: NDArray[np.int64]) -> bool:
+        """Rows that equal the draft are those of an equal initialization, which a crash may have interrupted."""
         assert self._published_rows is not None
-        is_untrained = ~_test_stored(table, ids)
-        stored_indices = np.flatnonzero(~is_untrained)
-        for part in split_requests(len(stored_indices), table.dim):
-            indices = stored_indices[part]
-            is_untrained[indices] = (table.pull(ids[indices]) == self._published_rows[ids[indices]]).all(1)
-        return is_untrained
+        rows, spec = table.pull(ids), table._native.get_spec()
+        is_initial = np.isin(ids, self._published_ids) & (rows == self._published_rows[ids]).all(1)
+        if self._draft is not None:
+            is_initial |= (rows == self._draft[ids]).all(1)
+        if not is_initial.all() or spec.get_state_dim() == 0:
+            return bool(is_initial.all())
+        return bool((table.pull_optimizer_state(ids) == spec.compute_initial_state()).all())
+
+    def _test_drafted(self, table: Table, ids: NDArray[np.int64], stored_ids: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Tests whether the servers already store the draft's values, and may be training them."""
+        assert self._draft is not None
+        is_drafted = np.isin(ids, stored_ids)
+        is_drafted[is_drafted] = (pull_rows(table, ids[is_drafted]) == self._draft[ids[is_drafted]]).all(1)
+        return is_drafted
 
     def _assign_once(
         self, select_ids: Callable[[Table], NDArray[np.int64]], get_rows: Callable[[NDArray[np.int64]], Rows]
     ) -> None:
         def assign_rows(session: Client) -> None:
-            table = session.get_table(self.table.name)
+            table = rebind_table(self.table, session)
             ids = select_ids(table)
             for part in split_requests(len(ids), table.dim):
                 table.assign(ids[part], get_rows(ids[part]))
@@ -158,7 +219,9 @@ class TableMatrix:
         )
 
     def overwrite_rows(self, ids: NDArray[np.int64], rows: Rows) -> None:
-        overwrite_rows(self._auxiliary_table, ids, rows)
+        self.write_count += 1
+        self._loaded_rows = None
+        overwrite_rows(self.table, ids, rows)
 
     def _compute_default_rows(self, ids: NDArray[np.int64]) -> Rows:
         rows = compute_initial_rows(self.table, ids)
@@ -174,7 +237,7 @@ class TableMatrix:
 
     @functools.cached_property
     def _auxiliary_table(self) -> Table:
-        return get_auxiliary_client(self.table.client).get_table(self.table.name)
+        return rebind_table(self.table, get_auxiliary_client(self.table.client))
 
 
 class ReplacedMatrix(TableMatrix):
@@ -188,7 +251,7 @@ class ReplacedMatrix(TableMatrix):
         return self._rows[ids.start : ids.stop]
 
     @contextlib.contextmanager
-    def edit_rows(self, ids: range) -> Iterator[Rows]:
+    def edit_rows(self, ids: range, kind: EditKind) -> Iterator[Rows]:
         yield self.read_rows(ids)
 
 

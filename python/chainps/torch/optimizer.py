@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
@@ -10,12 +11,14 @@ from torch import distributed
 
 from chainps.errors import ArgumentTypeError, InvalidArgumentError
 from chainps.table import Ids, Table
+from chainps.torch.anonymous_trainers import make_count_updates
 from chainps.torch.dense_store import DenseParameter
 from chainps.torch.gradient import GradientRows
 from chainps.torch.load_policy import is_keeping_rows, read_worker_steps
 from chainps.torch.module import get_common_client, run_eagerly
-from chainps.torch.optimizer_state import load_optimizer_state, save_optimizer_state
+from chainps.torch.optimizer_state import OptimizerStateWatcher, load_optimizer_state, save_optimizer_state
 from chainps.torch.parameter import Phase, ServerParameter, select_server_parameters
+from chainps.torch.writes import forget_loaded_state
 
 # Options of torch.optim that a push cannot carry. Other keys of a group, such as "name", are the program's own.
 _UNSUPPORTED_OPTIONS = frozenset(
@@ -40,6 +43,7 @@ class Optimizer(torch.optim.Optimizer):
         if unknown_keys := options.keys() - _UNSUPPORTED_OPTIONS:
             raise ArgumentTypeError(f"Optimizer got the unexpected keyword arguments {sorted(unknown_keys)}")
         _check_options(options)
+        self._state_watchers = weakref.WeakSet[OptimizerStateWatcher]()
         super().__init__(params.parameters() if isinstance(params, torch.nn.Module) else params, {"lr": lr})
         if not self.param_groups:
             raise InvalidArgumentError("params contains no parameter of a chainps.torch module")
@@ -63,12 +67,16 @@ class Optimizer(torch.optim.Optimizer):
         if not is_keeping_rows():
             self.client.flush()
             worker_steps, parameters = read_worker_steps(self.client), list_server_parameters(self)
-            state_dict["state"] = {
-                index: save_optimizer_state(parameter.table, worker_steps) for index, parameter in enumerate(parameters)
-            }
+            states: dict[int | str, Any] = collections.OrderedDict()  # It must have weak references.
+            state_dict["state"] = states
+            for index, parameter in enumerate(parameters):
+                states[index] = save_optimizer_state(parameter.table, worker_steps)
+                self._state_watchers.add(OptimizerStateWatcher(parameter.table, states, index))
         return state_dict
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        for watcher in list(self._state_watchers):
+            watcher.take_written_state()
         super().load_state_dict(state_dict | {"state": {}})
         self._mark_state_initialized()
         if not is_keeping_rows():
@@ -104,11 +112,14 @@ class Optimizer(torch.optim.Optimizer):
                     updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
                     learning_rates[parameter.table] = group["lr"]
         _check_distinct_tables(parameters)
-        with self._order_ranks(averaged_parameters):
-            self.client.push(updates, step, lr=learning_rates, timeout=timeout)
+        counts = make_count_updates(self.client, updates)
+        with self._order_ranks(averaged_parameters), self._refresh_dense_parameters(parameters):
+            self.client.push({**updates, **counts}, step, lr=learning_rates, timeout=timeout)
             for parameter in list_server_parameters(self):
-                parameter.skipped_gradient = None
+                parameter.skipped_gradient = parameter.backward_group = None
+                parameter.is_read = False
             for parameter in parameters:
+                forget_loaded_state(parameter.table)
                 parameter.finish_push()
         return loss
 
@@ -129,6 +140,11 @@ class Optimizer(torch.optim.Optimizer):
             rows = skipped_rows
         if rows is not None:
             rows.is_pushed = True
+            # The program may have replaced the gradient since the ranks' backward pass, as gradient surgery does.
+            if parameter.backward_group is not None and parameter.process_group is not None:
+                rows.is_averaged = True
+            elif parameter.backward_group is not None:
+                rows.rank_count = parameter.backward_group.size()
             if (scale := getattr(self, "grad_scale", None)) is not None:
                 rows.unscale(1 / float(scale))
         return rows
@@ -138,6 +154,7 @@ class Optimizer(torch.optim.Optimizer):
         """Makes the push of gradients that DistributedDataParallel has averaged a synchronous step of all ranks."""
         groups = list(dict.fromkeys(parameter.process_group for parameter in parameters))
         is_writer = not all(parameter.is_written_by_other_rank() for parameter in parameters)
+        _wait_for_ranks(groups)  # A rank that has not reached its step must still read the old values.
         if not is_writer:
             _wait_for_ranks(groups)  # This rank's last_step must not count a step before rank 0 has applied it.
         yield
@@ -148,6 +165,23 @@ class Optimizer(torch.optim.Optimizer):
             for store in stores:
                 store.pull_parameters()
             _wait_for_ranks(groups)  # A write after the step must start from the same values on all ranks.
+
+    @contextlib.contextmanager
+    def _refresh_dense_parameters(self, parameters: list[ServerParameter]) -> Iterator[None]:
+        """If each rank pushes its own gradient of a `Dense`, a write after the step must follow all those pushes."""
+        common_parameters = [p for p in parameters if isinstance(p, DenseParameter) and p.has_common_step]
+        groups = list(dict.fromkeys(parameter.store.writer_group for parameter in common_parameters))
+        if groups:
+            _wait_for_ranks(groups)  # The first rank has published the writes that precede the step.
+        yield
+        if groups:
+            self.client.flush()
+            _wait_for_ranks(groups)
+            for store in {parameter.store for parameter in common_parameters}:
+                store.pull_parameters()
+            _wait_for_ranks(groups)
+        for parameter in common_parameters:
+            parameter.has_common_step = False
 
 
 def list_server_parameters(optimizer: torch.optim.Optimizer) -> list[ServerParameter]:

@@ -38,11 +38,17 @@ class ServerParameter(torch.nn.Parameter):
     """A parameter whose values are in `table`. Only `chainps.torch.Optimizer` applies its gradient."""
 
     table: Table
+    has_local_values = False  # If so, a write is detected later, and cannot wait for the other ranks.
     # The ranks that average the gradient, if DistributedDataParallel wraps the parameter.
     process_group: "distributed.ProcessGroup | None" = None
     # The gradient that a local optimizer's step has skipped. It outlives that optimizer's zero_grad() until the push.
     skipped_gradient: GradientRows | None = None
     skipping_optimizer_id: int | None = None
+    # From a common backward pass until the push: the ranks that share the step.
+    backward_group: "distributed.ProcessGroup | None" = None
+    # Whether all ranks take the next optimizer step together, although each pushes its own gradient.
+    has_common_step = False
+    is_read = False  # Whether a forward pass has read the values since the last push.
 
     def register(self, table: Table) -> None:
         """Completes the construction."""
@@ -112,4 +118,9 @@ def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]
 @run_eagerly
 def _finish_accumulation(parameter: ServerParameter) -> None:
     parameter.enter_phase(Phase.TRAINING)
-    parameter.get_gradient_rows()
+    rows, group = parameter.get_gradient_rows(), parameter.backward_group
+    if rows is not None and group is not None and group.size() > 1 and parameter.process_group is None:
+        # The ranks have exchanged their norms already, as in a reentrant checkpoint or a backward pass in two parts.
+        rows.rank_count, rows.global_reductions = group.size(), {}
+        if not parameter.has_local_values:
+            parameter.share_writes(group)

@@ -56,18 +56,6 @@ def pull_rows(table: Table, ids: NDArray[np.int64]) -> Rows:
     return rows
 
 
-def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows) -> None:
-    """Assigns `rows`, and restores the optimizer state that this resets, because a write in PyTorch keeps it."""
-    # SGD has no state. FTRL computes the values from its state, so the old state would undo the assignment.
-    keeps_state = table._native.get_spec().optimizer.get_name() not in ("sgd", "ftrl")
-    for part in split_requests(len(ids), table.dim):
-        if keeps_state:
-            # Several ranks may load the same rows at once. The state is read before the values, so if a row still
-            # differs, no other rank's assignment had reset its state.
-            state = table.pull_optimizer_state(ids[part])
-            is_changed = (table.pull(ids[part]) != rows[part]).any(1)
-            table.assign(ids[part][is_changed], rows[part][is_changed])
-            table.assign_optimizer_state(ids[part][is_changed], state[is_changed])
-        else:
-            table.assign(ids[part], rows[part])
-    table.client.flush()
+def rebind_table(table: Table, client: Client) -> Table:
+    """Returns the same table for `client`. Opening it by name could return a successor of a dropped table."""
+    return Table(client, table._native)

@@ -18,6 +18,7 @@ from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors
+from chainps.torch.writes import EditKind
 
 aten = torch.ops.aten
 
@@ -29,6 +30,15 @@ _FACTORIES = (
     *(aten.new_empty, aten.new_empty_strided, aten.new_zeros, aten.new_ones, aten.new_full),
 )
 _MAX_ALLOCATED_CONSTANT_ELEMENT_COUNT = 1 << 22
+
+# In-place operators that are linear in their first argument, without the prefix "_foreach_".
+_EDIT_KINDS = {
+    **dict.fromkeys(
+        ["add_", "sub_", "addcmul_", "addcdiv_", "addmm_", "addmv_", "addr_", "index_add_", "scatter_add_", "lerp_"],
+        EditKind.ADDITION,
+    ),
+    **dict.fromkeys(["mul_", "div_", "neg_", "renorm_"], EditKind.SCALING),
+}
 
 
 class WeightView(VirtualTensor):
@@ -72,6 +82,13 @@ class WeightView(VirtualTensor):
         if operator.name() == "c10d::broadcast_" and distributed.ProcessGroup.unbox(args[1]).rank() != args[2]:
             # The ranks share the table. Reading it here could publish this rank's initialization before the source's.
             return operator(tree_map_only(WeightView, torch.empty_like, args[0]), *args[1:], **kwargs)
+        if operator.namespace == "c10d" and operator.name() not in ("c10d::broadcast_", "c10d::send"):
+            _refuse_collective(operator, args[0])
+        if operator.overloadpacket is aten.set_:
+            raise UnsupportedOperationError(
+                "set_() cannot share storage with rows on the servers; use copy_(), or instead of a reparametrization "
+                "transform the output"
+            )
         if operator.is_view and operator is not aten.view.dtype:
             view = args[0]
             with torch.inference_mode(view.is_inference()):
@@ -167,12 +184,15 @@ class TableWeight(WeightView, ServerParameter):
     ) -> torch.Tensor:
         """Returns the pulled `rows` of distinct `ids`, or those at `indices`. Their gradient flows to this weight."""
         self.matrix.enter_phase(Phase.READING)
+        self.is_read = True
         return _AttachRows.apply(self, ids, rows, padding_index, indices)  # type: ignore[no-any-return, no-untyped-call]
 
     def __getitem__(self, index: Any) -> torch.Tensor:
         """`weight[ids]` is a lookup, which transfers only those rows."""
         if isinstance(index, torch.Tensor) and index.dtype in (torch.int32, torch.int64):
             refuse_tracing(index)
+            if index.dim() == 0 and self.matrix.is_bounded and not torch.is_grad_enabled():
+                return super().__getitem__(int(index))  # As for an ordinary tensor, this is a view.
             ids, indices = find_distinct_ids(index.long().numpy(force=True))
             if self.matrix.row_count is None or ((ids >= 0) & (ids <= self.matrix.row_count - 1)).all():
                 return self.attach_rows(ids, self.table.pull(ids))[torch.from_numpy(indices.reshape(index.shape))]
@@ -244,7 +264,7 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
             ranges = [view._get_id_range() for view in matrix_views]
             ids = range(min(ids.start for ids in ranges), max(ids.stop for ids in ranges))
             if matrix in written_matrices:
-                rows = stack.enter_context(_edit_rows(matrix_views[0], ids))
+                rows = stack.enter_context(_edit_rows(matrix_views[0], ids, _get_edit_kind(operator, args)))
             else:
                 rows = _convert_rows(matrix.read_rows(ids), matrix_views[0])
             for view in matrix_views:
@@ -254,8 +274,24 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
         return operator(*args, **kwargs)
 
 
+def _refuse_collective(operator: Operator, outputs: Any) -> None:
+    for view in tree_leaves(outputs):
+        if isinstance(view, WeightView):
+            raise UnsupportedOperationError(
+                f"{operator.name()} cannot write to the weight of {view.matrix.table.name!r}, whose rows all ranks "
+                "already share; skip each chainps.torch.ServerParameter, or pass a clone"
+            )
+
+
+def _get_edit_kind(operator: Operator, args: tuple[Any, ...]) -> EditKind:
+    name = operator.overloadpacket.__name__.removeprefix("_foreach_")
+    if name in ("index_put_", "put_") and len(args) > 3 and args[3]:  # With accumulate=True.
+        return EditKind.ADDITION
+    return _EDIT_KINDS.get(name, EditKind.ASSIGNMENT)
+
+
 @contextlib.contextmanager
-def _edit_rows(view: WeightView, ids: range) -> Iterator[torch.Tensor]:
+def _edit_rows(view: WeightView, ids: range, kind: EditKind) -> Iterator[torch.Tensor]:
     # Under DistributedDataParallel every rank makes the same write, which must be applied once.
     group = view.matrix.writer_group
     if group is not None:
@@ -265,7 +301,7 @@ def _edit_rows(view: WeightView, ids: range) -> Iterator[torch.Tensor]:
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
     else:
-        with view.matrix.edit_rows(ids) as rows:
+        with view.matrix.edit_rows(ids, kind) as rows:
             stored, converted = torch.from_numpy(rows), _convert_rows(rows, view)
             yield converted
             if converted.data_ptr() != stored.data_ptr():  # Elements that did not change keep their precision.

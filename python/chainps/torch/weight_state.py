@@ -10,10 +10,8 @@ from numpy.typing import NDArray
 
 from chainps.errors import ConflictError, InvalidArgumentError
 from chainps.table import Rows, Table
-from chainps.torch.load_policy import WorkerSteps, authorize_overwrite, read_worker_steps, record_worker_steps
+from chainps.torch.load_policy import WorkerSteps, read_worker_steps, record_worker_steps
 from chainps.torch.matrix import TableMatrix, compute_initial_rows
-from chainps.torch.parameter import Phase
-from chainps.torch.sessions import split_requests
 from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_rows
 
 _MAX_MATRIX_BYTES = 1 << 30  # A larger table is saved as StoredRows.
@@ -31,14 +29,17 @@ class _SavedEntry:
         target = entry if isinstance(entry, torch.Tensor) else destination
         self._get_target = weakref.ref(target)
         self._version = _get_version(entry)
-        self._retained_target: object = target  # The program may write to it and drop it before the first check.
+        self._retained_target: object = target  # The program may write to it and drop it before the next check.
 
-    def is_alive(self) -> bool:
-        return self._get_target() is not None
+    def release_unused_target(self) -> bool:
+        """Returns whether the program has dropped the entry. Call it after `take_written_entry`."""
+        self._retained_target = None
+        self._retained_target = self._get_target()
+        return self._retained_target is None
 
     def take_written_entry(self) -> object:
         """Returns the entry if it was written to since the last call, and otherwise None."""
-        target, self._retained_target = self._get_target(), None
+        target = self._get_target()
         entry = target.get(self.key) if isinstance(target, dict) else target
         if isinstance(target, dict) and type(entry) not in (collections.OrderedDict, tuple):
             return None  # It is not an unpickled StoredRows.
@@ -58,7 +59,6 @@ class WeightState:
         self._saved_entries: list[_SavedEntry] = []
 
     def save_entry(self, destination: dict[str, Any], prefix: str) -> None:
-        self._client._run_deferred_write(self)
         matrix, table, key = self.matrix, self.matrix.get_exact_table(), prefix + "weight"
         worker_steps = read_worker_steps(self._client)
         record_worker_steps(worker_steps, destination, prefix)
@@ -72,25 +72,17 @@ class WeightState:
             self._saved_entries.append(
                 _SavedEntry(destination, key, worker_steps, self._client._native.get_last_step())
             )
-            self._client._defer_write(self, self.publish_writes)
+            self._client._defer_write(table.name, self.publish_writes, self)
 
     def load_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
         self.discard_writes()
-        matrix, table = self.matrix, self.matrix.get_exact_table()
-        stored_ids = table.list_ids().view(np.int64)
         if isinstance(entry, torch.Tensor):
             ids, rows = np.arange(len(entry)), convert_to_rows(key, entry)
         else:
-            ids, rows = self._expand_stored_rows(key, StoredRows.convert_entry(key, entry, table.dim), stored_ids)
-        # Only the differences are written, so that an untrained row still takes no memory on the servers.
-        is_changed = np.empty(len(ids), bool)
-        for part in split_requests(len(ids), table.dim):
-            is_changed[part] = (table.pull(ids[part]) != rows[part]).any(1)
-        if np.isin(ids[is_changed], stored_ids).any():
-            authorize_overwrite(matrix.table, saved_steps)
-        matrix.enter_phase(Phase.TRAINING)
-        matrix.overwrite_rows(ids[is_changed], rows[is_changed])
-        matrix.write_count += 1
+            table = self.matrix.get_exact_table()
+            saved = StoredRows.convert_entry(key, entry, table.dim)
+            ids, rows = self._expand_stored_rows(key, saved, table.list_ids().view(np.int64))
+        self.matrix.load_rows(ids, rows, saved_steps)
 
     def publish_writes(self) -> None:
         """Loads the saved entries that the program has overwritten in place."""
@@ -107,9 +99,9 @@ class WeightState:
 
     def _take_written_entries(self) -> list[tuple[_SavedEntry, object]]:
         entries = [(saved, saved.take_written_entry()) for saved in self._saved_entries]
-        self._saved_entries = [saved for saved in self._saved_entries if saved.is_alive()]
+        self._saved_entries = [saved for saved in self._saved_entries if not saved.release_unused_target()]
         if not self._saved_entries:
-            self._client._remove_deferred_write(self)
+            self._client._remove_deferred_write(self.matrix.table.name, self)
         return [(saved, entry) for saved, entry in entries if entry is not None]
 
     def _expand_stored_rows(

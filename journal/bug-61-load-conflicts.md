@@ -1,0 +1,17 @@
+# A load erased training without a ConflictError
+
+**Found by.** An independent, model-run check of the PyTorch connector. A check of the clients found the tied layer.
+
+**Symptom.** `load_state_dict()` overwrote the steps of an anonymous worker that had closed, those of another job, or
+through a tied layer those of any worker.
+
+**Cause.** The servers forget a closed anonymous worker. Resuming any job authorized loads over all jobs. A tied layer
+loads with an unchecked `copy_`.
+
+**Fix.** An anonymous worker's `Optimizer` counts its steps per table in `chainps.job/.anonymous-steps`, as a part of
+each push. The client remembers which jobs it has resumed. A write during a load takes the load's check.
+
+**Cost.** One row of 4 bytes per trained table in each push of an anonymous worker, and one more table.
+
+**Tests.** `tests/python/test_torch_writes.py`: `test_load_does_not_erase_*`,
+`test_tied_layer_does_not_bypass_the_check_of_a_load`.

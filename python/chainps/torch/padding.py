@@ -1,0 +1,48 @@
+"""Keeps the gradients of a job's padding batch out of the average of DistributedDataParallel."""
+
+import contextlib
+import functools
+import weakref
+from collections.abc import Iterator
+
+import torch
+from torch.nn.modules.module import register_module_module_registration_hook
+from torch.nn.parallel import DistributedDataParallel
+
+from chainps.client import Client
+from chainps.torch.gradient import ServerGradient
+from chainps.torch.module import run_eagerly
+from chainps.torch.parameter import ServerParameter, list_live_parameters
+
+_wrappers: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()
+
+
+@contextlib.contextmanager
+def mask_gradients(client: Client) -> Iterator[None]:
+    """Replaces the gradients of all server parameters and wrapped layers by zeros, while `client` pads a job."""
+    parameters: set[torch.Tensor] = {parameter for wrapper in _wrappers for parameter in wrapper.parameters()}
+    parameters.update(parameter for parameter in list_live_parameters() if parameter.table.client is client)
+    with contextlib.ExitStack() as stack:
+        for parameter in parameters:
+            if parameter.requires_grad:
+                mask = functools.partial(_mask_gradient, client, parameter)
+                stack.enter_context(parameter.register_hook(torch.utils.hooks.unserializable_hook(mask)))
+        yield
+
+
+@run_eagerly
+def _mask_gradient(client: Client, parameter: torch.Tensor, gradient: torch.Tensor | None) -> torch.Tensor | None:
+    window = client._get_push_window()
+    if gradient is None or window is None or not window.is_padding:
+        return None
+    if isinstance(parameter, ServerParameter) and isinstance(gradient, ServerGradient):
+        return ServerGradient(parameter.make_zero_gradient(), gradient.shape)  # A row of zeros would still take a step.
+    return torch.zeros_like(gradient)
+
+
+def _register_wrapper(wrapper: torch.nn.Module, name: str, module: torch.nn.Module) -> None:
+    if name == "module" and issubclass(type(wrapper), DistributedDataParallel):
+        _wrappers.add(wrapper)
+
+
+register_module_module_registration_hook(_register_wrapper)

@@ -1,0 +1,257 @@
+"""A job's progress is its own, and is stored with each of its pushes."""
+
+import contextlib
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Dense, Embedding, Optimizer, resume
+
+BATCH_COUNT = 12
+BATCHES = range(BATCH_COUNT)
+COUNTER_OPTIONS = {"optimizer": chainps.SGD(1), "initializer": chainps.Zeros()}
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+
+class SimulatedCrashError(Exception):
+    pass
+
+
+@contextlib.contextmanager
+def open_attempt(cluster, worker_id):
+    with contextlib.suppress(SimulatedCrashError), cluster.connect(worker_id) as client:
+        yield client
+
+
+def create_counters(client, name):
+    return client.create_table(name, 1, chainps.SGD(1))
+
+
+def read_counts(cluster, name, row_count=BATCH_COUNT):
+    with cluster.connect() as client:
+        client.sync()
+        return client.get_table(name).pull(range(row_count)).ravel().tolist()
+
+
+def count_batches(client, name, batch_count=BATCH_COUNT, stop_index=None):
+    """Batch i adds 1 to the rows i and `batch_count` + i, in two pushes. It stops between those of `stop_index`."""
+    table = create_counters(client, name)
+    for batch in resume(client, {}, name=name, save_interval=4).iterate_batches(range(batch_count)):
+        table.push([batch], [[-1]])
+        if batch == stop_index:
+            break
+        table.push([batch_count + batch], [[-1]])
+
+
+@pytest.mark.parametrize("other_batch_count", [3, 40])
+def test_another_job_of_the_worker_does_not_move_the_position(cluster, name, other_batch_count):
+    for job_name, batch_count, stop_index in [(name, 12, 6), (f"{name} b", other_batch_count, None), (name, 12, None)]:
+        with cluster.connect(name) as client:
+            count_batches(client, job_name, batch_count, stop_index)
+    assert read_counts(cluster, name, 24) == [1] * 24
+
+
+def test_restart_in_the_second_stage_repeats_nothing_of_the_first(cluster, name):
+    for stop_index in (30, None):
+        with cluster.connect(name) as client:
+            count_batches(client, name, 12, 6)
+            count_batches(client, f"{name} b", 40, stop_index)
+    assert read_counts(cluster, name, 24) == [1] * 7 + [0] * 5 + [1] * 6 + [0] * 6
+    assert read_counts(cluster, f"{name} b", 80) == [1] * 80
+
+
+def test_push_before_resume_is_not_taken_for_one_of_the_batch(cluster, name):
+    for stop_index in (6, None):
+        with cluster.connect(name) as client:
+            create_counters(client, name).assign([100], [[1]])
+            count_batches(client, name, stop_index=stop_index)
+    assert read_counts(cluster, name, 24) == [1] * 24
+
+
+def test_job_that_version_0_2_saved_continues_at_the_interrupted_push():
+    checkpoint = Path(__file__).with_name("job_of_version_0_2") / "checkpoint"
+    with chainps.LocalCluster(ranges=4, restore=checkpoint) as cluster:
+        assert read_counts(cluster, "counts", 24) == [1] * 7 + [0] * 5 + [1] * 6 + [0] * 6
+        with cluster.connect("trainer-0") as client:
+            client.get_table("counts").assign([100], [[1]])
+            job = resume(client, {}, name="counts")
+            assert (job.is_new, job.epoch, job.batch_index) == (False, 0, 4)
+            count_batches(client, "other")
+        for stop_index in (9, None):
+            with cluster.connect("trainer-0") as client:
+                count_batches(client, "counts", stop_index=stop_index)
+        assert read_counts(cluster, "counts", 24) == [1] * 24
+
+
+@pytest.mark.parametrize("retry", ["resume", "step"])
+def test_push_that_timed_out_is_applied_once(cluster, name, retry):
+    with cluster.connect(name) as client:
+        table, has_timed_out = create_counters(client, name), False
+        for _ in range(2):
+            for batch in resume(client, {}).iterate_batches(BATCHES):
+                try:
+                    table.push([batch], [[-1]], timeout=0 if batch >= 5 and not has_timed_out else None)
+                except chainps.PushTimeoutError as error:
+                    has_timed_out = True
+                    if retry == "resume":
+                        break
+                    table.push([batch], [[-1]], step=error.future.step)
+        assert has_timed_out
+    assert read_counts(cluster, name) == [1] * BATCH_COUNT
+
+
+def test_resume_waits_for_an_asynchronous_push(cluster, name):
+    with cluster.connect(name) as client:
+        table = create_counters(client, name)
+        for stop_index in BATCHES:
+            for batch in resume(client, {}).iterate_batches(BATCHES):
+                table.push_async([batch], [[-1]])
+                if batch == stop_index:
+                    break
+    assert read_counts(cluster, name) == [1] * BATCH_COUNT
+
+
+def test_failed_asynchronous_push_is_made_again(cluster, name):
+    for has_failure in (True, False):
+        with cluster.connect(name) as client:
+            table, dropped_table = create_counters(client, name), create_counters(client, f"{name} dropped")
+            if has_failure:
+                with cluster.connect() as other_client:
+                    other_client.drop_table(dropped_table.name)
+            with pytest.raises(chainps.NotFoundError) if has_failure else contextlib.nullcontext():
+                for batch in resume(client, {}).iterate_batches(BATCHES):
+                    client.push_async({t: ([batch], [[-1]]) for t in [table, dropped_table][: 1 + (batch == 2)]})
+    assert read_counts(cluster, name) == [1] * BATCH_COUNT
+
+
+class Holder:
+    def __init__(self, value):
+        self.value = value
+
+    def state_dict(self):
+        return {"value": self.value}
+
+    def load_state_dict(self, state):
+        self.value = state["value"]
+
+
+@pytest.mark.parametrize("make_value", [np.float64, np.int32, np.bool_, np.arange], ids=lambda make: make.__name__)
+def test_state_may_acquire_numpy_values(cluster, name, make_value):
+    with cluster.connect(name) as client:
+        for batch in resume(client, {"holder": (holder := Holder(0))}).iterate_batches(range(3)):
+            client.push({})
+            holder.value = make_value(batch)
+        resume(client, {"holder": (holder := Holder(0))})
+    assert repr(holder.value) == repr(make_value(2))
+
+
+def test_state_that_cannot_be_loaded_does_not_replace_the_last_save(cluster, name):
+    with cluster.connect(name) as client:
+        job = resume(client, {"holder": (holder := Holder(0))}, save_interval=2)
+        with pytest.raises(chainps.InvalidArgumentError, match="plain data"):
+            for batch in job.iterate_batches(BATCHES):
+                client.push({})
+                holder.value = batch if batch < 3 else Holder(batch)
+        assert (resume(client, {"holder": holder}).batch_index, holder.value) == (2, 1)
+
+
+def show_progress(batches):
+    yield from batches
+
+
+@pytest.mark.parametrize("wrap", [iter, enumerate, show_progress, lambda batches: show_progress(enumerate(batches))])
+@pytest.mark.parametrize("has_pushed", [False, True])
+def test_push_after_break_from_a_repeated_batch_is_sent(cluster, name, wrap, has_pushed):
+    with cluster.connect(name) as client:
+        count_batches(client, name, stop_index=3)
+        table, job = client.get_table(name), resume(client, {}, name=name)
+        batches = wrap(job.iterate_batches(BATCHES))
+        for _ in batches:
+            if has_pushed or job.batch_index == 0:
+                table.push([job.batch_index], [[-1]])
+            if job.batch_index == 1:
+                break
+        table.assign([100], [[9]])
+        assert table.pull([0, 1, 100]).ravel().tolist() == [1, 1, 9]
+
+
+def test_push_in_an_exception_handler_or_another_thread_belongs_to_the_batch(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            table = create_counters(client, name)
+            for batch in resume(client, {}).iterate_batches(BATCHES):
+                try:
+                    raise KeyError
+                except KeyError:
+                    table.push([batch], [[-1]])
+                with ThreadPoolExecutor(1) as executor:
+                    executor.submit(table.push, [batch], [[-1]]).result()
+                if batch == 2:
+                    break
+    assert read_counts(cluster, name, 4) == [2, 2, 2, 0]
+
+
+def test_iterators_of_several_epochs_may_exist_at_once(cluster, name):
+    for stop_count in (BATCH_COUNT + 5, None):
+        with cluster.connect(name) as client:
+            table, job = create_counters(client, name), resume(client, {})
+            epochs = [job.iterate_batches(BATCHES, epoch=epoch) for epoch in range(3)]
+            for batch in itertools.islice(itertools.chain(*epochs), stop_count):
+                table.push([batch], [[-1]])
+    assert read_counts(cluster, name) == [3] * BATCH_COUNT
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("crash_point", ["before step", "before write", "after batch"])
+def test_write_in_a_repeated_batch_is_applied_once(cluster, name, is_dense, crash_point):
+    def crash_at(point, batch):
+        if (point, batch, attempt) == (crash_point, 5, 0):
+            raise SimulatedCrashError
+
+    for attempt in range(2):  # noqa: B007 (crash_at reads it)
+        with open_attempt(cluster, name) as client:
+            if is_dense:
+                torch.nn.init.zeros_((layer := torch.nn.Embedding(1, 1)).weight)
+                model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+            else:
+                model = layer = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)
+            optimizer = Optimizer(model)
+            for batch in resume(client, {}, save_interval=4).iterate_batches(range(8)):
+                crash_at("after batch", batch - 1)
+                optimizer.zero_grad()
+                model(torch.tensor([0])).neg().sum().backward()
+                layer.weight.data.add_(10)
+                crash_at("before step", batch)
+                optimizer.step()
+                crash_at("before write", batch)
+                layer.weight.data.mul_(2)
+            value = layer.weight.item()
+    assert value == 11 * (2**9 - 2)
+
+
+def test_gradients_that_accumulate_across_batches_survive_a_restart(cluster, name):
+    for crash_index in (7, None):
+        with open_attempt(cluster, name) as client:
+            model = Embedding(BATCH_COUNT, 1, client=client, name=name, **COUNTER_OPTIONS)
+            optimizer = Optimizer(model)
+            for batch in resume(client, {}, save_interval=6).iterate_batches(BATCHES, epoch=1):
+                if batch == crash_index:
+                    raise SimulatedCrashError
+                model([batch]).neg().sum().backward()
+                if batch in (0, 4, 8, 11):
+                    optimizer.step()
+                    optimizer.zero_grad()
+    assert read_counts(cluster, name) == [1] * BATCH_COUNT
+
+
+def test_reading_ahead_is_refused_whatever_the_first_epoch(cluster, name):
+    with cluster.connect(name) as client, pytest.raises(chainps.UnsupportedOperationError, match="reading ahead"):
+        list(resume(client, {}).iterate_batches(BATCHES, epoch=1))

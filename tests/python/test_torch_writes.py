@@ -1,0 +1,305 @@
+"""Writes and loads keep the optimizer state, and erase no push."""
+
+import copy
+
+import pytest
+import torch
+import torch.distributed.checkpoint as distributed_checkpoint
+from torch import nn
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows, resume
+from chainps.torch.matrix import TableMatrix
+
+IDS = torch.arange(2)
+
+pytestmark = [
+    pytest.mark.usefixtures("configure_torch"),
+    pytest.mark.filterwarnings("ignore:torch.distributed is disabled", "ignore:TypedStorage"),
+]
+
+
+def build_model(client, name, is_dense=False, rule=None):
+    """Returns a model with a weight of zeros, and the layer that has that weight."""
+    options = {"client": client, "name": name, "optimizer": rule or chainps.SGD(1)}
+    if is_dense:
+        layer = nn.Embedding.from_pretrained(torch.zeros(2, 2), freeze=False)
+        return Dense(layer, **options), layer
+    return (layer := Embedding(2, 2, initializer=chainps.Zeros(), **options)), layer
+
+
+def take_steps(model, step_count=1, optimizer=None):
+    optimizer = optimizer or Optimizer(model)
+    for _ in range(step_count):
+        optimizer.zero_grad()
+        model(IDS).neg().sum().backward()
+        optimizer.step()
+
+
+def list_values(tensor):
+    return tensor.detach().flatten().tolist()
+
+
+@pytest.mark.parametrize(
+    ("edit", "expected"),
+    [
+        (lambda weight: weight[0, 1].add_(5), [11, 16]),
+        (lambda weight: weight[0, 1].fill_(5), [11, 5]),
+        (lambda weight: weight.sub_(5), [6, 6]),
+        (lambda weight: weight.mul_(0.5), [5.5, 5.5]),
+        (lambda weight: weight.index_add_(0, IDS, torch.ones(2, 2)), [12, 12]),
+    ],
+)
+def test_edit_keeps_a_push_that_follows_its_read(cluster, client, name, edit, expected, monkeypatch):
+    model, _ = build_model(client, name)
+    take_steps(model)
+    read_rows = TableMatrix.read_rows
+
+    def read_rows_and_push(matrix, ids):
+        rows = read_rows(matrix, ids)
+        with cluster.connect() as other_client:
+            other_client.get_table(name).push([0], [[-10, -10]])
+        return rows
+
+    monkeypatch.setattr(TableMatrix, "read_rows", read_rows_and_push)
+    edit(model.weight.data)
+    assert (list_values(model([0])), client.last_step) == (expected, 1)
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_write_is_one_push_that_keeps_the_optimizer_state(client, name, is_dense, monkeypatch):
+    model, layer = build_model(client, name, is_dense, chainps.Adam())
+    take_steps(model, 3)
+    expected_state, admit_push, push_counts = layer.weight.table.pull_optimizer_state([0]), type(client)._admit_push, []
+    monkeypatch.setattr(
+        type(client), "_admit_push", lambda *args, **kwargs: push_counts.append(1) or admit_push(*args, **kwargs)
+    )
+    values = torch.randn(2, 2)
+    layer.weight.data.copy_(values)
+    assert (list_values(model(IDS)), len(push_counts)) == (list_values(values), 1)
+    assert layer.weight.table.pull_optimizer_state([0]).tolist() == expected_state.tolist()
+
+
+@pytest.mark.parametrize(("edit", "expected"), [("add_", 13), ("mul_", 21), ("fill_", 11)])
+def test_dense_write_after_a_prefetched_pass_starts_from_the_own_push(client, name, edit, expected):
+    model, layer = build_model(client, name, is_dense=True)
+    optimizer = Optimizer(model)
+    for step in range(3):
+        optimizer.zero_grad()
+        loss = model(IDS).neg().sum()
+        model.prefetch()
+        loss.backward()
+        if step == 2:
+            getattr(layer.weight.data, edit)(10)
+        optimizer.step()
+    assert list_values(layer.weight) == [expected] * 4
+
+
+def test_dense_write_keeps_a_push_that_follows_its_read(cluster, client, name):
+    model, layer = build_model(client, name, is_dense=True)
+    take_steps(model)
+    layer.weight.data.add_(5)
+    with cluster.connect() as other_client:
+        take_steps(build_model(other_client, name, is_dense=True)[0], 10)
+    assert list_values(model(IDS)) == [16] * 4
+
+
+def test_dense_write_after_a_sync_starts_from_the_current_values(cluster, client, name):
+    model, layer = build_model(client, name, is_dense=True)
+    take_steps(model)
+    model(IDS)
+    with cluster.connect() as other_client:
+        take_steps(build_model(other_client, name, is_dense=True)[0], 10)
+    client.sync()
+    layer.weight.data.mul_(2)
+    assert list_values(model(IDS)) == [22] * 4
+
+
+def test_dense_writes_and_states_are_exact_with_bfloat16(cluster, client, name):
+    with cluster.connect(bfloat16=True) as rounding_client:
+        model, layer = build_model(rounding_client, name, is_dense=True, rule=chainps.SGD(2**-12))
+        nn.init.ones_(layer.weight)
+        for _ in range(4):
+            take_steps(model)
+            layer.weight.data.mul_(2)
+        model.load_state_dict(state := copy.deepcopy(model.state_dict()))
+    expected = [16 + 30 * 2**-12] * 4
+    assert list_values(state["module.weight"]) == client.get_table(f"{name}.weight").pull().ravel().tolist() == expected
+
+
+def test_dense_converts_an_averaged_integer_buffer(client, name):
+    model = Dense(nn.BatchNorm1d(2), client=client, name=name)
+    for _ in range(4):
+        model(torch.randn(3, 2))
+    with overwrite_server_rows():
+        model.load_state_dict({key: value / 2 for key, value in model.state_dict().items()})
+    assert model.state_dict()["module.num_batches_tracked"] == 2
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_ftrl_state_may_be_loaded_before_the_model(client, name, is_dense):
+    model, layer = build_model(client, name, is_dense, chainps.Ftrl(lr=1, l1=2.5))
+    take_steps(model, 2, optimizer := Optimizer(model))  # The values are still 0, so only the linear terms tell.
+    model_state, optimizer_state = copy.deepcopy(get_state_dict(model, optimizer))
+    results = []
+    for _ in range(2):
+        take_steps(model, 3, optimizer)
+        results.append((list_values(model(IDS)), layer.weight.table.pull_optimizer_state([0]).tolist()))
+        with overwrite_server_rows():
+            set_state_dict(model, optimizer, model_state_dict=model_state, optim_state_dict=optimizer_state)
+    assert results[0] == results[1]
+
+
+@pytest.fixture
+def empty_cluster():
+    """Has no named worker, whose pushes would make every load a conflict."""
+    with chainps.LocalCluster(ranges=4) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_load_does_not_erase_the_training_of_a_closed_anonymous_worker(empty_cluster, is_dense):
+    def train_in_other_worker(name):
+        with empty_cluster.connect() as other_client:
+            take_steps(build_model(other_client, name, is_dense)[0], 10)
+            worker_hash = other_client._native.get_worker_hash()
+        while worker_hash in (worker.worker_hash for worker in client._native.list_workers(None)):
+            pass
+
+    with empty_cluster.connect() as client:
+        train_in_other_worker("item")
+        model, _ = build_model(client, "item", is_dense)
+        state = copy.deepcopy(model.state_dict())
+        train_in_other_worker("unrelated")
+        take_steps(model)
+        model.load_state_dict(state)
+        take_steps(model)
+        train_in_other_worker("item")
+        with pytest.raises(chainps.ConflictError, match="other workers"):
+            model.load_state_dict(state)
+        assert list_values(model(IDS)) == [21] * 4
+
+
+def test_load_does_not_erase_the_rows_of_another_job(empty_cluster):
+    with empty_cluster.connect("trainer-0") as client:
+        model, _ = build_model(client, "item")
+        for _ in resume(client, {}, name="monday").iterate_batches(range(3)):
+            take_steps(model)
+    with empty_cluster.connect("trainer-0") as client:
+        model, _ = build_model(client, "item")
+        assert resume(client, {}, name="tuesday").is_new
+        with pytest.raises(chainps.ConflictError, match="monday"):
+            model.load_state_dict({"weight": torch.ones(2, 2)})
+        assert list_values(model(IDS)) == [3] * 4
+
+
+def test_tied_layer_does_not_bypass_the_check_of_a_load(empty_cluster):
+    with empty_cluster.connect() as client, empty_cluster.connect("other") as other_client:
+        model = nn.ModuleList([nn.Linear(2, 2, bias=False), build_model(client, "item")[0]])
+        model[0].weight = model[1].weight
+        state = copy.deepcopy(model.state_dict())
+        take_steps(model[1])
+        model.load_state_dict(state)
+        take_steps(build_model(other_client, "item")[0])
+        with pytest.raises(chainps.ConflictError, match="other workers"):
+            model.load_state_dict(state)
+        assert list_values(model[1].weight) == [1] * 4
+
+
+def test_restart_keeps_a_loaded_padding_row(cluster, name):
+    for is_new in (True, False):
+        with cluster.connect() as client:
+            model = Embedding(4, 2, padding_idx=0, client=client, name=name)
+            nn.init.normal_(model.weight)
+            if is_new:
+                with overwrite_server_rows():
+                    model.load_state_dict(nn.Embedding(4, 2, padding_idx=0).state_dict())
+            assert list_values(model([0])) == [0, 0]
+
+
+@pytest.mark.parametrize("is_pretrained", [False, True])
+def test_restart_keeps_rows_that_were_trained_to_their_initial_value(cluster, name, is_pretrained):
+    for is_new in (True, False):
+        with cluster.connect() as client:
+            options = {"_weight": torch.zeros(2, 2)} if is_pretrained else {"initializer": chainps.Zeros()}
+            model = Embedding(2, 2, client=client, name=name, optimizer=chainps.Ftrl(lr=1, l1=1e6), **options)
+            nn.init.uniform_(model.weight, -0.2, -0.1)
+            if is_new:
+                take_steps(model)
+            assert list_values(model(IDS)) == [0] * 4
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_initialization_of_a_dropped_table_does_not_reach_its_successor(client, name, is_dense):
+    for value in (7, 1):
+        model, layer = build_model(client, name, is_dense)
+        nn.init.constant_(layer.weight, value)
+        if value == 7:
+            client.drop_table(f"{name}.weight" if is_dense else name)
+    assert list_values(model(IDS)) == [1] * 4
+
+
+def test_initialization_precedes_an_assignment_of_the_optimizer_state(client, name):
+    model, _ = build_model(client, name, rule=chainps.Adagrad())
+    nn.init.ones_(model.weight)
+    model.table.assign_optimizer_state([0], [[4, 4]])
+    assert (list_values(model([0])), model.table.pull_optimizer_state([0]).tolist()) == ([1, 1], [[4, 4]])
+
+
+def test_write_inside_keep_server_rows_takes_effect(client, name):
+    with keep_server_rows():
+        model, _ = build_model(client, name)
+        nn.init.ones_(model.weight)
+    assert list_values(model(IDS)) == [1] * 4
+
+
+@pytest.mark.parametrize(
+    "read_rows",
+    [lambda model: model.weight + 0, lambda model: model.weight[IDS], lambda model: copy.deepcopy(model).weight],
+)
+def test_in_place_load_is_visible_to_weight(empty_cluster, read_rows, tmp_path):
+    with empty_cluster.connect() as client:
+        model, _ = build_model(client, "item")
+        distributed_checkpoint.save(model.state_dict(), checkpoint_id=tmp_path)
+        take_steps(model)
+        distributed_checkpoint.load(model.state_dict(), checkpoint_id=tmp_path)
+        assert list_values(read_rows(model)) == [0] * 4
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("rule", [chainps.Adagrad(1), chainps.Ftrl(1, l1=1.5)], ids=str)
+@pytest.mark.parametrize("get_states", [lambda *objects: [o.state_dict() for o in objects], get_state_dict])
+def test_in_place_load_restores_the_optimizer_state(empty_cluster, is_dense, rule, get_states, tmp_path):
+    with empty_cluster.connect() as client:
+        model, _ = build_model(client, "item", is_dense, rule)
+        take_steps(model, 1, optimizer := Optimizer(model))
+        distributed_checkpoint.save(dict(zip("mo", get_states(model, optimizer), strict=True)), checkpoint_id=tmp_path)
+        results = []
+        for _ in range(2):
+            take_steps(model, 3, optimizer)
+            results.append(list_values(model(IDS)))
+            states = dict(zip("mo", get_states(model, optimizer), strict=True))
+            distributed_checkpoint.load(states, checkpoint_id=tmp_path)
+            del states
+        assert results[0] == results[1]
+
+
+def test_write_through_a_scalar_tensor_index_takes_effect_and_set_is_refused(client, name):
+    model, _ = build_model(client, name)
+    take_steps(model)
+    with torch.no_grad():
+        model.weight[torch.tensor(1)].fill_(5)
+        with pytest.raises(chainps.UnsupportedOperationError, match="use copy_"):
+            model.weight.set_(torch.ones(2, 2))
+    assert list_values(model(IDS)) == [1, 1, 5, 5]
+
+
+@pytest.mark.parametrize(("exit_code", "expected"), [(0, 7), (1, 0)])
+def test_successful_exit_inside_the_client_block_sends_deferred_writes(cluster, client, name, exit_code, expected):
+    with pytest.raises(SystemExit), cluster.connect() as exiting_client:
+        nn.init.constant_(build_model(exiting_client, name)[0].weight, 7)
+        raise SystemExit(exit_code)
+    assert client.get_table(name).pull([0]).tolist() == [[expected] * 2]
