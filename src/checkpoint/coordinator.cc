@@ -30,18 +30,30 @@ std::vector<Peer> assign_ranges(const ClusterMap& map, CheckpointId id, const Ch
   return peers;
 }
 
-/// Adds the replicas' tables to those of the catalog, which may have lost some in a rollback of etcd.
-std::vector<TableRecord> list_saved_tables(std::vector<TableRecord> tables, std::span<const Peer> peers) {
-  // A drop releases the name last, so the catalog may still list a table that has lost some of its rows.
+std::set<TableId> list_dropped_tables(std::span<const Peer> peers) {
   std::set<TableId> dropped_ids;
   for (const Peer& peer : peers)
     dropped_ids.insert(peer.response.dropped_tables.begin(), peer.response.dropped_tables.end());
+  return dropped_ids;
+}
+
+/// Adds the replicas' tables to those of the catalog, which may have lost some in a rollback of etcd. The catalog was
+/// read after the files ended, so a replica's table replaces one that has taken its name since.
+std::vector<TableRecord> list_saved_tables(std::vector<TableRecord> tables, std::span<const Peer> peers) {
+  const std::set<TableId> dropped_ids = list_dropped_tables(peers);
   std::erase_if(tables, [&](const TableRecord& table) { return dropped_ids.contains(table.id); });
-  std::set<std::string> names;
-  for (const TableRecord& table : tables) names.insert(table.spec.name);
+  std::map<std::string, size_t> indexes;
+  for (const TableRecord& table : tables) indexes.emplace(table.spec.name, &table - tables.data());
+  std::set<TableId> replica_ids;
+  for (const Peer& peer : peers) {
+    for (const TableRecord& table : peer.response.tables) replica_ids.insert(table.id);
+  }
   for (const Peer& peer : peers) {
     for (const TableRecord& table : peer.response.tables) {
-      if (!dropped_ids.contains(table.id) && names.insert(table.spec.name).second) tables.push_back(table);
+      if (dropped_ids.contains(table.id)) continue;
+      const auto [entry, is_new] = indexes.try_emplace(table.spec.name, tables.size());
+      if (is_new) tables.push_back(table);
+      if (!replica_ids.contains(tables[entry->second].id)) tables[entry->second] = table;
     }
   }
   return tables;
@@ -76,12 +88,14 @@ void CheckpointCoordinator::start_scan(const OpenSessionResponse& response) {
 }
 
 void CheckpointCoordinator::handle_tick() {
+  const bool is_publishing = phase_ == CheckpointPhase::kPublish;
   for (const Status& status : {check_map(), tasks_->get_status()}) {
-    if (!status.is_ok()) return finish_attempt(status);
+    if (!status.is_ok() && !is_publishing) return finish_attempt(status);
   }
   tick_timer_.fire_within(kCoordinatorTickInterval);
   if (++tick_count_ % kTicksPerMapRequest == 0) managers_.request_map(router_->get_routes().get_map());
   tasks_->send_requests();
+  if (is_publishing) return check_publication();
   if (tasks_->is_phase_done() && !std::exchange(is_between_phases_, true)) finish_phase();
 }
 
@@ -104,6 +118,7 @@ Status CheckpointCoordinator::check_map() {
 
 void CheckpointCoordinator::finish_phase() {
   if (phase_ == CheckpointPhase::kScan) {
+    dropped_before_cut_ = list_dropped_tables(tasks_->get_peers());
     barrier_ = std::make_unique<BarrierCall>(*router_, continue_with_phase(CheckpointPhase::kStop));
     barrier_->start();
   } else if (phase_ == CheckpointPhase::kStop) {
@@ -114,10 +129,13 @@ void CheckpointCoordinator::finish_phase() {
                                            std::vector{make_request({.operation = Operation::kBarrier})});
     barrier_->start();
   } else if (phase_ == CheckpointPhase::kSync) {
+    // The files lack the rows of such a table, although the cut may precede the pushes that were meant to replace them.
+    if (!std::ranges::includes(dropped_before_cut_, list_dropped_tables(tasks_->get_peers())))
+      return finish_attempt({StatusCode::kUnavailable, "a table was dropped during the cut"});
     catalog_call_id_ = managers_.start_call<TableResponse>(
-        TableRequest{.action = TableAction::kList}, std::bind_front(&CheckpointCoordinator::publish_manifest, this));
+        TableRequest{.action = TableAction::kList}, std::bind_front(&CheckpointCoordinator::build_manifest, this));
   } else {
-    finish_attempt({});
+    publish_manifest();
   }
 }
 
@@ -134,26 +152,55 @@ Completion CheckpointCoordinator::continue_with_phase(CheckpointPhase phase) {
   };
 }
 
-void CheckpointCoordinator::publish_manifest(const TableResponse& catalog) {
+void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
   for (const Status& status : {catalog.status, tasks_->get_status()}) {
     if (!status.is_ok()) return finish_attempt(status);
   }
   manifest_.tables = list_saved_tables(catalog.tables, tasks_->get_peers());
   manifest_.ranges.resize(initial_map_.ranges.size());
+  std::set<WorkerId> active_workers;
   for (const Peer& peer : tasks_->get_peers()) {
+    active_workers.insert(peer.response.active_workers.begin(), peer.response.active_workers.end());
     for (size_t index = 0; index < peer.request.ranges.size(); ++index) {
       const size_t range_index = initial_map_.find_range_index(peer.request.ranges[index].arc.first);
       manifest_.ranges[range_index].push_back(peer.response.files.at(index));
     }
   }
-  const Buffer manifest_file = encode_manifest_file(manifest_);
+  manifest_.active_workers.assign(active_workers.begin(), active_workers.end());
   if (options_.before_publication) options_.before_publication();
+  start_phase(CheckpointPhase::kSeal, [](Peer&) {});
+}
+
+void CheckpointCoordinator::publish_manifest() {
+  const Buffer manifest_file = encode_manifest_file(manifest_);
   start_phase(CheckpointPhase::kPublish, [&](Peer& peer) {
-    const bool is_first = &peer == &tasks_->get_peers().front();
-    if (options_.is_shared ? !is_first : peer.thread_index != 0) return;
+    if (peer.thread_index != 0) return;
     peer.request.manifest_byte_count = manifest_file.size();
     peer.unsent_manifest = manifest_file;
   });
+}
+
+// A server that fails now may still write the manifest later. The attempt therefore completes without it, instead of
+// making way for another attempt in the same directory.
+void CheckpointCoordinator::check_publication() {
+  size_t writer_count = 0;
+  size_t written_count = 0;
+  bool is_pending = false;
+  for (const Peer& peer : tasks_->get_peers()) {
+    if (peer.thread_index != 0) continue;
+    ++writer_count;
+    if (peer.response.is_done) {
+      ++written_count;
+    } else if (peer.status.is_ok()) {
+      is_pending = is_pending || router_->get_routes().get_map().is_available(peer.server.id);
+    } else if (peer.status.code != StatusCode::kUnavailable) {
+      return finish_attempt(peer.status);
+    }
+  }
+  if (is_pending) return;
+  const size_t required_count = options_.is_shared ? 1 : std::clamp<size_t>(writer_count - 1, 1, 2);
+  if (written_count >= required_count) return finish_attempt({});
+  finish_attempt(make_status(StatusCode::kUnavailable, "only {} servers have written the manifest", written_count));
 }
 
 void CheckpointCoordinator::start_phase(CheckpointPhase phase, const std::function<void(Peer&)>& edit_request) {
@@ -170,7 +217,8 @@ void CheckpointCoordinator::finish_attempt(const Status& status) {
   managers_.close_connections();
   if (!tasks_) return;
   router_->stop();
-  if (!status.is_ok()) tasks_->send_aborts();
+  if (!status.is_ok())
+    tasks_->send_end(phase_ == CheckpointPhase::kPublish ? CheckpointPhase::kRelease : CheckpointPhase::kAbort);
   tasks_.reset();
 }
 

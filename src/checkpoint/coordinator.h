@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "checkpoint/task_poller.h"
 #include "session/range_call.h"
@@ -24,7 +25,9 @@ struct CheckpointOptions {
 ///  1. Each range is scanned into a file, which also receives the range's log entries from then on.
 ///  2. After a sync, each file gets a stop mark. The cut is each worker's highest commit at any mark.
 ///  3. A push in the cut is staged on all its ranges by now, so after a barrier the files hold it. They are synced.
-///  4. The manifest records the cut. A reader applies the pushes up to it, and no others.
+///  4. Every server promises to keep its files. The checkpoint is then complete, whichever server fails afterwards.
+///  5. Every server writes the same manifest, which records the cut. A reader applies the pushes up to it, and no
+///  others.
 class CheckpointCoordinator {
  public:
   CheckpointCoordinator(Transport& transport, const std::vector<std::string>& manager_addresses,
@@ -32,7 +35,8 @@ class CheckpointCoordinator {
   /// Aborts an unfinished attempt.
   ~CheckpointCoordinator() { finish_attempt({StatusCode::kCancelled}); }
 
-  /// Set once the attempt has ended. kUnavailable means that a server has failed or a range has moved or split.
+  /// Set once the attempt has ended. kUnavailable means that a server has failed or a range has moved or split,
+  /// or that a table was dropped during the cut.
   [[nodiscard]] const std::optional<Status>& get_outcome() const { return outcome_; }
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
   /// Changes while the attempt makes progress.
@@ -46,7 +50,9 @@ class CheckpointCoordinator {
   void finish_phase();
   /// Returns the completion of a barrier, which starts `phase` at the barrier's indexes.
   Completion continue_with_phase(CheckpointPhase phase);
-  void publish_manifest(const TableResponse& catalog);
+  void build_manifest(const TableResponse& catalog);
+  void publish_manifest();
+  void check_publication();
   void start_phase(CheckpointPhase phase, const std::function<void(CheckpointTaskPoller::Peer&)>& edit_request);
   void finish_attempt(const Status& status);
 
@@ -61,6 +67,7 @@ class CheckpointCoordinator {
   CheckpointPhase phase_ = CheckpointPhase::kScan;
   bool is_between_phases_ = false;
   uint64_t tick_count_ = 0;
+  std::set<TableId> dropped_before_cut_;
   Manifest manifest_;
   std::optional<Status> outcome_;
   Timer tick_timer_;

@@ -63,6 +63,10 @@ std::optional<CheckpointId> parse_range_file_name(const std::string& name) {
   return is_valid ? std::optional(CheckpointId{id}) : std::nullopt;
 }
 
+bool is_temporary_manifest_name(std::string_view name) {
+  return name.starts_with(kManifestName) && name.ends_with(".chainps-tmp");
+}
+
 Buffer encode_manifest_file(const Manifest& manifest) { return encode_record_file(encode_message(manifest)); }
 
 Manifest decode_manifest_file(Buffer content, std::string_view path) {

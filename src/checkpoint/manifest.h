@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -47,6 +48,9 @@ struct Manifest {
   std::vector<TableRecord> tables;
   std::vector<WorkerCommit> cut;
   std::vector<std::vector<RangeFile>> ranges;  // The copies of each range, in ring order.
+  std::vector<WorkerId> active_workers;        // The named workers that had neither closed nor expired. Sorted.
+
+  static constexpr std::array kEarlierFieldCounts = {5, 5};
 
   /// Counts one copy of each range.
   [[nodiscard]] uint64_t count_bytes() const;
@@ -57,6 +61,8 @@ inline constexpr std::string_view kManifestName = "manifest.chainps";
 std::string get_range_file_name(CheckpointId checkpoint, const RangeFile& file);
 /// Returns nullopt unless `name` is a result of get_range_file_name().
 std::optional<CheckpointId> parse_range_file_name(const std::string& name);
+/// Whether `name` is that of the temporary file which an interrupted write of the manifest leaves.
+bool is_temporary_manifest_name(std::string_view name);
 
 Buffer encode_manifest_file(const Manifest& manifest);
 /// Throws an Error that names `path` unless `content` is a valid manifest.

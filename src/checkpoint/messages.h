@@ -10,8 +10,10 @@ enum class CheckpointPhase : uint32_t {
   kScan,     // Write every row, and every log entry from now on.
   kStop,     // Mark each file, and report the commits at the mark.
   kSync,     // End and sync the files.
+  kSeal,     // Keep the files from now on, unless the coordinator aborts. A final checkpoint excludes workers for good.
   kPublish,  // Write the manifest.
-  kAbort,    // Remove the files.
+  kAbort,    // Remove the files. No server has been sent the manifest.
+  kRelease,  // End a failed attempt, but keep the files, because a server may have written the manifest, or still may.
 };
 
 struct RangeAssignment {
@@ -42,10 +44,11 @@ struct CheckpointResponse {
   Status status;  // kResourceExhausted while another checkpoint is being written; kUnavailable if a retry may succeed.
   bool is_done = false;
   uint64_t written_bytes = 0;
-  std::vector<WorkerCommit> commits;    // kStop
-  std::vector<RangeFile> files;         // kSync
-  std::vector<TableRecord> tables;      // kSync
-  std::vector<TableId> dropped_tables;  // kSync
+  std::vector<WorkerCommit> commits;     // kStop
+  std::vector<RangeFile> files;          // kSync
+  std::vector<TableRecord> tables;       // kSync
+  std::vector<TableId> dropped_tables;   // kScan and kSync
+  std::vector<WorkerId> active_workers;  // kSync
 };
 
 /// Reads the next bytes of a checkpoint's file. A request for another file than the last starts at the beginning.

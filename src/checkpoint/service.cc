@@ -16,6 +16,7 @@ bool CheckpointService::try_handle_frame(ConnectionId connection, const Buffer& 
 
 void CheckpointService::handle_close(ConnectionId connection) {
   if (connection == coordinator_) release_task();
+  past_coordinators_.erase(connection);
   open_files_.erase(connection);
 }
 
@@ -23,7 +24,7 @@ void CheckpointService::release_task() {
   const std::shared_ptr<CheckpointTask> task = std::exchange(task_, nullptr);
   if (!task) return;
   const CheckpointRequest& request = task->get_request();
-  has_published_final_ = has_published_final_ || (request.is_final && request.phase == CheckpointPhase::kPublish);
+  has_published_final_ = has_published_final_ || (request.is_final && request.phase >= CheckpointPhase::kSeal);
   if (!task->may_be_published()) task->remove_files();
   update_worker_exclusion();
 }
@@ -44,8 +45,9 @@ CheckpointResponse CheckpointService::answer_request(ConnectionId connection, Ch
                         task_->get_request().directory)};
   }
   if (task_ && request.phase == CheckpointPhase::kAbort) std::exchange(task_, nullptr)->remove_files();
+  if (request.phase == CheckpointPhase::kRelease) task_ = nullptr;
   if (!task_) {
-    if (connection == coordinator_ || request.phase != CheckpointPhase::kScan) {
+    if (request.phase != CheckpointPhase::kScan || !past_coordinators_.insert(connection).second) {
       return {{StatusCode::kUnavailable, "the server has abandoned the checkpoint"}};
     }
     coordinator_ = connection;
@@ -76,8 +78,9 @@ void CheckpointService::handle_message(ConnectionId connection, const ReadFileRe
 void CheckpointService::handle_message(ConnectionId connection, const RemoveCheckpointRequest& request) {
   const auto remove_files = [this, connection, request](const Status& status, std::vector<std::string> names) {
     const bool has_manifest = std::ranges::binary_search(names, kManifestName);
-    std::erase_if(
-        names, [&](const auto& name) { return has_manifest ? name != kManifestName : !parse_range_file_name(name); });
+    std::erase_if(names, [&](const auto& name) {
+      return has_manifest ? name != kManifestName : !parse_range_file_name(name) && !is_temporary_manifest_name(name);
+    });
     for (const std::string& name : names) context_.files.remove_file(request.directory + "/" + name);
     if (names.empty()) context_.files.remove_file(request.directory + "/");
     context_.transport.send_frame(connection, encode_message(FileResponse{status, names.empty()}));

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "checkpoint/task.h"
 
@@ -33,6 +34,8 @@ class CheckpointService final : public NodeService {
   CheckpointContext context_;
   std::shared_ptr<CheckpointTask> task_;
   ConnectionId coordinator_{};
+  /// The open connections that have had a task. A second one would be cut at the barrier of the first.
+  std::set<ConnectionId> past_coordinators_;
   Timer silence_timer_;
   bool has_published_final_ = false;
   std::map<ConnectionId, OpenFile> open_files_;

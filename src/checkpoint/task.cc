@@ -23,10 +23,10 @@ void CheckpointTask::check_directory(const Status& status, const std::vector<std
   status_ = status;
   for (const std::string& name : names) {
     const std::optional<CheckpointId> checkpoint = parse_range_file_name(name);
-    if (!checkpoint) {
+    if (!checkpoint && !is_temporary_manifest_name(name)) {
       status_ =
           make_status(StatusCode::kConflict, "output directory {:?} already contains {:?}", request_.directory, name);
-    } else if (*checkpoint != request_.id) {
+    } else if (checkpoint != request_.id) {
       stale_names_.push_back(name);
     }
   }
@@ -80,7 +80,7 @@ CheckpointResponse CheckpointTask::answer_request(CheckpointRequest request) {
   const std::vector<std::byte> manifest_part = std::exchange(request.manifest_part, {});
   if (request.phase > request_.phase && request.ranges.size() == request_.ranges.size() && is_done()) {
     request_ = std::move(request);
-    if (request_.phase != CheckpointPhase::kPublish) {
+    if (request_.phase < CheckpointPhase::kSeal) {
       start_phase();
     } else {
       is_waiting_for_disk_ = request_.manifest_byte_count > 0;
@@ -95,10 +95,20 @@ CheckpointResponse CheckpointTask::answer_request(CheckpointRequest request) {
 }
 
 void CheckpointTask::add_results(CheckpointResponse& response) const {
+  if (request_.phase == CheckpointPhase::kScan) {
+    std::set<TableId> dropped_ids;
+    for (const RangeAssignment& assignment : request_.ranges) {
+      if (const RangeLog* log = find_log(assignment))
+        std::ranges::copy(log->get_state().tables.get_dropped_tables(), std::inserter(dropped_ids, dropped_ids.end()));
+    }
+    response.dropped_tables.assign(dropped_ids.begin(), dropped_ids.end());
+  }
   if (request_.phase == CheckpointPhase::kStop) response.commits = cut_.list_commits();
   if (request_.phase != CheckpointPhase::kSync) return;
   std::set<TableId> table_ids;
+  std::set<WorkerId> active_workers;
   for (const auto& writer : writers_) {
+    const Arc& arc = request_.ranges[response.files.size()].arc;
     RangeFile& file = response.files.emplace_back(describe_file(response.files.size()));
     file.byte_count = writer->get_records().get_byte_count();
     file.checksum = writer->get_records().get_checksum();
@@ -107,7 +117,13 @@ void CheckpointTask::add_results(CheckpointResponse& response) const {
       if (table_ids.insert(table.id).second) response.tables.push_back(table);
     }
     std::ranges::copy(snapshot.dropped_tables, std::back_inserter(response.dropped_tables));
+    // A worker that has closed or expired has a record only on its home range.
+    for (const SessionRecord& session : snapshot.sessions) {
+      if (!is_anonymous(session.worker) && !arc.contains(get_home_position(session.worker)))
+        active_workers.insert(session.worker);
+    }
   }
+  response.active_workers.assign(active_workers.begin(), active_workers.end());
 }
 
 void CheckpointTask::add_manifest_part(const std::vector<std::byte>& part) {
@@ -116,24 +132,23 @@ void CheckpointTask::add_manifest_part(const std::vector<std::byte>& part) {
   if (manifest_file_.size() == request_.manifest_byte_count) publish_manifest();
 }
 
+// Invariant: an attempt never replaces or removes a manifest, and removes another attempt's files only once its own
+// manifest is in the directory. A server may run this arbitrarily late, when the directory holds a saved checkpoint.
 void CheckpointTask::publish_manifest() {
-  for (const std::string& name : stale_names_) context_.files.remove_file(get_path(name));
   const auto finish_phase = [weak = weak_from_this()](const Status& status) {
-    if (const auto self = weak.lock()) {
-      self->status_ = status;
-      self->is_waiting_for_disk_ = false;
-    }
+    const auto self = weak.lock();
+    if (!self) return;
+    self->status_ = status;
+    self->is_waiting_for_disk_ = false;
+    if (!status.is_ok()) return;
+    for (const std::string& name : self->stale_names_) self->context_.files.remove_file(self->get_path(name));
   };
-  context_.files.replace_file(get_path(kManifestName), Buffer::copy_from(manifest_file_), finish_phase);
+  context_.files.publish_file(get_path(kManifestName), Buffer::copy_from(manifest_file_), finish_phase);
 }
 
-bool CheckpointTask::may_be_published() const {
-  return request_.phase >= CheckpointPhase::kSync && unfinished_indexes_.empty();
-}
+bool CheckpointTask::may_be_published() const { return request_.phase >= CheckpointPhase::kSeal; }
 
 void CheckpointTask::remove_files() {
-  if (request_.phase == CheckpointPhase::kPublish && request_.manifest_byte_count > 0)
-    context_.files.remove_file(get_path(kManifestName));
   for (size_t index = 0; index < writers_.size(); ++index) {
     context_.files.remove_file(get_path(get_range_file_name(request_.id, describe_file(index))));
   }

@@ -31,6 +31,7 @@ void CheckpointTaskPoller::start_phase(CheckpointPhase phase, const std::functio
 void CheckpointTaskPoller::send_requests() {
   const TimePoint now = transport_.get_time();
   for (Peer& peer : peers_) {
+    if (!peer.status.is_ok()) continue;
     const Duration elapsed = now - peer.send_time;
     if (peer.unanswered_phase) {
       if (elapsed > kCheckpointSilenceTimeout) record_failure(peer, {StatusCode::kUnavailable, "it does not answer"});
@@ -45,9 +46,9 @@ void CheckpointTaskPoller::send_requests() {
   }
 }
 
-void CheckpointTaskPoller::send_aborts() {
+void CheckpointTaskPoller::send_end(CheckpointPhase phase) {
   for (Peer& peer : peers_) {
-    peer.request.phase = CheckpointPhase::kAbort;
+    peer.request.phase = phase;
     transport_.send_frame(peer.connection, encode_message(peer.request));
   }
 }
@@ -69,8 +70,9 @@ void CheckpointTaskPoller::handle_close(ConnectionId connection, CloseReason /*r
                  {StatusCode::kUnavailable, "the connection failed"});
 }
 
-void CheckpointTaskPoller::record_failure(const Peer& peer, const Status& status) {
-  if (status_.is_ok()) status_ = make_status(status.code, "server {:?}: {}", peer.server.name, status.message);
+void CheckpointTaskPoller::record_failure(Peer& peer, const Status& status) {
+  if (peer.status.is_ok()) peer.status = make_status(status.code, "server {:?}: {}", peer.server.name, status.message);
+  if (status_.is_ok()) status_ = peer.status;
 }
 
 }  // namespace chainps

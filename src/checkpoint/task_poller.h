@@ -20,6 +20,7 @@ class CheckpointTaskPoller final : private ConnectionHandler {
     ConnectionId connection{};
     std::optional<CheckpointPhase> unanswered_phase;
     TimePoint send_time;
+    Status status;           // Its first failure.
     Buffer unsent_manifest;  // Each request takes the next part.
   };
 
@@ -30,7 +31,8 @@ class CheckpointTaskPoller final : private ConnectionHandler {
   void start_phase(CheckpointPhase phase, const std::function<void(Peer&)>& edit_request);
   /// Call it periodically.
   void send_requests();
-  void send_aborts();
+  /// `phase` is kAbort or kRelease.
+  void send_end(CheckpointPhase phase);
 
   [[nodiscard]] const std::vector<Peer>& get_peers() const { return peers_; }
   [[nodiscard]] bool is_phase_done() const;
@@ -40,7 +42,7 @@ class CheckpointTaskPoller final : private ConnectionHandler {
  private:
   void handle_frame(ConnectionId connection, Buffer frame) override;
   void handle_close(ConnectionId connection, CloseReason reason) override;
-  void record_failure(const Peer& peer, const Status& status);
+  void record_failure(Peer& peer, const Status& status);
 
   Transport& transport_;
   std::vector<Peer> peers_;

@@ -19,19 +19,24 @@ class Loader {
                 {.managers = &managers_, .handle_failure = [this](const Status& status) { window_.status = status; }}),
         batches_(map.ranges.size()) {}
 
-  /// Runs a recovery whose outcome is known for each named worker, on its home range only.
-  void load_sessions(std::vector<WorkerCommit> sessions) {
+  /// Runs a recovery whose outcome is known for each named worker, on its home range only unless the worker was active.
+  /// The records on the other ranges keep it from counting as closed.
+  void load_sessions(const Manifest& manifest) {
+    std::vector<WorkerCommit> sessions = manifest.cut;
+    const auto get_arc = [&](WorkerId worker) {
+      return std::ranges::binary_search(manifest.active_workers, worker) ? RequestHeader{}.arc : get_home_arc(worker);
+    };
     std::erase_if(sessions, [](const WorkerCommit& session) { return is_anonymous(session.worker); });
     const Ballot ballot{.round = 1};
     for (const auto& [worker, commit] : sessions) {
       const RequestHeader header{
-          .operation = Operation::kFence, .arc = get_home_arc(worker), .worker = worker, .ballot = ballot};
+          .operation = Operation::kFence, .arc = get_arc(worker), .worker = worker, .ballot = ballot};
       send_request(encode_frame(header, FenceRequest{kRestoreOwner}), kSessionWindowCount);
     }
     flush_requests();
     for (const auto& [worker, commit] : sessions) {
       const RequestHeader header{.operation = Operation::kResolve,
-                                 .arc = get_home_arc(worker),
+                                 .arc = get_arc(worker),
                                  .worker = worker,
                                  .ballot = ballot,
                                  .commit = commit};
@@ -121,7 +126,7 @@ void load_checkpoint(const ClusterFile& cluster, const ClusterMap& map, const Ch
       loader.flush_requests();
     }
   });
-  Loader(cluster, map, timeout).load_sessions(checkpoint.get_manifest().cut);
+  Loader(cluster, map, timeout).load_sessions(checkpoint.get_manifest());
 }
 
 }  // namespace chainps

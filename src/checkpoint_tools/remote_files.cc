@@ -1,7 +1,10 @@
 #include "checkpoint_tools/remote_files.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "checkpoint/messages.h"
 #include "checkpoint_tools/directory.h"
@@ -69,9 +72,27 @@ std::vector<ServerInfo> list_reachable_servers(const ClusterFile& cluster, Durat
   return servers;
 }
 
+/// Removes the copy unless it is intact.
+Status check_copy(const CheckpointDirectory& output, const RangeFile& file) try {
+  std::ignore = output.open_copy(file);
+  return {};
+} catch (const Error& error) {
+  if (error.get_code() == StatusCode::kIoError) throw;
+  std::filesystem::remove(output.get_file_path(file));
+  return error.get_status();
+}
+
+void sync_existing_file(const std::filesystem::path& path) {
+  if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("cannot sync {}", path.native());
+}
+
 /// One thread's downloads from the same directory on all servers.
 struct Downloader {
-  Manifest download_manifest() {
+  /// A server that failed during an earlier attempt may have that attempt's manifest. Returns the newest ones, of which
+  /// there are several only if they are from the same second, and first the one that the most servers have.
+  std::vector<Manifest> download_newest_manifests() {
+    std::vector<Manifest> manifests;
+    std::map<CheckpointId, size_t> server_counts;
     std::string failure;
     for (const ServerInfo& server : servers) {
       try {
@@ -79,15 +100,27 @@ struct Downloader {
         FileClient(loop, server, timeout).download_file({directory, std::string(kManifestName)}, [&](auto bytes) {
           content.insert(content.end(), bytes.begin(), bytes.end());
         });
-        return decode_manifest_file(Buffer::copy_from(content), kManifestName);
+        Manifest manifest = decode_manifest_file(Buffer::copy_from(content), kManifestName);
+        if (++server_counts[manifest.id] == 1) manifests.push_back(std::move(manifest));
       } catch (const Error& error) {
         failure = error.what();
       }
     }
-    throw_error(StatusCode::kNotFound, "no server has a checkpoint in {:?}; {}", directory, failure);
+    if (manifests.empty())
+      throw_error(StatusCode::kNotFound, "no server has a checkpoint in {:?}; {}", directory, failure);
+    std::ranges::sort(manifests, std::greater(), [&](const Manifest& manifest) {
+      return std::pair(manifest.unix_time_s, server_counts.at(manifest.id));
+    });
+    std::erase_if(manifests, [time = manifests.front().unix_time_s](const Manifest& manifest) {
+      return manifest.unix_time_s != time;
+    });
+    return manifests;
   }
 
   void download_range(const CheckpointDirectory& output, const std::vector<RangeFile>& copies) {
+    for (const RangeFile& file : copies) {  // An interrupted gather may have left one.
+      if (check_copy(output, file).is_ok()) return sync_existing_file(output.get_file_path(file));
+    }
     std::vector<std::string> failures;
     // The other servers are asked too, because a disk's server may have restarted under another name.
     for (const bool is_writer : {true, false}) {
@@ -106,20 +139,27 @@ struct Downloader {
                 copies[0].server_name, fmt::join(failures, ""));
   }
 
+  /// Returns the failures of the server and of its file. Throws those of the local disk, which no other copy would
+  /// avoid.
   Status download_copy(const CheckpointDirectory& output, const RangeFile& file, const ServerInfo& server) {
     const std::filesystem::path path = output.get_file_path(file);
+    bool is_writing = true;
     try {
       DirectFile copy(path);
+      is_writing = false;
       FileClient(loop, server, timeout).download_file({directory, path.filename()}, [&](auto bytes) {
+        is_writing = true;
         copy.append_buffers(std::array{Buffer::copy_from(bytes)});
+        is_writing = false;
       });
+      is_writing = true;
       copy.sync_file();
-      std::ignore = output.open_copy(file);
-      return {};
     } catch (const Error& error) {
       std::filesystem::remove(path);
+      if (is_writing) throw;
       return error.get_status();
     }
+    return check_copy(output, file);
   }
 
   EventLoop loop;
@@ -135,17 +175,28 @@ Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::pa
   const auto create_downloader = [&, servers = list_reachable_servers(cluster, timeout)] {
     return Downloader{EventLoop(cluster.read_credentials()), servers, std::filesystem::absolute(directory), timeout};
   };
-  const CheckpointDirectory output(output_directory, create_downloader().download_manifest());
-  const Manifest& manifest = output.get_manifest();
-  create_output_directory(output_directory);
-  output.process_ranges([&](const auto& take_index) {
-    Downloader downloader = create_downloader();
-    while (const auto index = take_index()) downloader.download_range(output, manifest.ranges[*index]);
+  const std::vector<Manifest> manifests = create_downloader().download_newest_manifests();
+  const FileDescriptor lock = lock_output_directory(output_directory, [&](const std::string& name) {
+    const std::optional<CheckpointId> id = parse_range_file_name(name);
+    return id ? find_element(manifests, *id, &Manifest::id) != nullptr : is_temporary_manifest_name(name);
   });
-  DirectFile manifest_file(output_directory / kManifestName);
-  manifest_file.append_buffers(std::array{encode_manifest_file(manifest)});
-  manifest_file.sync_file();
-  return manifest;
+  for (size_t manifest_index = 0;; ++manifest_index) {
+    const Manifest& manifest = manifests[manifest_index];
+    const CheckpointDirectory output(output_directory, manifest);
+    try {
+      output.process_ranges([&](const auto& take_index) {
+        Downloader downloader = create_downloader();
+        while (const auto index = take_index()) downloader.download_range(output, manifest.ranges[*index]);
+      });
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kDataLoss || manifest_index + 1 == manifests.size()) throw;
+      continue;
+    }
+    const Buffer content = encode_manifest_file(manifest);
+    publish_file(output_directory / kManifestName, {reinterpret_cast<const char*>(content.data()), content.size()},
+                 kPrivateFileMode);
+    return manifest;
+  }
 }
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {

@@ -2,8 +2,9 @@
 
 #include <fmt/chrono.h>
 
+#include <thread>
+
 #include "checkpoint/coordinator.h"
-#include "checkpoint_tools/remote_files.h"
 #include "client/blocking_calls.h"
 #include "os/unix_time.h"
 
@@ -22,14 +23,6 @@ Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Du
     });
   }
   return *coordinator.get_outcome();
-}
-
-/// A server that failed after writing the manifest cannot remove it, so the others do. An unanswered removal must end
-/// the save, because it could still delete the files of the next attempt. This therefore first waits until the managers
-/// no longer list the failed server as reachable.
-void remove_failed_attempt(const ClusterFile& cluster, const std::filesystem::path& directory) {
-  std::this_thread::sleep_for(2 * std::chrono::milliseconds(kMaxFailureTimeoutMs));
-  remove_checkpoints(cluster, {std::filesystem::absolute(directory)});
 }
 
 }  // namespace
@@ -51,7 +44,6 @@ Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path
       deadline = std::min(deadline, loop.get_time() + timeout);
       if (status.code != StatusCode::kUnavailable || loop.get_time() >= deadline) throw Error(status);
     }
-    if (!coordinator.get_manifest().ranges.empty()) remove_failed_attempt(cluster, directory);
     // The delay is random, because two coordinators that start together refuse each other.
     std::this_thread::sleep_for(Duration(loop.generate_random() % kMaxAttemptDelay.count()));
   }

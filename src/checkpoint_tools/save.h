@@ -13,7 +13,7 @@ namespace chainps {
 /// How long checkpoint tools wait without progress.
 inline constexpr Duration kCheckpointTimeout = 60s;
 inline constexpr size_t kRetainedCheckpointCount = 2;
-/// Starts the name of each periodic or final checkpoint. No other directory is ever removed automatically.
+/// Starts the name of each periodic or final checkpoint.
 inline constexpr std::string_view kAutomaticCheckpointPrefix = "auto-";
 
 enum class CheckpointKind : uint8_t { kLive, kFinal };

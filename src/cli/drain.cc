@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "client/blocking_calls.h"
+#include "membership/server_actions.h"
 
 namespace chainps {
 namespace {
@@ -42,8 +43,13 @@ void drain_servers(const ClusterFile& cluster, const ServerActionRequest& reques
                    const std::function<void(const ClusterMap&)>& check_map) {
   call_manager<ServerActionResponse>(cluster, request, timeouts.manager_call);
   wait_for_moves(cluster, timeouts, "the drain", [&](const StatusResponse& status) {
-    const auto is_drained = [&](ServerId server) { return status.map.count_held_ranges(server) == 0; };
-    if (status.store_status.is_ok() && std::ranges::all_of(request.servers, is_drained)) return true;
+    const auto is_drained = [&](ServerId server) {
+      // A manager whose map precedes the request may yet give the server a range.
+      const ServerRecord* record = status.map.find_server(server);
+      return (record == nullptr || record->is_drain_requested) && count_needed_ranges(status.map, server) == 0;
+    };
+    if (status.store_status.is_ok() && !status.map.ranges.empty() && std::ranges::all_of(request.servers, is_drained))
+      return true;
     check_map(status.map);
     // Other servers may have failed meanwhile.
     call_manager<ServerActionResponse>(cluster, request, timeouts.manager_call);

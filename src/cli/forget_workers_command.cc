@@ -23,16 +23,18 @@ void run_forget_workers(const WorkerSelection& selection, const ClusterArguments
   const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
   std::vector<WorkerId> workers;
   const std::vector<NamedWorker> known_workers = list_named_workers(cluster, arguments.timeout);
-  for (const NamedWorker& worker : known_workers) {
-    if (selection.selects_inactive && worker.is_inactive) workers.push_back(worker.id);
-  }
   for (const std::string& name : selection.worker_names) {
     if (find_element(known_workers, workers.emplace_back(hash_worker_name(name)), &NamedWorker::id) == nullptr) {
       throw_error(StatusCode::kNotFound, "the cluster has no record of worker id {:?}", name);
     }
   }
-  forget_workers(cluster, workers, arguments.timeout);
-  fmt::print("Forgot {} worker ids. Their pushes remain in the model.\n", workers.size());
+  size_t forgotten_count = workers.size();
+  if (selection.selects_inactive) {
+    forgotten_count = forget_inactive_workers(cluster, known_workers, arguments.timeout);
+  } else {
+    forget_workers(cluster, workers, arguments.timeout);
+  }
+  fmt::print("Forgot {} worker ids. Their pushes remain in the model.\n", forgotten_count);
 }
 
 }  // namespace

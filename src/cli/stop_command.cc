@@ -1,6 +1,6 @@
+#include <set>
 #include <thread>
 
-#include "base/containers.h"
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -11,6 +11,10 @@ namespace chainps {
 namespace {
 
 constexpr Duration kStopPollInterval = 100ms;
+
+bool has_stopped(const StatusResponse& status, const ServerStatus& server) {
+  return server.stop_phase == StopPhase::kStopped || status.map.is_stopped(server.info.id);
+}
 
 /// Throws if `server` can be expected not to finish its stop.
 void check_stop_progress(const ServerStatus& server, Duration timeout) {
@@ -25,35 +29,46 @@ void check_stop_progress(const ServerStatus& server, Duration timeout) {
   }
 }
 
-/// Returns the status once every server that is reachable now has stopped.
-StatusResponse stop_reachable_servers(const ClusterFile& cluster, Duration timeout) {
-  StatusResponse status = fetch_status(cluster, timeout);
-  ServerActionRequest request{.action = ServerAction::kStop};
-  for (const ServerStatus& server : status.servers) {
-    const bool is_saving = server.stop_phase == StopPhase::kSaving && !status.map.has_crashed(server.info.id);
-    if (server.is_reachable || is_saving || status.map.is_available(server.info.id))
-      request.servers.push_back(server.info.id);
-  }
-  while (!request.servers.empty()) {
+/// Returns the status once the manager knows the model's servers, and every one of them that may be running has
+/// stopped.
+StatusResponse stop_running_servers(const ClusterFile& cluster, Duration timeout) {
+  std::set<ServerId> asked_servers;
+  for (TimePoint known_time = TimePoint::clock::now();; std::this_thread::sleep_for(kStopPollInterval)) {
+    // Each poll may reach another manager. One that has just started, or is cut off, proves nothing by its silence.
+    StatusResponse status = fetch_status(cluster, timeout);
+    ServerActionRequest request{.action = ServerAction::kStop};
+    size_t stopped_count = 0;
+    for (const ServerStatus& server : status.servers) {
+      const ServerId id = server.info.id;
+      const bool is_saving = server.stop_phase == StopPhase::kSaving && !status.map.has_crashed(id);
+      if (has_stopped(status, server)) {
+        stopped_count += asked_servers.count(id);
+      } else if (server.is_reachable || is_saving || status.map.is_available(id) || asked_servers.contains(id)) {
+        request.servers.push_back(id);
+        if (asked_servers.contains(id)) check_stop_progress(server, timeout);
+      }
+    }
+    const bool is_current = status.store_status.is_ok() || !request.servers.empty() || stopped_count > 0;
+    if (status.map.ranges.empty() || !is_current) {
+      if (TimePoint::clock::now() - known_time < timeout) continue;
+      throw_error(StatusCode::kUnavailable,
+                  "the managers have had no current cluster map for {} s, so the servers may not have stopped; see "
+                  "'chainps status'",
+                  timeout / 1s);
+    }
+    known_time = TimePoint::clock::now();
+    if (request.servers.empty()) return status;
+    asked_servers.insert(request.servers.begin(), request.servers.end());
     call_manager<ServerActionResponse>(cluster, request, timeout);
-    std::this_thread::sleep_for(kStopPollInterval);
-    status = fetch_status(cluster, timeout);
-    std::erase_if(request.servers, [&](ServerId id) {
-      const ServerStatus* server = find_element(status.servers, id, [](const auto& entry) { return entry.info.id; });
-      if (server == nullptr || server->stop_phase == StopPhase::kStopped) return true;
-      check_stop_progress(*server, timeout);
-      return false;
-    });
   }
-  return status;
 }
 
 void run_stop(const ClusterArguments& target) {
-  const StatusResponse status = stop_reachable_servers(ClusterFile::read(target.cluster_file), target.timeout);
+  const StatusResponse status = stop_running_servers(ClusterFile::read(target.cluster_file), target.timeout);
   ClusterMap map = status.map;  // It may not show the last stops yet.
   for (const ServerStatus& server : status.servers) {
     if (ServerRecord* record = map.find_server(server.info.id))
-      record->state = server.stop_phase == StopPhase::kStopped ? ServerState::kStopped : ServerState::kCrashed;
+      record->state = has_stopped(status, server) ? ServerState::kStopped : ServerState::kCrashed;
   }
   for (const RangeConfig& range : map.ranges) {
     const bool has_saved_member = std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_stopped, &map));

@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/termination.h"
+#include "launcher/cluster_directory.h"
 #include "launcher/local_cluster.h"
 #include "os/file.h"
 
@@ -121,6 +122,27 @@ void run_up(const UpArguments& arguments) {
   }
 }
 
+/// A recovery keeps the earlier options, which must not silently replace a safeguard that this command asks for.
+void check_recovery_options(const CLI::App& command, const UpArguments& arguments) {
+  const LocalClusterOptions& options = arguments.options;
+  const std::optional<ClusterRecord> record = ClusterRecord::read(arguments.data_directory);
+  if (options.is_temporary || !options.restore_directory.empty() || !record ||
+      std::ranges::any_of(record->nodes, is_running, &LocalNode::process) ||
+      !is_resumable(arguments.data_directory, *record)) {
+    return;
+  }
+  for (const auto& [name, is_equal] :
+       {std::pair("--durability", options.durability == record->options.durability),
+        std::pair("--encryption", options.encryption == record->options.encryption),
+        std::pair("--replicas", options.replica_count == record->options.replica_count)}) {
+    if (is_equal || command.count(name) == 0) continue;
+    throw_error(StatusCode::kConflict,
+                "the model must first be recovered from the servers' files, with the earlier value of {0}; run 'up' "
+                "without {0}, then 'down', and then this command",
+                name);
+  }
+}
+
 void add_down_command(CLI::App& app) {
   const auto arguments = std::make_shared<DownArguments>();
   CLI::App& down = *app.add_subcommand("down", "Save the model of a cluster that 'up' started, and stop it");
@@ -157,6 +179,7 @@ void add_up_commands(CLI::App& app) {
         "Stop the cluster when the thread that started this command exits")
       ->excludes("--detach");
   up.callback([arguments, &up] {
+    check_recovery_options(up, *arguments);
     if (up.count("--durability") == 0)
       arguments->options.durability = LocalModel(arguments->data_directory).get_durability();
     run_up(*arguments);

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "client/blocking_calls.h"
 #include "session/range_call.h"
+#include "session/session_compaction.h"
 #include "session/worker_recoverer.h"
 #include "wire/listing_messages.h"
 #include "wire/manager_messages.h"
@@ -10,15 +11,32 @@
 namespace chainps {
 namespace {
 
+constexpr size_t kMaxConcurrentDeletions = 32;
+
+void check_deletions(const Status& failure) {
+  if (!failure.is_ok()) throw_error(failure.code, "not every worker was forgotten: {}", failure.message);
+}
+
 /// Counts the ranges that have a record of each named worker.
 class CountRecordsCall final : public RangeCall {
  public:
   using RangeCall::RangeCall;
 
-  [[nodiscard]] std::vector<NamedWorker> list_workers() const {
+  /// Invariant: a worker counts as inactive only under a ballot that `earlier`, a call that ended before this one
+  /// began, found resolved. That recovery had created a record on every range, so their absence means that the session
+  /// has ended, not that it is being opened.
+  [[nodiscard]] std::vector<NamedWorker> list_workers(const CountRecordsCall& earlier) const {
     std::vector<NamedWorker> workers;
     workers.reserve(record_counts_.size());
-    for (const auto& [worker, record_count] : record_counts_) workers.push_back({worker, record_count < range_count_});
+    for (const auto& [worker, record_count] : record_counts_) {
+      NamedWorker& result = workers.emplace_back(NamedWorker{worker});
+      const auto session = home_sessions_.find(worker);
+      const auto earlier_session = earlier.home_sessions_.find(worker);
+      if (record_count == 1 && range_count_ > 1 && session != home_sessions_.end() &&
+          earlier_session != earlier.home_sessions_.end() && earlier_session->second.ballot == session->second.ballot) {
+        result.inactive_session = session->second;
+      }
+    }
     return workers;
   }
 
@@ -31,33 +49,87 @@ class CountRecordsCall final : public RangeCall {
     for (const auto& [worker, step] : sessions.last_steps) {
       if (!is_anonymous(worker)) ++record_counts_[worker];
     }
+    for (const ResolvedSession& session : sessions.home_sessions) home_sessions_[session.worker] = session;
   }
 
   std::map<WorkerId, size_t> record_counts_;
+  std::map<WorkerId, ResolvedSession> home_sessions_;
   size_t range_count_ = 0;
+};
+
+/// Deletes home records without a recovery, so the range refuses if the worker has connected under a later ballot.
+struct RecordDeletions final : RequestGroup {
+  using RequestGroup::RequestGroup;
+
+  void delete_record(const ResolvedSession& session) {
+    send_request(make_request({.operation = Operation::kCloseSession,
+                               .arc = get_home_arc(session.worker),
+                               .worker = session.worker,
+                               .ballot = session.ballot,
+                               .commit = session.commit}));
+  }
+
+  void handle_reply(const Reply& reply) override {
+    if (reply.status.is_ok()) {
+      ++deleted_count;
+    } else if (reply.status.code != StatusCode::kConflict) {
+      failure = reply.status;
+    }
+  }
+
+  size_t deleted_count = 0;
+  Status failure;
 };
 
 ClusterMap fetch_serving_map(const ClusterFile& cluster, Duration timeout) {
   return call_manager<OpenSessionResponse>(cluster, OpenSessionRequest{}, timeout).map;
 }
 
+/// A connection to every range.
+struct RangeConnections {
+  RangeConnections(const ClusterFile& cluster, Duration timeout)
+      : timeout(timeout),
+        loop(cluster.read_credentials()),
+        managers(loop, cluster.managers, [this](const ClusterMap& map) { router.update_map(map); }),
+        router(loop, fetch_serving_map(cluster, timeout), {.managers = &managers}) {}
+
+  void wait_until(const std::function<bool()>& condition) { run_loop_until(loop, managers, timeout, condition); }
+
+  Duration timeout;
+  EventLoop loop;
+  ManagerCaller managers;
+  Router router;
+};
+
 }  // namespace
 
 std::vector<NamedWorker> list_named_workers(const ClusterFile& cluster, Duration timeout) {
-  EventLoop loop(cluster.read_credentials());
-  std::optional<Router> router;
-  ManagerCaller managers(loop, cluster.managers, [&](const ClusterMap& map) { router->update_map(map); });
-  router.emplace(loop, fetch_serving_map(cluster, timeout), RouterOptions{.managers = &managers});
+  RangeConnections ranges(cluster, timeout);
   std::optional<Status> outcome;
-  CountRecordsCall call(*router, [&](const Status& status) { outcome = status; });
-  call.start();
-  run_loop_until(loop, managers, timeout, [&] { return outcome.has_value(); });
-  throw_if_error(*outcome);
-  return call.list_workers();
+  const Completion set_outcome = [&](const Status& status) { outcome = status; };
+  CountRecordsCall first(ranges.router, set_outcome);
+  CountRecordsCall second(ranges.router, set_outcome);
+  for (CountRecordsCall* call : {&first, &second}) {
+    call->start();
+    ranges.wait_until([&] { return outcome.has_value(); });
+    throw_if_error(*std::exchange(outcome, std::nullopt));
+  }
+  return second.list_workers(first);
+}
+
+size_t forget_inactive_workers(const ClusterFile& cluster, const std::vector<NamedWorker>& workers, Duration timeout) {
+  RangeConnections ranges(cluster, timeout);
+  RecordDeletions deletions(ranges.router);
+  for (const NamedWorker& worker : workers) {
+    if (worker.inactive_session) deletions.delete_record(*worker.inactive_session);
+    ranges.wait_until([&] { return deletions.get_pending_count() < kMaxConcurrentDeletions; });
+  }
+  ranges.wait_until([&] { return !deletions.has_pending_requests(); });
+  check_deletions(deletions.failure);
+  return deletions.deleted_count;
 }
 
 void forget_workers(const ClusterFile& cluster, const std::vector<WorkerId>& workers, Duration timeout) {
-  constexpr size_t kMaxConcurrentDeletions = 32;
   EventLoop loop(cluster.read_credentials());
   Status failure;
   WorkerRecoverer recoverer(loop, [&](const Status& status) { failure = status; });
@@ -68,7 +140,7 @@ void forget_workers(const ClusterFile& cluster, const std::vector<WorkerId>& wor
     run_loop_until(loop, managers, timeout, [&] { return recoverer.get_active_count() < kMaxConcurrentDeletions; });
   }
   run_loop_until(loop, managers, timeout, [&] { return recoverer.is_idle(); });
-  if (!failure.is_ok()) throw_error(failure.code, "not every worker was forgotten: {}", failure.message);
+  check_deletions(failure);
 }
 
 }  // namespace chainps

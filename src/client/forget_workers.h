@@ -1,22 +1,28 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
 #include "net/cluster_file.h"
+#include "wire/listing_messages.h"
 
 // Calls for tools. Each throws kTimeout if it makes no progress for `timeout`.
 namespace chainps {
 
 struct NamedWorker {
   WorkerId id{};
-  bool is_inactive = false;  // Its session is compacted: it has closed, or has long been disconnected.
+  /// Set if its session is compacted: it has closed, or has long been disconnected.
+  std::optional<ResolvedSession> inactive_session;
 };
 
 std::vector<NamedWorker> list_named_workers(const ClusterFile& cluster, Duration timeout);
 
-/// Completes or discards the workers' staged pushes, then deletes all their records. Throws kConflict if a worker
-/// connects meanwhile. It may be repeated after any failure.
+/// Deletes the records of those `workers` that were inactive and have not connected since. Returns their number.
+size_t forget_inactive_workers(const ClusterFile& cluster, const std::vector<NamedWorker>& workers, Duration timeout);
+
+/// Completes or discards the workers' staged pushes, then deletes all their records. It supersedes a worker that
+/// runs. It may be repeated after any failure.
 void forget_workers(const ClusterFile& cluster, const std::vector<WorkerId>& workers, Duration timeout);
 
 }  // namespace chainps

@@ -68,6 +68,11 @@ void TimedFileSystem::replace_file(const std::string& path, Buffer content,
   file_system_.replace_file(path, std::move(content), measure_operation(std::move(callback)));
 }
 
+void TimedFileSystem::publish_file(const std::string& path, Buffer content,
+                                   std::function<void(const Status&)> callback) {
+  file_system_.publish_file(path, std::move(content), measure_operation(std::move(callback)));
+}
+
 Duration TimedFileSystem::get_running_time() const {
   return running_time_ + std::min<Duration>(transport_.get_time() - tick_time_, kHeartbeatInterval);
 }

@@ -19,6 +19,7 @@ class TimedFileSystem final : public FileSystem {
   std::unique_ptr<OutputFile> create_file(const std::string& path) override;
   std::unique_ptr<InputFile> open_file(const std::string& path) override;
   void replace_file(const std::string& path, Buffer content, std::function<void(const Status&)> callback) override;
+  void publish_file(const std::string& path, Buffer content, std::function<void(const Status&)> callback) override;
   void remove_file(const std::string& path) override { file_system_.remove_file(path); }
   void list_directory(const std::string& path,
                       std::function<void(const Status&, std::vector<std::string>)> callback) override {

@@ -61,7 +61,7 @@ void remove_checkpoint_files(const std::filesystem::path& directory) {
   if (is_symlink(directory) || !is_directory(directory)) return;
   remove(directory / kManifestName);
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (parse_range_file_name(entry.path().filename()) || entry.path().extension() == kTemporaryFileExtension)
+    if (parse_range_file_name(entry.path().filename()) || is_temporary_manifest_name(entry.path().filename().native()))
       remove(entry.path());
   }
   if (is_empty(directory)) remove(directory);

@@ -61,8 +61,17 @@ Status shrink_ring(MapDecision& decision, const std::vector<ServerId>& servers, 
   return check_target_memory(map, limits);
 }
 
+/// Whether `range` names `server`, or an earlier process whose files `server` has inherited.
+bool may_need_server(const ClusterMap& map, const RangeConfig& range, ServerId server) {
+  const ServerRecord* record = map.find_server(server);
+  return record != nullptr && std::ranges::any_of(range.list_referenced_servers(), [&](ServerId other) {
+           const ServerRecord* other_record = map.find_server(other);
+           return other_record != nullptr && record->info.has_data_of(other_record->info);
+         });
+}
+
 bool is_in_use(const ClusterMap& map, ServerId server) {
-  return contains_value(map.ring, server) || map.count_held_ranges(server) > 0;
+  return contains_value(map.ring, server) || count_needed_ranges(map, server) > 0;
 }
 
 Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, bool is_restart,
@@ -86,10 +95,10 @@ Status check_removal(const ClusterMap& map, ServerId server, bool is_heard, bool
   if (map.is_removed(server)) return {};
   if ((is_heard || map.is_available(server)) && is_in_use(map, server)) {
     return make_status(StatusCode::kConflict, "server {} is alive and holds {} ranges; drain it first",
-                       map.format_names({server}), map.count_held_ranges(server));
+                       map.format_names({server}), count_needed_ranges(map, server));
   }
   for (const RangeConfig& range : map.ranges) {
-    if (accepts_data_loss || !contains_value(range.list_referenced_servers(), server)) continue;
+    if (accepts_data_loss || !may_need_server(map, range, server)) continue;
     if (std::ranges::any_of(range.members, [&](ServerId member) { return map.is_available(member); })) continue;
     return make_status(StatusCode::kConflict,
                        "range {} has no reachable member and may need server {}; pass --accept-data-loss if that "
@@ -109,6 +118,11 @@ void remove_servers(MapDecision& decision, const std::vector<ServerId>& servers,
 }
 
 }  // namespace
+
+size_t count_needed_ranges(const ClusterMap& map, ServerId server) {
+  return std::ranges::count_if(map.ranges,
+                               [&](const RangeConfig& range) { return may_need_server(map, range, server); });
+}
 
 Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
                            const std::vector<ServerId>& heard_servers) {

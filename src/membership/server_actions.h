@@ -10,4 +10,8 @@ namespace chainps {
 Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
                            const std::vector<ServerId>& heard_servers);
 
+/// Counts the ranges of which `server` may hold data: in its memory, or in files of earlier processes on its data
+/// directory.
+size_t count_needed_ranges(const ClusterMap& map, ServerId server);
+
 }  // namespace chainps

@@ -21,6 +21,14 @@ Status catch_file_error(const std::function<void()>& operation) {
   }
 }
 
+std::function<void()> make_write_operation(decltype(write_file_atomically)* write_content, const std::string& path,
+                                           Buffer content) {
+  return [write_content, path, content = std::move(content)] {
+    create_parent_directories(path);
+    write_content(path, {reinterpret_cast<const char*>(content.data()), content.size()}, kPrivateFileMode);
+  };
+}
+
 }  // namespace
 
 class ThreadedFileSystem::Output final : public OutputFile {
@@ -152,13 +160,12 @@ std::unique_ptr<InputFile> ThreadedFileSystem::open_file(const std::string& path
 
 void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
-  submit_job(
-      path,
-      [path, content = std::move(content)] {
-        create_parent_directories(path);
-        write_file_atomically(path, {reinterpret_cast<const char*>(content.data()), content.size()}, kPrivateFileMode);
-      },
-      std::move(callback));
+  submit_job(path, make_write_operation(write_file_atomically, path, std::move(content)), std::move(callback));
+}
+
+void ThreadedFileSystem::publish_file(const std::string& path, Buffer content,
+                                      std::function<void(const Status&)> callback) {
+  submit_job(path, make_write_operation(chainps::publish_file, path, std::move(content)), std::move(callback));
 }
 
 void ThreadedFileSystem::remove_file(const std::string& path) {

@@ -1,6 +1,7 @@
 #include "os/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -81,14 +82,26 @@ void create_parent_directories(const std::filesystem::path& path) {
   if (error) throw_error(StatusCode::kIoError, "cannot create {}: {}", path.parent_path().native(), error.message());
 }
 
-void create_output_directory(const std::filesystem::path& path) {
+FileDescriptor lock_output_directory(const std::filesystem::path& path,
+                                     const std::function<bool(const std::string& name)>& is_leftover) {
   std::filesystem::create_directories(path);
-  if (!std::filesystem::is_empty(path))
-    throw_error(StatusCode::kConflict, "output directory {:?} is not empty", path.native());
+  FileDescriptor directory = open_file(path, O_RDONLY | O_DIRECTORY);
+  if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    throw_error(StatusCode::kConflict, "another command is writing to output directory {:?}", path.native());
+  for (const auto& entry : std::filesystem::directory_iterator(path)) {
+    if (!is_leftover(entry.path().filename()))
+      throw_error(StatusCode::kConflict, "output directory {:?} is not empty", path.native());
+  }
+  return directory;
 }
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode) {
   StagedFile(path, content, mode).publish_content();
+}
+
+void publish_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
+  if (!StagedFile(path, content, mode).try_create_file() && read_file(path) != content)
+    throw_error(StatusCode::kConflict, "{:?} already exists", path.native());
 }
 
 StagedFile::StagedFile(std::filesystem::path path, std::string_view content, mode_t mode)
@@ -107,6 +120,21 @@ StagedFile::~StagedFile() { unlink(temporary_path_.c_str()); }
 
 void StagedFile::publish_content() const {
   if (rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_errno("cannot write {}", path_.native());
+  sync_directory();
+}
+
+bool StagedFile::try_create_file() const {
+  // NFS has no RENAME_NOREPLACE. Mounted object stores have no hard links either, and so no atomic way at all.
+  const bool is_created = link(temporary_path_.c_str(), path_.c_str()) == 0;
+  if (!is_created && access(path_.c_str(), F_OK) != 0) {
+    publish_content();
+    return true;
+  }
+  sync_directory();
+  return is_created;
+}
+
+void StagedFile::sync_directory() const {
   const FileDescriptor directory = open_file(std::filesystem::absolute(path_).parent_path(), O_RDONLY);
   if (fsync(directory.get()) != 0) throw_errno("cannot sync the directory of {}", path_.native());
 }

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -58,10 +59,15 @@ Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& 
 void write_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
                       std::span<const std::byte> bytes);
 void create_parent_directories(const std::filesystem::path& path);
-/// Throws kConflict if `path` exists and is not an empty directory.
-void create_output_directory(const std::filesystem::path& path);
+/// Creates the directory if necessary, and excludes other commands from it until the result is closed. Throws kConflict
+/// if one of them uses it, or if it has an entry that is not the leftover of an interrupted run of this command.
+[[nodiscard]] FileDescriptor lock_output_directory(const std::filesystem::path& path,
+                                                   const std::function<bool(const std::string& name)>& is_leftover);
 /// After a crash or a power loss, `path` has either its old content or `content`. Returns once `content` is durable.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode = kPublicFileMode);
+
+/// Like write_file_atomically(), but never replaces a file. Throws kConflict if `path` exists with another content.
+void publish_file(const std::filesystem::path& path, std::string_view content, mode_t mode = kPublicFileMode);
 
 /// write_file_atomically() in two steps, of which only the first needs free space.
 class StagedFile {
@@ -75,8 +81,12 @@ class StagedFile {
 
   /// Durably renames the temporary file to `path`.
   void publish_content() const;
+  /// Like publish_content(), but returns false, and leaves `path` as it is, if that exists.
+  [[nodiscard]] bool try_create_file() const;
 
  private:
+  void sync_directory() const;
+
   std::filesystem::path path_;
   std::string temporary_path_;
 };

@@ -20,10 +20,12 @@ Outcome list_rows(const TableSet& tables, const Arc& arc, const ListRowsRequest&
   return {ReplyCode::kOk, std::move(reply)};
 }
 
-Outcome list_sessions(const SessionTable& sessions) {
+Outcome list_sessions(const SessionTable& sessions, const Arc& arc) {
   ListSessionsReply reply;
   for (const SessionRecord& record : sessions.list_records()) {
     reply.last_steps.push_back({record.worker, record.commit.step});
+    if (record.is_open && !is_anonymous(record.worker) && arc.contains(get_home_position(record.worker)))
+      reply.home_sessions.push_back({record.worker, record.ballot, record.commit});
   }
   // A push that is applied on arrival has no commit until the worker's next request.
   for (const Buffer& fragment : sessions.list_fragments()) {

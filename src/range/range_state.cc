@@ -89,7 +89,7 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
       return encode_reply(entry,
                           list_rows(tables, get_header<RequestHeader>(entry).arc, decode_body<ListRowsRequest>(entry)));
     case Operation::kListSessions:
-      return encode_reply(entry, list_sessions(sessions));
+      return encode_reply(entry, list_sessions(sessions, get_header<RequestHeader>(entry).arc));
     default:
       return encode_reply(entry, outcome);
   }

@@ -145,9 +145,11 @@ class ExportWriter {
 
 std::filesystem::path export_checkpoint(const CheckpointDirectory& checkpoint,
                                         const std::filesystem::path& output_directory) {
-  create_output_directory(output_directory);
   std::filesystem::path path = output_directory / kModelFileName;
   const std::filesystem::path temporary_path = path.native() + ".partial";
+  const FileDescriptor directory = lock_output_directory(
+      output_directory, [&](const std::string& name) { return name == temporary_path.filename(); });
+  std::filesystem::remove(temporary_path);
   ExportWriter writer(temporary_path, plan_export(checkpoint));
   try {
     writer.write_checkpoint(checkpoint);
@@ -156,6 +158,7 @@ std::filesystem::path export_checkpoint(const CheckpointDirectory& checkpoint,
     throw;
   }
   std::filesystem::rename(temporary_path, path);
+  if (fsync(directory.get()) != 0) throw_errno("cannot sync directory {}", output_directory.native());
   return path;
 }
 

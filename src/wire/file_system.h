@@ -45,6 +45,8 @@ class FileSystem {
   virtual std::unique_ptr<InputFile> open_file(const std::string& path) = 0;
   /// Calls back once `content` is durable. After a power loss, `path` has either its old content or the new one.
   virtual void replace_file(const std::string& path, Buffer content, std::function<void(const Status&)> callback) = 0;
+  /// Like replace_file(), but never replaces a file: fails with kConflict if `path` exists with another content.
+  virtual void publish_file(const std::string& path, Buffer content, std::function<void(const Status&)> callback) = 0;
   /// Also removes an empty directory. Best effort: the file may reappear after a power loss.
   virtual void remove_file(const std::string& path) = 0;
   /// Calls back with the sorted names of the entries. A missing directory has none.

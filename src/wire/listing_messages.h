@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "ring/arc.h"
+#include "wire/request.h"
 
 // The bodies of kListRows and kListSessions, which change no state.
 namespace chainps {
@@ -31,9 +32,17 @@ struct WorkerStep {
   uint64_t step = 0;
 };
 
+/// A named worker's record whose last recovery has fenced every range.
+struct ResolvedSession {
+  WorkerId worker{};
+  Ballot ballot;
+  Commit commit;
+};
+
 /// The sessions of which the range has a record. The step is 0 unless it knows a committed push.
 struct ListSessionsReply {
   std::vector<WorkerStep> last_steps;
+  std::vector<ResolvedSession> home_sessions;  // Of the workers whose home range this is.
 };
 
 }  // namespace chainps

@@ -167,6 +167,16 @@ def test_temporary_clusters_refuse_a_directory_that_awaits_recovery(cluster, tmp
     assert push_row(cluster) == 2
 
 
+def test_recovery_refuses_another_durability(cluster):
+    cluster.start()
+    push_row(cluster)
+    cluster.run_command("stop")
+    cluster.stop()
+    assert "--durability" in get_error("up", "--detach", "--data-dir", cluster.data_directory, "--durability=disk")
+    cluster.start("--durability=memory")
+    assert push_row(cluster) == 2
+
+
 def test_down_removes_only_the_checkpoints_that_the_cluster_wrote(cluster):
     directory = cluster.data_directory / "checkpoints"
     cluster.start()

@@ -144,13 +144,27 @@ std::unique_ptr<InputFile> VirtualFileSystem::open_file(const std::string& path)
   return std::make_unique<Input>(*this, path);
 }
 
+Status VirtualFileSystem::write_file(const std::string& path, const Buffer& content) {
+  Status status = check_capacity(path, content.size());
+  const VirtualDisk::File file{{content.data(), content.data() + content.size()}, content.size(), true};
+  if (status.is_ok()) disk_.files[path] = std::make_shared<VirtualDisk::File>(file);
+  return status;
+}
+
 void VirtualFileSystem::replace_file(const std::string& path, Buffer content,
                                      std::function<void(const Status&)> callback) {
   schedule_operation(path, [this, path, content = std::move(content), callback = std::move(callback)] {
-    const Status status = check_capacity(path, content.size());
-    const VirtualDisk::File file{{content.data(), content.data() + content.size()}, content.size(), true};
-    if (status.is_ok()) disk_.files[path] = std::make_shared<VirtualDisk::File>(file);
-    callback(status);
+    callback(write_file(path, content));
+  });
+}
+
+void VirtualFileSystem::publish_file(const std::string& path, Buffer content,
+                                     std::function<void(const Status&)> callback) {
+  schedule_operation(path, [this, path, content = std::move(content), callback = std::move(callback)] {
+    const auto found = disk_.files.find(path);
+    if (found == disk_.files.end()) return callback(write_file(path, content));
+    const bool is_equal = std::ranges::equal(found->second->content, content.get_bytes());
+    callback(is_equal ? Status{} : make_status(StatusCode::kConflict, "{:?} already exists", path));
   });
 }
 

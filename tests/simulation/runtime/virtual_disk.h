@@ -56,6 +56,7 @@ class VirtualFileSystem final : public FileSystem {
   std::unique_ptr<OutputFile> create_file(const std::string& path) override;
   std::unique_ptr<InputFile> open_file(const std::string& path) override;
   void replace_file(const std::string& path, Buffer content, std::function<void(const Status&)> callback) override;
+  void publish_file(const std::string& path, Buffer content, std::function<void(const Status&)> callback) override;
   void remove_file(const std::string& path) override;
   void list_directory(const std::string& path,
                       std::function<void(const Status&, std::vector<std::string>)> callback) override;
@@ -64,6 +65,7 @@ class VirtualFileSystem final : public FileSystem {
   class Output;
   class Input;
 
+  Status write_file(const std::string& path, const Buffer& content);
   void schedule_operation(const std::string& path, Task operation);
   [[nodiscard]] Status check_capacity(const std::string& path, size_t byte_count) const;
 

@@ -6,11 +6,20 @@
 namespace chainps::simulation {
 namespace {
 
-StatusCode wait_for_checkpoint(Scenario& scenario, const Checkpointer& checkpointer) {
+Status wait_for_attempt(Scenario& scenario, const Checkpointer& checkpointer) {
   for (int count = 0; count < 30 && !checkpointer.coordinator.get_outcome(); ++count) scenario.train_for(5ms);
   scenario.wait_until("the end of the checkpoint", [&] { return checkpointer.coordinator.get_outcome().has_value(); });
   scenario.train_for(50ms);
-  return checkpointer.coordinator.get_outcome()->code;
+  return *checkpointer.coordinator.get_outcome();
+}
+
+/// Like save_checkpoint(), it starts again if the workload has dropped a table during the cut, but after no other
+/// failure.
+StatusCode wait_for_checkpoint(Scenario& scenario, const Checkpointer& checkpointer) {
+  Status status = wait_for_attempt(scenario, checkpointer);
+  for (int count = 0; count < 5 && status.message == "a table was dropped during the cut"; ++count)
+    status = wait_for_attempt(scenario, scenario.start_checkpoint(checkpointer.options));
+  return status.code;
 }
 
 TEST(Checkpoint, HoldsWholePushesWhileRowsAreCreatedAndAPushIsAborted) {
@@ -138,6 +147,79 @@ TEST(Checkpoint, FailsIfAServerAbandonsItDuringTheCatalogRequest) {
         EXPECT_EQ(wait_for_checkpoint(scenario, checkpointer), StatusCode::kUnavailable);
       },
       30);
+}
+
+FrameFilter match_phase(CheckpointPhase phase) {
+  return [phase](const Buffer& frame) {
+    const auto request = decode_message<CheckpointRequest>(frame);
+    return request && request->phase == phase;
+  };
+}
+
+TEST(Checkpoint, CompletesWithoutAServerThatFailsDuringPublication) {
+  for (const bool is_shared : {true, false}) {
+    run_scenario({.workload = {.worker_count = 0}}, [&](Scenario& scenario) {
+      const Checkpointer& checkpointer = scenario.start_checkpoint({.is_shared = is_shared});
+      SimulatedServer& server = scenario.cluster.get_server(scenario.cluster.get_map().servers.front().info.id);
+      scenario.hold_frames(checkpointer, server, match_phase(CheckpointPhase::kPublish));
+      scenario.wait_for_delivery(match_phase(CheckpointPhase::kPublish));
+      server.crash();
+      EXPECT_EQ(wait_for_checkpoint(scenario, checkpointer), StatusCode::kOk);
+      scenario.network.remove_all_rules();
+    });
+  }
+}
+
+TEST(Checkpoint, ALateAttemptNeitherReplacesNorRemovesAManifest) {
+  run_scenario({.workload = {.worker_count = 0}}, [](Scenario& scenario) {
+    const Checkpointer& first = scenario.start_checkpoint({.is_shared = true});
+    const RuleId rule = scenario.hold_frames(match_phase(CheckpointPhase::kPublish));
+    scenario.wait_until("the synced files", [&] { return !first.coordinator.get_manifest().ranges.empty(); });
+    scenario.scheduler.run_for(200ms);
+    // The content stands for the manifest of an attempt that has finished meanwhile.
+    VirtualDisk& disk = scenario.cluster.checkpoint_disk;
+    const std::string path = fmt::format("{}/{}", first.options.directory, kManifestName);
+    const auto manifest = std::make_shared<VirtualDisk::File>(VirtualDisk::File{{std::byte{1}}, 1, true});
+    disk.files[path] = manifest;
+    scenario.network.remove_rule(rule);
+    EXPECT_EQ(wait_for_checkpoint(scenario, first), StatusCode::kConflict);
+    ASSERT_TRUE(disk.files.contains(path));
+    EXPECT_EQ(disk.files.at(path), manifest);
+  });
+}
+
+TEST(Checkpoint, FailsIfItsCoordinatorWasPausedWhileAnotherOneRan) {
+  run_scenario({.workload = {.worker_count = 0}}, [](Scenario& scenario) {
+    // The barrier after the scan stays pending, so the coordinator's keep-alives still ask for the scan.
+    scenario.hold_frames(match_frames(Operation::kBarrier));
+    Checkpointer& paused = scenario.start_checkpoint({.is_final = true});
+    scenario.scheduler.run_for(1s);
+    paused.pause();
+    scenario.scheduler.run_for(kCheckpointSilenceTimeout + 1s);
+    Checkpointer& other = scenario.start_checkpoint({});
+    scenario.scheduler.run_for(1s);
+    other.crash();
+    scenario.scheduler.run_for(1s);
+    paused.resume();
+    scenario.scheduler.run_for(1s);
+    scenario.network.remove_all_rules();
+    EXPECT_EQ(wait_for_checkpoint(scenario, paused), StatusCode::kUnavailable);
+  });
+}
+
+TEST(Checkpoint, FailsIfATableIsDroppedAfterItsCut) {
+  run_scenario({.workload = {.worker_count = 0}}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("dropper");
+    const TableSpec spec{.name = "old", .dim = 1};
+    scenario.wait_for_success(worker.request_tables(TableAction::kCreate, spec, [](const TableRecord&) {}));
+    const Checkpointer& checkpointer = scenario.start_checkpoint({});
+    const RuleId rule = scenario.hold_frames(match_phase(CheckpointPhase::kSync));
+    scenario.wait_for_delivery(match_phase(CheckpointPhase::kStop));
+    scenario.scheduler.run_for(200ms);
+    scenario.wait_for_success(worker.request_tables(TableAction::kDrop, spec, [](const TableRecord&) {}));
+    scenario.network.remove_rule(rule);
+    EXPECT_EQ(wait_for_attempt(scenario, checkpointer).code, StatusCode::kUnavailable);
+  });
 }
 
 TEST(Checkpoint, ToASlowDiskDelaysNoCall) {

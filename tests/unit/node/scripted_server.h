@@ -26,6 +26,7 @@ class DiscardingFileSystem final : public FileSystem {
   void replace_file(const std::string& /*path*/, Buffer /*content*/, Callback callback) override {
     replaced_file_.sync_bytes(std::move(callback));
   }
+  void publish_file(const std::string& /*path*/, Buffer /*content*/, Callback /*callback*/) override { std::abort(); }
   void remove_file(const std::string& /*path*/) override {}
   void list_directory(const std::string& /*path*/, ListCallback /*callback*/) override { std::abort(); }
 

@@ -55,6 +55,10 @@ class ManualFileSystem final : public FileSystem {
   }
   std::unique_ptr<InputFile> open_file(const std::string& /*path*/) override { std::abort(); }
   void replace_file(const std::string& /*path*/, Buffer /*content*/, Callback /*callback*/) override { std::abort(); }
+  void publish_file(const std::string& /*path*/, Buffer /*content*/,
+                    std::function<void(const Status&)> /*callback*/) override {
+    std::abort();
+  }
   void remove_file(const std::string& /*path*/) override {}
   void list_directory(const std::string& /*path*/, ListCallback /*callback*/) override { std::abort(); }
 
