@@ -38,9 +38,11 @@ StatusResponse stop_running_servers(const ClusterFile& cluster, Duration timeout
     StatusResponse status = fetch_status(cluster, timeout);
     ServerActionRequest request{.action = ServerAction::kStop};
     size_t stopped_count = 0;
+    bool is_any_saving = false;
     for (const ServerStatus& server : status.servers) {
       const ServerId id = server.info.id;
       const bool is_saving = server.stop_phase == StopPhase::kSaving && !status.map.has_crashed(id);
+      is_any_saving = is_any_saving || is_saving;
       if (has_stopped(status, server)) {
         stopped_count += asked_servers.count(id);
       } else if (server.is_reachable || is_saving || status.map.is_available(id) || asked_servers.contains(id)) {
@@ -49,15 +51,16 @@ StatusResponse stop_running_servers(const ClusterFile& cluster, Duration timeout
       }
     }
     const bool is_current = status.store_status.is_ok() || !request.servers.empty() || stopped_count > 0;
-    if (status.map.ranges.empty() || !is_current) {
-      if (TimePoint::clock::now() - known_time < timeout) continue;
+    if (!status.map.ranges.empty() && is_current) {
+      if (request.servers.empty()) return status;
+      known_time = TimePoint::clock::now();
+    } else if (TimePoint::clock::now() - known_time >= timeout && !is_any_saving) {
       throw_error(StatusCode::kUnavailable,
-                  "the managers have had no current cluster map for {} s, so the servers may not have stopped; see "
+                  "the managers have had no current cluster map for {} s, so some servers may not have stopped; see "
                   "'chainps status'",
                   timeout / 1s);
     }
-    known_time = TimePoint::clock::now();
-    if (request.servers.empty()) return status;
+    if (request.servers.empty()) continue;
     asked_servers.insert(request.servers.begin(), request.servers.end());
     call_manager<ServerActionResponse>(cluster, request, timeout);
   }

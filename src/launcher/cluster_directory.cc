@@ -29,9 +29,12 @@ void check_directory_unused(const fs::path& data_directory, const std::optional<
 size_t count_stop_markers(const fs::path& data_directory, const ClusterRecord& record) {
   return std::ranges::count_if(record.nodes, [&](const LocalNode& node) {
     const fs::path path = data_directory / kServersDirectoryName / node.name;
-    if (!fs::exists(path)) return false;
     DataDirectoryOptions directory;
-    for (const auto& entry : fs::directory_iterator(path)) directory.file_names.push_back(entry.path().filename());
+    std::error_code error;
+    for (const auto& entry : fs::directory_iterator(path, error))
+      directory.file_names.push_back(entry.path().filename());
+    if (error && error != std::errc::no_such_file_or_directory)
+      throw_error(StatusCode::kIoError, "cannot list {:?}: {}", path.native(), error.message());
     return directory.has_saved_cluster();
   });
 }

@@ -41,14 +41,15 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
                                                            bool is_detached,
                                                            const std::function<void()>& before_publication) {
   if (!has_running_role(record, NodeRole::kServer)) return std::nullopt;
-  const auto has_stopped_server = [&] { return count_stop_markers(data_directory, record) > 0; };
+  const size_t initial_marker_count = count_stop_markers(data_directory, record);
   std::stop_source cancellation;
   try {
     restart_required_nodes(data_directory, record, is_detached);
     // A scheduler signals every process of a job, in any order.
     const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
       const auto roles = {NodeRole::kServer, NodeRole::kManager, NodeRole::kEtcd};
-      if (!std::ranges::all_of(roles, std::bind_front(has_running_role, std::cref(record))))
+      if (!std::ranges::all_of(roles, std::bind_front(has_running_role, std::cref(record))) ||
+          count_stop_markers(data_directory, record) > initial_marker_count)
         cancellation.request_stop();
     });
     const ClusterFile cluster = ClusterFile::read(data_directory / kClusterFileName);
@@ -56,7 +57,7 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
       // The launcher may have died just before it admitted workers.
       if (record.phase == ClusterPhase::kOpening) finish_restore(cluster, kCheckpointTimeout);
       save_checkpoint(cluster, directory, CheckpointKind::kFinal,
-                      has_stopped_server() ? kPartlyStoppedTimeout : kCheckpointTimeout, cancellation.get_token(),
+                      initial_marker_count > 0 ? kPartlyStoppedTimeout : kCheckpointTimeout, cancellation.get_token(),
                       before_publication);
     };
     if (!record.options.is_temporary) return LocalModel(data_directory).save_model(output_directory, save_to);
@@ -67,7 +68,7 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
     const bool is_stalled =
         code == StatusCode::kTimeout || code == StatusCode::kUnavailable || code == StatusCode::kDataLoss;
     const bool is_stopping = cancellation.stop_requested() || !has_running_role(record, NodeRole::kServer) ||
-                             (is_stalled && has_stopped_server());
+                             (is_stalled && count_stop_markers(data_directory, record) > 0);
     if (is_stopping && !record.options.is_temporary) {
       stop_servers(record.nodes);
     } else if (code != StatusCode::kDataLoss) {

@@ -25,6 +25,7 @@ def test_stop_fails_while_the_managers_know_no_server(namespace_cluster):
     cluster.get_status()
     assert "may not have stopped" in get_error("stop", "--timeout", 3, "--cluster", cluster.file)
     cluster.resume_nodes(*cluster.servers)
+    cluster.start_nodes(*cluster.managers[1:])
     cluster.run_command("stop", "--timeout", TIMEOUT_S)
     assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
 
