@@ -87,7 +87,7 @@ def _finish_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
             continue
         if scale is not None:
             rows.unscale(1 / float(scale))
-        if parameter.skipped_gradient is None:
+        if parameter.skipped_gradient is None or parameter.skipped_gradient.is_pushed:
             parameter.skipping_optimizer_id = id(optimizer)
         elif parameter.skipping_optimizer_id == id(optimizer):
             raise UnsupportedOperationError(

@@ -9,7 +9,7 @@ from typing import Any
 import torch
 from torch import distributed
 
-from chainps.errors import ArgumentTypeError, InvalidArgumentError
+from chainps.errors import ArgumentTypeError, InvalidArgumentError, PushTimeoutError
 from chainps.table import Ids, Table
 from chainps.torch.anonymous_trainers import make_count_updates
 from chainps.torch.dense_store import DenseParameter
@@ -38,6 +38,7 @@ class Optimizer(torch.optim.Optimizer):
 
     # GradScaler then calls step() after an overflow too, and sets the attributes `found_inf` and `grad_scale`.
     _step_supports_amp_scaling = True
+    _timed_out_step: int | None = None
 
     def __init__(self, params: torch.nn.Module | Iterable[Any], lr: float | None = None, **options: Any) -> None:
         if unknown_keys := options.keys() - _UNSUPPORTED_OPTIONS:
@@ -92,8 +93,21 @@ class Optimizer(torch.optim.Optimizer):
         self, closure: Callable[[], Any] | None = None, *, step: int | None = None, timeout: float | None = None
     ) -> Any:
         """Calls `Client.push` once, even without gradients or after an overflow, so `last_step` counts the calls."""
-        with torch.enable_grad():
-            loss = None if closure is None else closure()
+        try:
+            with torch.enable_grad():
+                loss = None if closure is None else closure()
+            self._push_gradients(step, timeout)
+        except BaseException:
+            # GradScaler deletes its attributes only after a return, and would multiply the next scale by this one.
+            for attribute in ("grad_scale", "found_inf"):
+                vars(self).pop(attribute, None)
+            raise
+        return loss
+
+    def _push_gradients(self, step: int | None, timeout: float | None) -> None:
+        if self._timed_out_step not in (None, step):  # That push has its gradients, unless the program repeats it.
+            self._drop_pushed_gradients()
+        self._timed_out_step = None
         parameters, averaged_parameters = [], []
         updates: dict[Table, tuple[Ids, torch.Tensor]] = {}
         learning_rates = {}
@@ -114,14 +128,23 @@ class Optimizer(torch.optim.Optimizer):
         _check_distinct_tables(parameters)
         counts = make_count_updates(self.client, updates)
         with self._order_ranks(averaged_parameters), self._refresh_dense_parameters(parameters):
-            self.client.push({**updates, **counts}, step, lr=learning_rates, timeout=timeout)
+            try:
+                self.client.push({**updates, **counts}, step, lr=learning_rates, timeout=timeout)
+            except PushTimeoutError as error:
+                self._timed_out_step = error.step
+                raise
+            finally:  # A push that is interrupted or has timed out still takes effect.
+                for parameter in parameters:
+                    forget_loaded_state(parameter.table)
+                    parameter.finish_push()
             for parameter in list_server_parameters(self):
                 parameter.skipped_gradient = parameter.backward_group = None
                 parameter.is_read = False
-            for parameter in parameters:
-                forget_loaded_state(parameter.table)
-                parameter.finish_push()
-        return loss
+
+    def _drop_pushed_gradients(self) -> None:
+        for parameter in list_server_parameters(self):
+            if parameter.skipped_gradient is not None and parameter.skipped_gradient.is_pushed:
+                parameter.skipped_gradient = None
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)
@@ -138,6 +161,8 @@ class Optimizer(torch.optim.Optimizer):
         rows, skipped_rows = parameter.get_gradient_rows(), parameter.skipped_gradient
         if (rows is None or rows.is_cleared) and skipped_rows is not None and not skipped_rows.is_cleared:
             rows = skipped_rows
+        if skipped_rows is not None:
+            skipped_rows.is_pushed = True
         if rows is not None:
             rows.is_pushed = True
             # The program may have replaced the gradient since the ranks' backward pass, as gradient surgery does.
