@@ -18,7 +18,16 @@ void run_loop_until(EventLoop& loop, const ManagerCaller& managers, Duration tim
 }
 
 StatusResponse fetch_status(const ClusterFile& cluster, Duration timeout) {
-  return call_manager<StatusResponse>(cluster, StatusRequest{}, timeout);
+  constexpr Duration kOtherManagersTimeout = 1s;
+  auto response = call_manager<StatusResponse>(cluster, StatusRequest{}, timeout);
+  if (response.map.version != kNoMapVersion || response.store_status.code != StatusCode::kUnavailable) return response;
+  try {
+    return call_manager<StatusResponse>(cluster, StatusRequest{.requires_store = true},
+                                        std::min(timeout, kOtherManagersTimeout));
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kTimeout) throw;
+    return response;
+  }
 }
 
 std::vector<RangeVerification> verify_replicas(const ClusterFile& cluster, Duration timeout) {

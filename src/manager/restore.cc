@@ -130,7 +130,7 @@ void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& chec
   advance_generation(etcd, token, /*is_suspended=*/false);
 }
 
-void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
+ClusterId load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
   EtcdClient etcd(cluster, timeout);
   require_stored_generation(etcd);
   const uint64_t generation = read_stored_map(etcd).origin.restore_generation;
@@ -147,10 +147,14 @@ void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& che
     record.new_cluster = status.map.cluster_id;
   });
   load_checkpoint(cluster, status.map, checkpoint, timeout);
+  return status.map.cluster_id;
 }
 
-void finish_restore(const ClusterFile& cluster, Duration timeout) {
+void finish_restore(const ClusterFile& cluster, Duration timeout, std::optional<ClusterId> loaded_cluster) {
   EtcdClient etcd(cluster, timeout);
+  require_stored_generation(etcd);
+  if (loaded_cluster && read_stored_map(etcd).cluster_id != loaded_cluster)
+    throw_error(StatusCode::kConflict, "another restore has replaced this one");
   update_record<OwnerNumber>(etcd, kOwnersKey, [](OwnerNumber& owner) {
     if (owner == kOwnerDuringRestore) owner = kRestoreOwner;
   });

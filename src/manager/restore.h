@@ -11,10 +11,10 @@ namespace chainps {
 /// stopped, unless they already wait for this checkpoint.
 void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);
 
-/// Waits up to a day for the managers and servers to start, and loads them.
-void load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);
+/// Waits up to a day for the managers and servers to start, and loads them. Returns the id of the new cluster.
+ClusterId load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);
 
-/// Opens the cluster to workers.
-void finish_restore(const ClusterFile& cluster, Duration timeout);
+/// Opens the cluster to workers. Throws kConflict if `loaded_cluster` is given and another restore has replaced it.
+void finish_restore(const ClusterFile& cluster, Duration timeout, std::optional<ClusterId> loaded_cluster = {});
 
 }  // namespace chainps

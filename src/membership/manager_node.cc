@@ -5,6 +5,7 @@
 #include "membership/move_budget.h"
 #include "membership/prefault_hints.h"
 #include "membership/server_actions.h"
+#include "membership/stored_record.h"
 #include "wire/chain_messages.h"
 #include "wire/codec.h"
 
@@ -160,11 +161,11 @@ void ManagerNode::handle_message(ConnectionId connection, const OpenSessionReque
     opened_sessions_.push_back({connection, call_id, owner});
     answer_timer_.fire_within(0ms);
   };
-  if (const Status status = check_readiness(); status.is_ok()) {
-    owners_.allocate_owner(answer);
-  } else {
-    answer(status, 0);
-  }
+  if (const Status status = check_readiness(); !status.is_ok()) return answer(status, 0);
+  // A restore ends by storing the first owner number. Unlike kOwnerDuringRestore, its absence survives a wipe.
+  if (get_map().origin.restore_generation != 0 && registry_.get_highest_owner() == 0)
+    return answer({StatusCode::kUnavailable, kUnfinishedRestoreMessage}, 0);
+  owners_.allocate_owner(answer);
 }
 
 void ManagerNode::handle_message(ConnectionId connection, TableRequest& request) {
@@ -205,6 +206,7 @@ StatusResponse ManagerNode::get_status() const {
 void ManagerNode::handle_message(ConnectionId connection, const StatusRequest& request) {
   StatusResponse response = get_status();
   response.call_id = request.call_id;
+  if (request.requires_store && !publisher_.has_read_store()) response.status = {StatusCode::kUnavailable, response.store_status.message};
   transport_.send_frame(connection, encode_message(response));
 }
 

@@ -31,8 +31,10 @@ void OwnerAllocator::reserve_numbers() {
 
 Status OwnerAllocator::merge_record(const Status& status, const std::string& record, OwnerNumber& stored_owner) {
   if (Status outcome = decode_record(kOwnersKey, status, record, stored_owner); !outcome.is_ok()) return outcome;
-  if (stored_owner == kOwnerDuringRestore)
-    return {StatusCode::kUnavailable, "the restore of a checkpoint has not finished"};
+  if (stored_owner == kOwnerDuringRestore) {
+    if (registry_.get_highest_owner() == 0) return {StatusCode::kUnavailable, kUnfinishedRestoreMessage};
+    stored_owner = 0;  // The store was rolled back to the time of the restore, which must not load its rows again.
+  }
   stored_record_ = record;
   registry_.apply_update({.highest_owner = stored_owner});
   return {};

@@ -19,6 +19,7 @@ inline constexpr const char* kMapKey = "map";
 inline constexpr const char* kOwnersKey = "owners";
 /// While the record "owners" has this value, no session opens.
 inline constexpr OwnerNumber kOwnerDuringRestore = UINT64_MAX;
+inline constexpr const char* kUnfinishedRestoreMessage = "the restore of a checkpoint has not finished";
 inline constexpr size_t kChangesPerPage = 64;
 
 inline std::string get_catalog_page_key(size_t page_index) { return fmt::format("tables/{}", page_index); }

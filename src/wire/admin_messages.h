@@ -13,6 +13,7 @@ namespace chainps {
 struct StatusRequest {
   static constexpr FrameType kType = FrameType::kStatusRequest;
   uint64_t call_id = 0;
+  bool requires_store = false;  // A manager that has not read etcd yet, and so has no map, answers kUnavailable.
 };
 
 /// What the answering manager last heard from one server.

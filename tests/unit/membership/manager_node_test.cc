@@ -56,7 +56,7 @@ struct ManagerNodeTest : testing::Test {
                                 .allocated_bytes = to_underlying(server.id) * kGiB,
                                 .registry = registry.get_version(),
                                 .map_tag = map.lineage.empty() ? 0 : map.lineage.back(),
-                                .promise = {fence, map.version}};
+                                .promise = {fence, map.version}, .origin = map.origin};
       for (const ServerInfo& peer : servers) heartbeat.survey_results.push_back({peer.id, true});
       transport.deliver_frame(transport.find_connection(server.name), encode_message(heartbeat));
     }
@@ -122,6 +122,44 @@ TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   EXPECT_EQ(store.records[kMapKey], encode_record(expected_map));
   EXPECT_GT(call_manager<OpenSessionResponse>(OpenSessionRequest{}).owner, highest_owner);
   EXPECT_EQ(call_manager<TableResponse>(TableRequest{1, TableAction::kGet, {"item"}}).tables.size(), 1);
+}
+
+struct RestoredManagerNodeTest : ManagerNodeTest {
+  RestoredManagerNodeTest() {
+    store.records = {{kMapKey, encode_record(make_restored_map(map, 0))}, {kOwnersKey, encode_record(kOwnerDuringRestore)}};
+    map = {};
+    restart_manager();
+    run_for(2s);
+  }
+
+  Status open_session_after_rollback(const std::map<std::string, std::string>& records) {
+    store.records = records;
+    restart_manager();
+    run_for(3s);
+    return call_manager<OpenSessionResponse>(OpenSessionRequest{}).status;
+  }
+};
+
+TEST_F(RestoredManagerNodeTest, AWipeDoesNotFinishTheRestore) {
+  EXPECT_EQ(open_session_after_rollback({}).message, kUnfinishedRestoreMessage);
+}
+
+TEST_F(RestoredManagerNodeTest, ARollbackDoesNotResumeTheRestore) {
+  const auto backup = store.records;
+  store.records[kOwnersKey] = encode_record(OwnerNumber{1});
+  run_for(2s);
+  EXPECT_TRUE(open_session_after_rollback(backup).is_ok());
+  EXPECT_TRUE(open_session_after_rollback({}).is_ok());
+}
+
+TEST_F(ManagerNodeTest, TakesNoMapFromAServerBeforeItHasReadTheStore) {
+  store.loses_responses = true;
+  restart_manager();
+  run_for(1s);
+  transport.deliver_frame(transport.find_connection(servers[0].name), encode_message(MapUpdate{map}));
+  EXPECT_EQ(node->get_map().version, kNoMapVersion);
+  EXPECT_TRUE(call_manager<StatusResponse>(StatusRequest{}).status.is_ok());
+  EXPECT_EQ(call_manager<StatusResponse>(StatusRequest{.requires_store = true}).status.code, StatusCode::kUnavailable);
 }
 
 TEST_F(ManagerNodeTest, SendsItsMapToAClientOfAnotherCluster) {
