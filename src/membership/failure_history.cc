@@ -22,7 +22,7 @@ void FailureHistory::record_map(const ClusterMap& previous_map, const ClusterMap
 void FailureHistory::record_failure(const ServerRecord& server, MapVersion map_version, TimePoint now) {
   const bool is_crash = server.state == ServerState::kCrashed;
   ++(is_crash ? crash_count_ : eviction_count_);
-  write_warning("server {} {} in map {}: {}", server.info.name, is_crash ? "has crashed" : "is evicted", map_version,
+  write_warning("server {} {} in map {} ({})", server.info.name, is_crash ? "has crashed" : "is evicted", map_version,
                 server.failure_reason);
   if (entries_.size() == kMaxFailureCount) entries_.pop_front();
   entries_.push_back({{server.info.name, server.state, server.failure_reason, map_version}, now});

@@ -206,7 +206,8 @@ StatusResponse ManagerNode::get_status() const {
 void ManagerNode::handle_message(ConnectionId connection, const StatusRequest& request) {
   StatusResponse response = get_status();
   response.call_id = request.call_id;
-  if (request.requires_store && !publisher_.has_read_store()) response.status = {StatusCode::kUnavailable, response.store_status.message};
+  if (request.requires_store && !publisher_.has_read_store())
+    response.status = {StatusCode::kUnavailable, response.store_status.message};
   transport_.send_frame(connection, encode_message(response));
 }
 

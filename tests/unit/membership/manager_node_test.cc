@@ -56,7 +56,8 @@ struct ManagerNodeTest : testing::Test {
                                 .allocated_bytes = to_underlying(server.id) * kGiB,
                                 .registry = registry.get_version(),
                                 .map_tag = map.lineage.empty() ? 0 : map.lineage.back(),
-                                .promise = {fence, map.version}, .origin = map.origin};
+                                .promise = {fence, map.version},
+                                .origin = map.origin};
       for (const ServerInfo& peer : servers) heartbeat.survey_results.push_back({peer.id, true});
       transport.deliver_frame(transport.find_connection(server.name), encode_message(heartbeat));
     }
@@ -126,7 +127,8 @@ TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
 
 struct RestoredManagerNodeTest : ManagerNodeTest {
   RestoredManagerNodeTest() {
-    store.records = {{kMapKey, encode_record(make_restored_map(map, 0))}, {kOwnersKey, encode_record(kOwnerDuringRestore)}};
+    store.records = {{kMapKey, encode_record(make_restored_map(map, 0))},
+                     {kOwnersKey, encode_record(kOwnerDuringRestore)}};
     map = {};
     restart_manager();
     run_for(2s);
