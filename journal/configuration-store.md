@@ -90,8 +90,8 @@ With disk durability the servers' memory can be lost too, and managers then reco
 - **Adopt at once, store concurrently, and acknowledge nothing in the epoch until then** (chosen). A restarted server starts
   with the stored map and registry, so the existing exchange restores etcd. The write's cost per failover was not measured.
 
-The restore of a checkpoint must not revive the stored cluster. It leaves a map record of version 0, whereas a wiped etcd has
-none, and only then do managers accept a stored map of an unknown cluster.
+The restore of a checkpoint must not revive the stored cluster. It leaves a map record of version 0 with a higher
+[restore generation](bug-16-servers-overwrite-their-map.md), whereas a wiped etcd has none.
 
 ## Disk images
 
@@ -113,17 +113,16 @@ half of the disks, with its own status text and its own form of `remove`.
 The fence is stored even if every server confirms, because a paused manager may still hold a lost map. It is stored at once, and not
 before the next decision, because that is usually a failover, in which servers are missing.
 
-**Why one server may be missing, and no more.** An epoch has two participants wherever a second server is available, and a
-participant adopts the map, on disk if it has one, before it replies. If two servers of the old map took part in a lost epoch, any
-set of all but one includes one of them. Once it shows its map, the rollback is proven and all must confirm. With two missing, they
-may have evicted all others and continued, in a cluster of any size. The price: a power loss after which two machines stay down now
-needs an operator.
+**Why no server of a range may be missing.** At first one could be, because an epoch has two participants. But its partners may be
+servers that the old map does not list, and two recoveries could each miss another one and issue the same version. The first lost
+epoch of a range includes one of its old participants, so hearing all of those in their own processes is a proof, and spares are then
+not needed. The price: a power loss after which one machine stays down needs an operator.
 
 Several may be missing if all have returned under their names without data, because waiting would reveal nothing. The first version
 also took a server's *earlier* process for its return, and forked the map in one of about a million seeds.
 
-The missing server gives no promise, and may have followed a lost map that served nothing, such as a split. It therefore
-refuses a map that makes it a member without the rows, and is evicted and filled again.
+A server that is left out gives no promise, and may have followed a lost map. It then
+[refuses the recovered one](bug-18-19-abandoned-history.md).
 
 **An old data directory** lets a witness confirm although it took part in a lost epoch. Its partner in that epoch then decides. After
 a proven rollback, evicted, crashed and stopped servers therefore become witnesses whenever a directory confirms. A partner that
@@ -137,8 +136,6 @@ R' be the run in which the power failed at the time of the images, and the unrea
 process has the same state and receives the same messages in both. So a cluster that recovers by itself in R' serves old rows in R,
 and the only choice is for which sets of missing machines R' is automatic:
 
-- One machine of the map, which is the commonest outcome of a power loss. R then needs that this machine continued alone, or only
-  with servers that were not available in the old map, and that all of those are unreachable too.
 - Machines that return empty. R then needs that every listed server that adopted a later map is among them.
 - None of the map, after a proven rollback. R then needs old directories on every listed server that adopted a later map.
 

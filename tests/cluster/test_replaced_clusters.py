@@ -134,8 +134,8 @@ def test_servers_keep_the_map_of_a_cluster_that_a_restore_has_replaced(namespace
     assert run_trainer(cluster, timeout=60) == 10
 
 
-def test_newer_directories_stop_a_cluster_that_continued_from_an_old_one_and_bring_their_rows_back(namespace_cluster):
-    cluster = namespace_cluster
+def roll_back_etcd_and_last_old_server(cluster):
+    """Restarts the first servers at step 5. Returns them, and the stopped servers that have step 10."""
     start_and_save(cluster, "--durability", "disk")
     old_servers = list(cluster.servers)
     directory, backup = cluster.get_data_directory("server-2"), cluster.directory / "backup"
@@ -155,6 +155,19 @@ def test_newer_directories_stop_a_cluster_that_continued_from_an_old_one_and_bri
     wipe_directories(cluster, *cluster.managers, "server-2")
     backup.rename(directory)
     cluster.start_nodes(*cluster.managers, *old_servers)
+    return old_servers, new_servers
+
+
+@pytest.mark.xfail(reason="no running node can tell this from a power loss at the time of the old directory")
+def test_old_directory_and_wiped_etcd_serve_no_old_rows_before_a_newer_directory_returns(namespace_cluster):
+    roll_back_etcd_and_last_old_server(namespace_cluster)
+    with pytest.raises(chainps.TimeoutError):
+        run_trainer(namespace_cluster)
+
+
+def test_newer_directories_stop_a_cluster_that_continued_from_an_old_one_and_bring_their_rows_back(namespace_cluster):
+    cluster = namespace_cluster
+    old_servers, new_servers = roll_back_etcd_and_last_old_server(cluster)
     cluster.wait_until_ready()
     cluster.start_nodes(*new_servers)
     status = cluster.wait_for_status(lambda status: status["etcd_error"] or len(list_servers(status, "serving")) == 5)
