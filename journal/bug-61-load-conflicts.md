@@ -11,6 +11,11 @@ loads with an unchecked `copy_`.
 **Fix.** An anonymous worker's `Optimizer` counts its steps per table in `chainps.job/.anonymous-steps`, as a part of
 each push. The client remembers which jobs it has resumed. A write during a load takes the load's check.
 
+A load also compares a checksum of the rows with that of the client's last save, if the client has changed none since.
+
+**Still open.** Direct pushes of a closed anonymous worker go unnoticed if the loading client has also pushed since its
+save, or has not saved. The servers would have to keep a record of each closed anonymous worker.
+
 **Cost.** One row of 4 bytes per trained table in each push of an anonymous worker, and one more table.
 
 **Tests.** `tests/python/test_torch_writes.py`: `test_load_does_not_erase_*`,

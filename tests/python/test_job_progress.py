@@ -255,3 +255,18 @@ def test_gradients_that_accumulate_across_batches_survive_a_restart(cluster, nam
 def test_reading_ahead_is_refused_whatever_the_first_epoch(cluster, name):
     with cluster.connect(name) as client, pytest.raises(chainps.UnsupportedOperationError, match="reading ahead"):
         list(resume(client, {}).iterate_batches(BATCHES, epoch=1))
+
+
+def test_retry_of_a_refused_push_does_not_count_as_the_next_push(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client:
+            table = create_counters(client, name)
+            for _ in resume(client, {}).iterate_batches(BATCHES):
+                if not is_restart:
+                    with pytest.raises(chainps.InvalidArgumentError):
+                        table.push([0], [[np.nan]])
+                table.push([0], [[-1]])
+                if is_restart:
+                    table.push([1], [[-1]])
+                break
+    assert read_counts(cluster, name, 2) == [1, 1]

@@ -403,3 +403,28 @@ def read_before_step(client, rank, name):
 
 def test_slower_rank_reads_the_old_values_until_its_step(run_ranks, name):
     assert run_ranks(read_before_step, name) == [(0, 1)] * RANK_COUNT
+
+
+def write_after_prefetch(client, rank, name):
+    wrapper, ids = DistributedDataParallel(embedding := build_counters(client, name)), torch.tensor([0])
+    Optimizer(embedding).step(lambda: wrapper(ids).sum().backward())
+    embedding.prefetch(ids)
+    embedding.weight.data.fill_(7)
+    return embedding(ids).item()
+
+
+def test_write_invalidates_the_prefetch_of_every_rank(run_ranks, name):
+    assert run_ranks(write_after_prefetch, name) == [7] * RANK_COUNT
+
+
+def iterate_different_batches(anonymous_client, rank, name, option):
+    options = {"dataset": range(8), "shuffle": True, option: range(8 + rank) if option == "dataset" else 1 + rank}
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        with pytest.raises(chainps.InvalidArgumentError, match="equal on all ranks"):
+            next(resume(client, {}).iterate_batches(**options))
+        assert resume(client, {}).is_new
+
+
+@pytest.mark.parametrize("option", ["seed", "batch_size", "epoch", "dataset"])
+def test_job_refuses_ranks_with_different_batches(run_ranks, name, option):
+    run_ranks(iterate_different_batches, name, option)

@@ -6,7 +6,7 @@ import pytest
 import torch
 import torch.distributed.checkpoint as distributed_checkpoint
 from torch import nn
-from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_dict, set_state_dict
 
 pytest.importorskip("torch", minversion="2.3")
 
@@ -303,3 +303,118 @@ def test_successful_exit_inside_the_client_block_sends_deferred_writes(cluster, 
         nn.init.constant_(build_model(exiting_client, name)[0].weight, 7)
         raise SystemExit(exit_code)
     assert client.get_table(name).pull([0]).tolist() == [[expected] * 2]
+
+
+@pytest.mark.parametrize("size", [2, None, "dense"])
+@pytest.mark.parametrize(
+    "has_trained", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its push leaves no trace"))]
+)
+def test_load_does_not_erase_the_direct_push_of_a_closed_anonymous_worker(empty_cluster, size, has_trained):
+    with empty_cluster.connect() as client:
+        model, layer = build_model(client, "item", is_dense=size == "dense")
+        if size is None:
+            model = layer = Embedding(None, 2, client=client, name="item")
+        take_steps(model)
+        state = copy.deepcopy(model.state_dict())
+        with empty_cluster.connect() as other_client:
+            table, worker_hash = other_client.get_table(layer.weight.table.name), other_client._native.get_worker_hash()
+            table.push([0], torch.ones(1, table.dim))
+        while worker_hash in (worker.worker_hash for worker in client._native.list_workers(None)):
+            pass
+        take_steps(model, int(has_trained))
+        with pytest.raises(chainps.ConflictError, match="other workers"):
+            model.load_state_dict(state)
+
+
+def test_read_does_not_publish_half_an_initialization(cluster, client, name):
+    model, _ = build_model(client, name)
+    nn.init.constant_(model.weight, 4)
+    halves = model.weight.data / 2
+    with cluster.connect() as other_client:
+        assert other_client.get_table(name).count_rows() == 0
+    model.weight.data = halves
+    assert list_values(model(IDS)) == [2] * 4
+
+
+def test_initialization_reaches_a_layer_that_was_added_to_a_trained_dense(client, name):
+    for layer_count in (1, 2):
+        layers = nn.Sequential(nn.Embedding(2, 2), nn.Linear(2, 2, bias=False))[:layer_count]
+        model = Dense(layers, client=client, name=name, optimizer=chainps.SGD(1))
+        for parameter in model.parameters():
+            nn.init.constant_(parameter, 10 * layer_count)
+        if layer_count == 1:
+            take_steps(model)
+    assert [list_values(value) for value in model.state_dict().values()] == [[11] * 4, [20] * 4]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("has_forward_pass", [False, True])
+def test_write_to_the_data_of_a_state_takes_effect(empty_cluster, is_dense, has_forward_pass):
+    with empty_cluster.connect() as client:
+        model, _ = build_model(client, "item", is_dense)
+        take_steps(model)
+        (entry,) = model.state_dict().values()
+        if has_forward_pass:
+            model(IDS)
+        entry.data[1].fill_(5)
+        assert list_values(model(IDS)) == [1, 1, 5, 5]
+
+
+def test_tied_embeddings_share_their_entry(empty_cluster):
+    with empty_cluster.connect() as client:
+        model = nn.ModuleList([build_model(client, name)[0] for name in ("item", "unused")])
+        model[1].weight = model[0].weight
+        state = copy.deepcopy(model.state_dict())
+        state["0.weight"].fill_(5)
+        model.load_state_dict(state)
+        assert list_values(model[1](IDS)) == [5] * 4
+
+
+def test_alias_of_a_dense_parameter_follows_training(client, name):
+    model, layer = build_model(client, name, is_dense=True)
+    alias = layer.weight.data
+    take_steps(model, 3)
+    assert list_values(alias) == [3] * 4
+    alias.fill_(7)
+    assert list_values(model(IDS)) == [7] * 4
+
+
+def test_dense_state_does_not_follow_training(client, name):
+    model, _ = build_model(client, name, is_dense=True)
+    state = model.state_dict()
+    take_steps(model, 3)
+    assert (list_values(model(IDS)), list_values(state["module.weight"])) == ([3] * 4, [0] * 4)
+
+
+@pytest.mark.xfail(strict=True, reason="torch.tensor() does not call __torch_function__, so nothing pulls")
+@pytest.mark.filterwarnings("ignore:To copy construct")
+def test_tensor_constructor_reads_a_dense_parameter_after_its_step(client, name):
+    model, layer = build_model(client, name, is_dense=True)
+    take_steps(model)
+    assert list_values(torch.tensor(layer.weight)) == [1] * 4
+
+
+@pytest.mark.xfail(strict=True, reason="it is indistinguishable from an initialization that scales the default values")
+def test_edit_of_trained_rows_before_the_first_forward_pass_takes_effect(client, name):
+    take_steps(build_model(client, name)[0])
+    model, _ = build_model(client, name)
+    model.weight.data.mul_(0.5)
+    assert list_values(model(IDS)) == [0.5] * 4
+
+
+def test_clearing_or_copying_the_optimizer_is_refused(client, name):
+    model, _ = build_model(client, name, rule=chainps.Adagrad())
+    take_steps(model, 1, optimizer := Optimizer(model))
+    with pytest.raises(chainps.UnsupportedOperationError, match=r"state_dict\(\)"):
+        copy.deepcopy(optimizer).step()
+    optimizer.state.clear()
+    with pytest.raises(chainps.UnsupportedOperationError, match="assign_optimizer_state"):
+        take_steps(model, 1, optimizer)
+    assert client.last_step == 1
+
+
+@pytest.mark.xfail(strict=True, raises=NotImplementedError, reason="PyTorch flattens only tensors and numbers")
+def test_optimizer_state_can_be_flattened(client, name):
+    model, _ = build_model(client, name, rule=chainps.Adagrad())
+    _, state = get_state_dict(model, Optimizer(model), options=StateDictOptions(flatten_optimizer_state_dict=True))
+    assert "param_groups.weight.lr" in state

@@ -117,6 +117,8 @@ class Dense(ServerModule):
             self._saved_steps = read_worker_steps(self.client)
         self._prefetches.clear()
         self.pull_parameters()
+        if not is_keeping_rows():
+            self._store.record_saved_state()
 
     def _finish_state_dict(self, destination: dict[str, Any], prefix: str, local_metadata: object) -> None:
         record_worker_steps(self._saved_steps, destination, prefix)

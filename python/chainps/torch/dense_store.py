@@ -20,6 +20,7 @@ from chainps.torch.gradient import GradientRows
 from chainps.torch.load_policy import has_other_ranks
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
+from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
 from chainps.torch.writes import EditKind, edit_rows, overwrite_rows
@@ -58,7 +59,7 @@ class DenseParameter(ServerParameter):
         return self.store.ids[self.table], rows.values
 
     def finish_push(self) -> None:
-        self.store.discard_shared_write(self.key)
+        self.store.finish_push(self.key)
         self.__class__ = _StaleParameter
 
 
@@ -92,6 +93,9 @@ class DenseStore:
         self.tables: dict[str, Table] = {}
         self.ids: dict[Table, NDArray[np.int64] | None] = {}  # None, except for a matrix in a sparse table.
         self.parameters: dict[str, DenseParameter] = {}
+        self._stepped_keys: set[str] = set()  # Of the parameters that were pushed since their last pull.
+        self._saved_keys: set[str] = set()  # Of those whose memory a state dictionary may share.
+        self._created_values: dict[str, Rows] = {}  # Of the tensors that this module was the first to assign.
         self._module = module
         self._name = name
         self._session_name = f"{name}.*"  # An embedding may have the same name, and must not advance the steps.
@@ -144,6 +148,8 @@ class DenseStore:
                 self.publish_buffers()  # Those that a direct call of a layer has changed.
             self.publish_writes()
             self._phase = phase
+            if phase == Phase.TRAINING:
+                self._created_values = {}
         while self._hook_handles:
             self._hook_handles.pop().remove()
 
@@ -167,9 +173,9 @@ class DenseStore:
             if not self._is_written_by_other_rank(parameter.key):
                 parameter.__class__ = _StaleParameter
 
-    def discard_shared_write(self, key: str) -> None:
-        """Call it after a common step, before which the first rank has published the same write."""
-        if self._is_written_by_other_rank(key):
+    def finish_push(self, key: str) -> None:
+        self._stepped_keys.add(key)
+        if self._is_written_by_other_rank(key):  # That rank has published the same writes before the step.
             self._known_values[key] = self._read_local(key)
 
     def _synchronize_parameters(self) -> None:
@@ -189,8 +195,32 @@ class DenseStore:
                 if self._is_written_by_other_rank(key) and (is_replica or self._is_modified(key)):
                     continue
                 known = self._known_values[key] = values[parameter.table].reshape(parameter.shape)
-                # Copying in place would invalidate the graph of an earlier forward pass.
-                parameter.data = torch.from_numpy(known).to(parameter, copy=True)
+                if self._has_stale_alias(key):
+                    parameter.detach().copy_(torch.from_numpy(known))  # Advances the version, as a local step does.
+                elif key in self._stepped_keys or self._is_modified(key):
+                    # Copying in place would change a saved state, or the graph of an earlier forward pass.
+                    parameter.data = torch.from_numpy(known).to(parameter, copy=True)
+                    self._saved_keys.discard(key)
+                self._stepped_keys.discard(key)
+
+    def record_saved_state(self) -> None:
+        """Call it when a state dictionary takes the parameters, which must have been pulled."""
+        self._saved_keys = set(self.parameters)
+        for key in self.parameters:
+            rows = self._split_blocks(key, self._known_values[key])[1]
+            record_saved_rows(self.tables[key], range(len(rows)), rows)
+
+    def pull_aliased_parameters(self) -> None:
+        """Call it after a step. A read or write of an alias such as `parameter.data` cannot trigger the pull."""
+        if any(map(self._has_stale_alias, self.parameters)):
+            self.pull_parameters()
+
+    def _has_stale_alias(self, key: str) -> bool:
+        if key not in self._stepped_keys or key in self._saved_keys:
+            return False
+        with torch._C.DisableTorchFunctionSubclass():
+            storage = self.parameters[key].untyped_storage()
+        return torch._C._storage_Use_Count(storage._cdata) > 2  # The parameter and `storage` are two users.
 
     @torch.inference_mode(False)
     def pull_buffers(self) -> None:
@@ -262,7 +292,8 @@ class DenseStore:
             # The step records the checksum of these values, by which any worker can tell that they are untrained.
             last_step = max(session.last_step, FIRST_AUXILIARY_STEP)
             step = (last_step // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS + self._published_checksum
-            self._assign(tables, {key: self._known_values[key] for key in keys}, step)
+            self._created_values = {key: self._known_values[key] for key in keys}
+            self._assign(tables, self._created_values, step)
 
     def _reinitialize(self, session: Client, values: dict[str, Rows]) -> None:
         """Assigns `values` if the parameters are still those of any worker's constructor, or of this one's writes."""
@@ -271,14 +302,23 @@ class DenseStore:
         if self._compute_checksum(current_values) in (session.last_step % _CHECKSUM_MODULUS, self._published_checksum):
             self._assign(tables, values)
             self._published_checksum = self._compute_checksum(current_values | values)
-        elif self._phase == Phase.READING:
+            return
+        # A layer that was added to a trained module is still untrained.
+        current_values |= self._pull(tables, [key for key in self._buffer_keys if key in self._created_values])
+        is_created = {key: np.array_equal(array, current_values[key]) for key, array in self._created_values.items()}
+        new_values = {key: values[key] for key in values if all(is_created.values()) and key in is_created}
+        if new_values:
+            self._assign(tables, new_values)
+            self._created_values |= new_values
+        if len(new_values) == len(values):
+            return
+        if self._phase == Phase.READING:
             self._known_values |= values  # The write is refused once, and the next pull undoes it.
             self.pull_buffers()
             raise make_ambiguous_write_error(self._name)
-        else:
-            self.pull_buffers()
-            for key in self._buffer_keys:
-                values.pop(key, None)
+        self.pull_buffers()
+        for key in self._buffer_keys:
+            values.pop(key, None)
 
     def _edit_tensors(self, values: Mapping[str, Rows]) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
@@ -347,6 +387,8 @@ class DenseStore:
         return {key: rows[tables[key]].reshape(self._known_values[key].shape) for key in keys}
 
     def _assign(self, tables: Mapping[str, Table], values: Mapping[str, Rows], step: int | None = None) -> None:
+        for key in values:
+            forget_saved_rows(self.tables[key])
         updates = {tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
         next(iter(updates)).client.assign(updates, step)
 

@@ -146,6 +146,17 @@ class Job:
         self._saved_state = b""
         self._check_current_epoch(epoch)
 
+    def _check_equal_batches(self, epoch: int, batches: EpochBatches) -> None:
+        """The ranks divide one sequence of batches. With different ones, some samples would be trained on twice."""
+        description = {"epoch": epoch, "batch_count": batches.batch_count} | batches.describe_batching()
+        descriptions = self._ranks.gather_values(description)
+        for rank, description in enumerate(descriptions):
+            if description != descriptions[0]:
+                raise InvalidArgumentError(
+                    f"the dataset, epoch, batch_size, shuffle and seed must be equal on all ranks, got "
+                    f"{descriptions[0]} on rank 0 and {description} on rank {rank}"
+                )
+
     def _check_current_epoch(self, epoch: int) -> None:
         if epoch != self.epoch:
             raise UnsupportedOperationError(
@@ -157,6 +168,7 @@ class Job:
         self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None, is_first_call: bool
     ) -> Iterator[Any]:
         self._client._push_window = None  # That of a batch which the program has abandoned.
+        self._check_equal_batches(epoch, batches)
         self._begin_epoch(epoch, batches, is_first_call)
         if self._record.next_batch_index >= batches.batch_count:
             return

@@ -16,6 +16,7 @@ from chainps.errors import ConflictError, TimeoutError
 from chainps.table import Table
 from chainps.torch.anonymous_trainers import count_later_trainers, read_step_counts
 from chainps.torch.job_store import list_training_jobs
+from chainps.torch.saved_checksums import has_foreign_changes
 from chainps.torch.sessions import get_auxiliary_client
 
 # The last step of each training worker, by the hash of its id, and the results of `read_step_counts`.
@@ -116,7 +117,7 @@ def authorize_overwrite(table: Table, saved_steps: WorkerSteps) -> None:
         if not has_other_ranks():
             steps = _await_last_steps(auxiliary_client).items()
             count = sum(worker != own_hash and step > saved_steps.get(worker, 0) for worker, step in steps)
-            if count := count or count_later_trainers(table, saved_steps):
+            if count := count or count_later_trainers(table, saved_steps) or int(has_foreign_changes(table)):
                 raise _make_conflict_error(table, f"may hold later pushes of other workers ({count})")
     if own_step == client._initial_step and own_step > saved_steps.get(own_hash, 0):
         client._last_step_error = (

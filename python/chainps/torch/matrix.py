@@ -22,6 +22,7 @@ from chainps.torch.load_policy import (
     is_keeping_rows,
 )
 from chainps.torch.parameter import Phase, make_ambiguous_write_error
+from chainps.torch.saved_checksums import forget_saved_rows
 from chainps.torch.sessions import (
     get_auxiliary_client,
     initialize_once,
@@ -52,6 +53,7 @@ class TableMatrix:
         self.write_count = 0
         self.writer_group: distributed.ProcessGroup | None = None  # The ranks that all make the same writes.
         self.views: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # Tensors, by id().
+        self.saved_entry: tuple[str, weakref.ref[torch.Tensor]] | None = None  # The last of a state, and its key.
         self._padding_id: int | None = None
         self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
         self._published_ids = np.empty(0, np.int64)  # The rows that this module's initialization stores.
@@ -102,6 +104,8 @@ class TableMatrix:
 
     def read_rows(self, ids: range) -> Rows:
         self.check_size(len(ids))
+        if self._draft is not None and self._is_untrained(table := self._auxiliary_table, self._list_stored_ids(table)):
+            return self._draft[ids.start : ids.stop].copy()  # Publishing it would expose half an initialization.
         table = self.get_exact_table()
         if (loaded_rows := self._get_loaded_rows()) is not None:
             return loaded_rows[ids.start : ids.stop].copy()
@@ -111,6 +115,7 @@ class TableMatrix:
     def edit_rows(self, ids: range, kind: EditKind) -> Iterator[Rows]:
         """Yields rows to modify in place."""
         if (saved_steps := find_loading_steps()) is not None:  # A layer that shares the weight loads its entry.
+            self.table.client._run_deferred_write(self.table.name)
             yield (rows := self.read_rows(ids))
             if not is_keeping_rows():
                 self.load_rows(np.arange(ids.start, ids.stop), rows, saved_steps)
@@ -179,13 +184,18 @@ class TableMatrix:
         self.table.client._remove_deferred_write(self.table.name, self)
 
     def _test_untrained(self, table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:
-        stored_ids = table.list_ids().view(np.int64)
-        stored_ids = stored_ids[stored_ids.view(np.uint64) < self.shape[0]]
-        # Training or a load can give one row its initial value again, so only the whole table tells.
+        if not self._is_untrained(table, stored_ids := self._list_stored_ids(table)):
+            return ~np.isin(ids, stored_ids)
+        return np.ones(len(ids), bool) if self._draft is None else ~self._test_drafted(table, ids, stored_ids)
+
+    def _list_stored_ids(self, table: Table) -> NDArray[np.int64]:
+        ids = table.list_ids()
+        return ids[ids < self.shape[0]].view(np.int64)
+
+    def _is_untrained(self, table: Table, stored_ids: NDArray[np.int64]) -> bool:
+        """Training or a load can give one row its initial value again, so only the whole table tells."""
         parts = split_requests(len(stored_ids), table.dim)
-        if all(self._has_initial_rows(table, stored_ids[part]) for part in parts):
-            return np.ones(len(ids), bool) if self._draft is None else ~self._test_drafted(table, ids, stored_ids)
-        return ~np.isin(ids, stored_ids)
+        return all(self._has_initial_rows(table, stored_ids[part]) for part in parts)
 
     def _has_initial_rows(self, table: Table, ids: NDArray[np.int64]) -> bool:
         """Rows that equal the draft are those of an equal initialization, which a crash may have interrupted."""
@@ -208,6 +218,8 @@ class TableMatrix:
     def _assign_once(
         self, select_ids: Callable[[Table], NDArray[np.int64]], get_rows: Callable[[NDArray[np.int64]], Rows]
     ) -> None:
+        forget_saved_rows(self.table)
+
         def assign_rows(session: Client) -> None:
             table = rebind_table(self.table, session)
             ids = select_ids(table)

@@ -9,7 +9,7 @@ from typing import Any
 import torch
 from torch import distributed
 
-from chainps.errors import ArgumentTypeError, InvalidArgumentError, PushTimeoutError
+from chainps.errors import ArgumentTypeError, InvalidArgumentError, PushTimeoutError, UnsupportedOperationError
 from chainps.table import Ids, Table
 from chainps.torch.anonymous_trainers import make_count_updates
 from chainps.torch.dense_store import DenseParameter
@@ -96,6 +96,7 @@ class Optimizer(torch.optim.Optimizer):
         try:
             with torch.enable_grad():
                 loss = None if closure is None else closure()
+            self._check_state()
             self._push_gradients(step, timeout)
         except BaseException:
             # GradScaler deletes its attributes only after a return, and would multiply the next scale by this one.
@@ -103,6 +104,19 @@ class Optimizer(torch.optim.Optimizer):
                 vars(self).pop(attribute, None)
             raise
         return loss
+
+    def _check_state(self) -> None:
+        if "client" not in vars(self):
+            raise UnsupportedOperationError(
+                "a copy of a chainps.torch.Optimizer has local parameters; train those with torch.optim, or keep "
+                "optimizer.state_dict() instead of a copy"
+            )
+        for parameter in list_server_parameters(self):
+            if parameter not in self.state and parameter.table._native.get_spec().get_state_dim() > 0:
+                raise UnsupportedOperationError(
+                    f"removing an entry of optimizer.state cannot reset the state of {parameter.table.name!r}, which "
+                    "is on the servers; load an earlier optimizer.state_dict(), or call Table.assign_optimizer_state()"
+                )
 
     def _push_gradients(self, step: int | None, timeout: float | None) -> None:
         if self._timed_out_step not in (None, step):  # That push has its gradients, unless the program repeats it.
@@ -140,6 +154,8 @@ class Optimizer(torch.optim.Optimizer):
             for parameter in list_server_parameters(self):
                 parameter.skipped_gradient = parameter.backward_group = None
                 parameter.is_read = False
+        for store in {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
+            store.pull_aliased_parameters()
 
     def _drop_pushed_gradients(self) -> None:
         for parameter in list_server_parameters(self):

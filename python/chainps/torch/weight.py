@@ -30,6 +30,8 @@ _FACTORIES = (
     *(aten.new_empty, aten.new_empty_strided, aten.new_zeros, aten.new_ones, aten.new_full),
 )
 _MAX_ALLOCATED_CONSTANT_ELEMENT_COUNT = 1 << 22
+# Their results outlive the initialization, so they publish it, and read the values that have taken precedence.
+_COPIES = ("aten::clone", "aten::_to_copy", "c10d::broadcast_")
 
 # In-place operators that are linear in their first argument, without the prefix "_foreach_".
 _EDIT_KINDS = {
@@ -84,6 +86,9 @@ class WeightView(VirtualTensor):
             return operator(tree_map_only(WeightView, torch.empty_like, args[0]), *args[1:], **kwargs)
         if operator.namespace == "c10d" and operator.name() not in ("c10d::broadcast_", "c10d::send"):
             _refuse_collective(operator, args[0])
+        if operator.name() in _COPIES:
+            for view in filter(lambda leaf: isinstance(leaf, WeightView), tree_leaves(args)):
+                view.matrix.table.client._run_deferred_write(view.matrix.table.name)
         if operator.overloadpacket is aten.set_:
             raise UnsupportedOperationError(
                 "set_() cannot share storage with rows on the servers; use copy_(), or instead of a reparametrization "
@@ -298,6 +303,7 @@ def _edit_rows(view: WeightView, ids: range, kind: EditKind) -> Iterator[torch.T
         view.matrix.table.client.flush()
         distributed.barrier(group)  # The rows include every rank's pushes.
     if group is not None and group.rank() != 0:
+        view.matrix.write_count += 1
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
     else:

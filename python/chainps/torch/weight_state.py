@@ -2,6 +2,7 @@
 
 import collections
 import weakref
+import zlib
 from typing import Any
 
 import numpy as np
@@ -12,9 +13,11 @@ from chainps.errors import ConflictError, InvalidArgumentError
 from chainps.table import Rows, Table
 from chainps.torch.load_policy import WorkerSteps, read_worker_steps, record_worker_steps
 from chainps.torch.matrix import TableMatrix, compute_initial_rows
+from chainps.torch.saved_checksums import record_saved_rows
 from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_rows
 
 _MAX_MATRIX_BYTES = 1 << 30  # A larger table is saved as StoredRows.
+_MAX_RECHECKED_BYTES = 1 << 16
 
 
 class _SavedEntry:
@@ -29,6 +32,8 @@ class _SavedEntry:
         target = entry if isinstance(entry, torch.Tensor) else destination
         self._get_target = weakref.ref(target)
         self._version = _get_version(entry)
+        # A write through `.data` or NumPy does not advance the version, so the first check also compares the values.
+        self._checksum = _compute_checksum(entry)
         self._retained_target: object = target  # The program may write to it and drop it before the next check.
 
     def release_unused_target(self) -> bool:
@@ -44,7 +49,11 @@ class _SavedEntry:
         if isinstance(target, dict) and type(entry) not in (collections.OrderedDict, tuple):
             return None  # It is not an unpickled StoredRows.
         previous_version, self._version = self._version, _get_version(entry)
-        return None if self._version == previous_version else entry
+        previous_checksum, self._checksum = self._checksum, self._checksum and _compute_checksum(entry)
+        is_written = self._version != previous_version or self._checksum not in (None, previous_checksum)
+        if isinstance(entry, torch.Tensor) and entry.nbytes > _MAX_RECHECKED_BYTES:
+            self._checksum = None
+        return entry if is_written else None
 
 
 class WeightState:
@@ -62,12 +71,20 @@ class WeightState:
         matrix, table, key = self.matrix, self.matrix.get_exact_table(), prefix + "weight"
         worker_steps = read_worker_steps(self._client)
         record_worker_steps(worker_steps, destination, prefix)
+        if matrix.saved_entry is not None:  # Tied modules share one entry, so that an edit of either takes effect.
+            tied_key, get_entry = matrix.saved_entry
+            if tied_key != key and (entry := get_entry()) is not None and destination.get(tied_key) is entry:
+                destination[key] = entry
+                return
         if matrix.is_bounded and (byte_count := 4 * matrix.shape[0] * table.dim) <= _MAX_MATRIX_BYTES:
             check_free_memory(table, byte_count)
             with torch.inference_mode(False):  # An inference tensor has no version counter.
-                destination[key] = torch.from_numpy(matrix.read_rows(range(matrix.shape[0])))
+                destination[key] = torch.from_numpy(rows := matrix.read_rows(range(matrix.shape[0])))
+            matrix.saved_entry = (key, weakref.ref(destination[key]))
+            record_saved_rows(matrix.table, range(len(rows)), rows)
         else:
-            destination[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
+            saved = destination[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
+            record_saved_rows(matrix.table, saved.ids.numpy(), saved.values.numpy())
         if isinstance(destination, collections.OrderedDict):  # As by default. A plain one has no weak references.
             self._saved_entries.append(
                 _SavedEntry(destination, key, worker_steps, self._client._native.get_last_step())
@@ -125,6 +142,13 @@ class WeightState:
 
 def _get_version(entry: object) -> int:
     return entry._version if isinstance(entry, torch.Tensor) else id(entry)
+
+
+def _compute_checksum(entry: object) -> int | None:
+    """Returns None unless `entry` still has the memory of its NumPy array. `entry.data = ...` is not a write."""
+    if not isinstance(entry, torch.Tensor) or entry.untyped_storage().resizable():
+        return None
+    return zlib.crc32(entry.detach().contiguous().numpy().data) + 1
 
 
 def _compute_initial_row(table: Table) -> Rows:

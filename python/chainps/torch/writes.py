@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from chainps import _native
 from chainps.client import Client
 from chainps.table import Rows, Table
+from chainps.torch.saved_checksums import forget_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, split_requests
 
 
@@ -73,6 +74,7 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
 def _send_transform(table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows) -> None:
     client, coefficients = _select_client(table), np.concatenate([scales, offsets], axis=1)
     if len(ids) > 0 or client is table.client:
+        forget_saved_rows(table)
         push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
         client._send_write(client._native.assign, push)
 
