@@ -55,7 +55,12 @@ double search_step_interval_ms(double initial_interval_ms, const std::function<P
   double interval_ms = initial_interval_ms;
   for (int count = 0; count < kMaxProbeCount && sustained_ms > std::max(overloaded_ms, kMinIntervalMs) * kPrecision;
        ++count) {
-    const ProbeResult result = probe(interval_ms);
+    ProbeResult result = probe(interval_ms);
+    // A cold cluster misses the latency bound, at any load, and a miss bounds the whole search.
+    if (count == 0 && !result.is_sustained) {
+      ++count;
+      result = probe(interval_ms);
+    }
     (result.is_sustained ? sustained_ms : overloaded_ms) = interval_ms;
     // An overloaded cluster runs at its highest throughput, and the answer is usually near that. So the search steps
     // away from there by growing margins, until bisection is closer.
@@ -83,7 +88,6 @@ uint64_t bound_capacity_step_count(const Workload& workload) {
 }
 
 History run_at_capacity(WorkloadRun& run, const Workload& workload) try {
-  // A cold cluster misses the latency bound at any load, and a miss bounds the search. So it starts with an overload.
   double interval_ms = search_step_interval_ms(workload.step_interval_ms / kOverloadFactor, [&](double probed_ms) {
     return evaluate_load(
         run.run_probe(change_timing(workload, probed_ms, std::min(kProbeSeconds, workload.duration_s))));

@@ -177,7 +177,8 @@ Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::pa
   };
   const std::vector<Manifest> manifests = create_downloader().download_newest_manifests();
   const FileDescriptor lock = lock_output_directory(output_directory, [&](const std::string& name) {
-    const std::optional<CheckpointId> id = parse_range_file_name(name);
+    const std::optional<CheckpointId> id =
+        name == kManifestName ? CheckpointDirectory(output_directory).get_manifest().id : parse_range_file_name(name);
     return id ? find_element(manifests, *id, &Manifest::id) != nullptr : is_temporary_manifest_name(name);
   });
   for (size_t manifest_index = 0;; ++manifest_index) {

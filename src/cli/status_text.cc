@@ -2,8 +2,10 @@
 
 #include "base/containers.h"
 #include "base/text.h"
+#include "checkpoint_tools/save.h"
 #include "cli/status_report.h"
 #include "launcher/local_model.h"
+#include "membership/cluster_status.h"
 
 namespace chainps {
 namespace {
@@ -50,22 +52,34 @@ std::string format_summary(const StatusResponse& response) {
                      map.version);
 }
 
+/// Nothing is stopped or discarded before the checkpoint has been verified.
 std::string list_restore_steps(const StatusReport& report) {
-  const std::string& directory = report.response.checkpoint->directory;
-  if (!report.local_nodes.empty()) {
-    const std::filesystem::path data_directory = report.cluster_file.parent_path();
-    return fmt::format("  chainps down --data-dir {} --discard\n  {}\n", quote_shell_word(data_directory),
-                       format_local_restore_command(data_directory, directory));
-  }
+  const std::filesystem::path directory = report.response.checkpoint->directory;
   const std::string cluster = quote_shell_word(report.cluster_file);
   std::string source = quote_shell_word(directory);
-  std::string steps;
-  if (ClusterFile::read(report.cluster_file).checkpoint_storage == CheckpointStorage::kLocal) {
-    steps =
-        fmt::format("  chainps gather {} --cluster {} --output gathered\n", std::exchange(source, "gathered"), cluster);
+  std::string verification = fmt::format("chainps restore {} --cluster {} --verify-only", source, cluster);
+  if (!report.local_nodes.empty()) {
+    const std::filesystem::path data_directory = report.cluster_file.parent_path();
+    return fmt::format("  {} &&\n  chainps down --data-dir {} --discard\n  {}\n", verification,
+                       quote_shell_word(data_directory), format_local_restore_command(data_directory, directory));
   }
-  return steps + fmt::format("  # Stop all servers, but not the managers.\n  chainps restore {} --cluster {}\n", source,
-                             cluster);
+  // Only a periodic checkpoint is on the servers' disks. A restored one is on the machine that ran the restore.
+  if (ClusterFile::read(report.cluster_file).checkpoint_storage == CheckpointStorage::kLocal &&
+      directory.filename().native().starts_with(kAutomaticCheckpointPrefix)) {
+    const std::string output = quote_shell_word("gathered-" + directory.filename().native());
+    verification =
+        fmt::format("chainps gather {} --cluster {} --output {}", std::exchange(source, output), cluster, output);
+  }
+  return fmt::format(
+      "  {}\n  # If that succeeds, stop all servers, but not the managers. Keep their data directories.\n  chainps "
+      "restore {} --cluster {}\n",
+      verification, source, cluster);
+}
+
+/// The managers end some messages with a command, but do not know the path of the operator's cluster file.
+std::string complete_command(const std::string& message, const StatusReport& report) {
+  if (message.find(format_removal_command({})) == std::string::npos) return message;
+  return message + " --cluster " + quote_shell_word(report.cluster_file);
 }
 
 std::string format_checkpoint(const StatusReport& report) {
@@ -82,7 +96,8 @@ std::string format_checkpoint(const StatusReport& report) {
 std::string format_warnings(const StatusReport& report) {
   std::string text;
   if (const Status& store = report.response.store_status; !store.is_ok()) {
-    text += fmt::format("Warning: failures cannot be repaired while etcd is unavailable: {}\n", store.message);
+    text += fmt::format("Warning: failures cannot be repaired while etcd is unavailable: {}\n",
+                        complete_command(store.message, report));
   }
   for (const std::string& endpoint : report.response.silent_etcd_endpoints)
     text += fmt::format("Warning: the etcd member at {} does not answer\n", replace_control_characters(endpoint));
@@ -130,10 +145,11 @@ std::string describe_problem(const StatusResponse& response, const RangeConfig& 
   return range.members.size() < response.map.replica_count ? "under-replicated: add a server" : "";
 }
 
-std::string format_unhealthy_ranges(const StatusResponse& response) {
+std::string format_unhealthy_ranges(const StatusReport& report) {
+  const StatusResponse& response = report.response;
   std::vector<Row> rows = {{"RANGE", "EPOCH", "MEMBERS", "JOINERS", "STATE"}};
   for (const RangeConfig& range : response.map.ranges) {
-    const std::string problem = describe_problem(response, range);
+    const std::string problem = complete_command(describe_problem(response, range), report);
     if (problem.empty()) continue;
     rows.push_back({std::to_string(to_underlying(range.id)), std::to_string(to_underlying(range.epoch)),
                     response.map.format_names(range.members), response.map.format_names(range.joiners), problem});
@@ -166,7 +182,7 @@ std::string format_recent_failures(std::span<const RecentFailure> failures) {
 
 std::string format_status_text(const StatusReport& report) {
   return format_summary(report.response) + format_copies(report.response) + format_checkpoint(report) +
-         format_warnings(report) + format_servers(report.response) + format_unhealthy_ranges(report.response) +
+         format_warnings(report) + format_servers(report.response) + format_unhealthy_ranges(report) +
          format_recent_failures(report.response.failures.recent_failures);
 }
 

@@ -21,6 +21,17 @@ Status catch_file_error(const std::function<void()>& operation) {
   }
 }
 
+void check_free_space(const std::string& path, size_t byte_count) {
+  // etcd allocates its log in files of 64 MB, and three members may share the disk.
+  constexpr uint64_t kMaxReservedBytes = 256 * kMiB;
+  const std::filesystem::space_info space = std::filesystem::space(path);
+  const uint64_t reserved_bytes = std::min<uint64_t>(kMaxReservedBytes, space.capacity / 20);
+  if (space.capacity == 0 || space.available >= reserved_bytes + byte_count) return;
+  throw_error(StatusCode::kIoError,
+              "cannot write {}: No space left on device, apart from {} bytes that are kept for other files", path,
+              reserved_bytes);
+}
+
 std::function<void()> make_write_operation(decltype(write_file_atomically)* write_content, const std::string& path,
                                            Buffer content) {
   return [write_content, path, content = std::move(content)] {
@@ -41,6 +52,8 @@ class ThreadedFileSystem::Output final : public OutputFile {
     state_->is_closed = true;
     parent_.submit_job(path_, [state = state_] { state->file.reset(); });
   }
+
+  void leave_free_space() override { leaves_free_space_ = true; }
 
   void append_bytes(Buffer bytes) override {
     batch_bytes_ += bytes.size();
@@ -92,6 +105,11 @@ class ThreadedFileSystem::Output final : public OutputFile {
     if (batch_.empty()) return;
     const size_t byte_count = std::exchange(batch_bytes_, 0);
     state_->queued_bytes += byte_count;
+    if (leaves_free_space_) {
+      parent_.submit_job(path_, [state = state_, path = path_, byte_count] {
+        state->run_unless_failed([&] { check_free_space(path, byte_count); });
+      });
+    }
     parent_.submit_job(path_, [state = state_, batch = std::exchange(batch_, {}), byte_count] {
       state->run_unless_failed([&] { state->file->append_buffers(batch); });
       state->queued_bytes -= byte_count;
@@ -104,6 +122,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
   std::vector<Buffer> batch_;
   size_t batch_bytes_ = 0;
   Buffer free_space_;
+  bool leaves_free_space_ = false;
 };
 
 class ThreadedFileSystem::Input final : public InputFile {

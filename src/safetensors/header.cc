@@ -58,8 +58,13 @@ SafetensorsHeader SafetensorsHeader::read(const FileDescriptor& file, const std:
       nlohmann::json::parse(tables.get<std::string>()).get_to(header.tables);
       header.is_export = true;
     }
+    const nlohmann::json metadata = std::move(document[kMetadataKey]);
     document.erase(kMetadataKey);
     document.get_to(header.tensors);
+    // The convention of safetensors.torch.save_model.
+    for (const auto& [name, key] : metadata.items()) {
+      if (key.is_string() && header.tensors.contains(key.get<std::string>())) header.aliases[name] = key;
+    }
   } catch (const nlohmann::json::exception& error) {
     reject_file(error.what());
   }

@@ -27,6 +27,8 @@ struct SafetensorsHeader {
   std::map<std::string, TensorEntry> tensors;
   std::vector<TableSpec> tables;  // In the metadata of an export.
   bool is_export = false;
+  /// For tied weights, which are stored once: the key of the stored tensor by each of its other names.
+  std::map<std::string, std::string> aliases;
 
   /// Throws an Error that names `path`. Sets `data_offset` to the end of the header.
   static SafetensorsHeader read(const FileDescriptor& file, const std::filesystem::path& path, uint64_t& data_offset);

@@ -42,15 +42,24 @@ void check_finite_values(const TensorReader& reader, const TableImport& table_im
   });
 }
 
-/// Takes 8 bytes of memory per row. The ids of an export, which may be billions, are distinct by construction.
+/// Takes 8 bytes of memory per row, up to about 1 GiB. More ids are divided by their hash, and read once per part.
 void check_distinct_ids(const TensorReader& reader, const TableImport& table_import) {
+  constexpr uint64_t kMaxPartIdCount = kGiB / sizeof(uint64_t);
   const std::optional<std::string>& key = table_import.source.ids_key;
-  if (!key || reader.get_header().is_export || table_import.get_row_count() == 0) return;
-  std::vector<uint64_t> ids(table_import.get_row_count());
-  reader.read_ids(*key, 0, ids);
-  std::ranges::sort(ids);
-  if (const auto duplicate = std::ranges::adjacent_find(ids); duplicate != ids.end()) {
-    reject_tensor(reader, *key, fmt::format("has the id {} more than once", *duplicate));
+  const uint64_t row_count = table_import.get_row_count();
+  const uint64_t part_count = key ? (row_count + kMaxPartIdCount - 1) / kMaxPartIdCount : 0;
+  std::vector<uint64_t> ids;
+  for (uint64_t part_index = 0; part_index < part_count; ++part_index) {
+    ids.clear();
+    ids.reserve(row_count / part_count + kMiB);
+    for (uint64_t row_index = 0; row_index < row_count; row_index += kImportBatchElements) {
+      std::ranges::copy_if(table_import.read_ids(reader, row_index, kImportBatchElements), std::back_inserter(ids),
+                           [&](uint64_t id) { return mix_bits(id) % part_count == part_index; });
+    }
+    std::ranges::sort(ids);
+    if (const auto duplicate = std::ranges::adjacent_find(ids); duplicate != ids.end()) {
+      reject_tensor(reader, *key, fmt::format("has the id {} more than once", *duplicate));
+    }
   }
 }
 

@@ -48,6 +48,9 @@ class ImportPlanner {
         reject_tensor(reader_, source.name, "has the name of a sparse table in the same file");
       }
     }
+    for (const auto& [name, key] : reader_.get_header().aliases) {
+      if (sources_.contains(key)) sources_.try_emplace(name, ImportSource{name, key});
+    }
   }
 
   void add_all_sources() {
@@ -68,6 +71,7 @@ class ImportPlanner {
   [[nodiscard]] std::optional<std::string> find_skip_reason(const ImportSource& source) const {
     const TensorEntry& values = tensors_.at(source.values_key);
     if (source.ids_key || find_element(existing_tables_, source.name, &TableSpec::name) != nullptr) return std::nullopt;
+    if (source.name != source.values_key) return fmt::format("it is tied to {:?}, and has no table", source.values_key);
     if (has_integer_dtype(values)) return fmt::format("its dtype is {:?}", values.dtype);
     if (count_tensor_bytes(values.shape, 1) == 0) return "it has no elements";
     return std::nullopt;

@@ -59,6 +59,7 @@ void TensorReader::add_file(const std::filesystem::path& path) {
     }
   }
   header_.tensors.merge(header.tensors);
+  header_.aliases.merge(header.aliases);
   header_.tables.insert(header_.tables.end(), header.tables.begin(), header.tables.end());
   header_.is_export |= header.is_export;
 }

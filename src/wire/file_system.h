@@ -17,6 +17,9 @@ class OutputFile {
  public:
   virtual ~OutputFile() = default;
 
+  /// Makes appends fail, as on a full disk, before they use the last free space, which other files may need more.
+  /// Call it before the first append.
+  virtual void leave_free_space() {}
   /// Queues `bytes`, and may keep a reference. The caller must not modify them afterwards.
   virtual void append_bytes(Buffer bytes) = 0;
   /// Calls back once the file's name and all bytes appended so far survive a power loss. After a failed write or

@@ -1,12 +1,14 @@
 """A command reports success only for what it has confirmed, and can be repeated after an interruption."""
 
+import os
 import resource
 import shutil
 import signal
 import subprocess
 import sys
 
-from harness import TIMEOUT_S, get_error, run_chainps
+import numpy as np
+from harness import TIMEOUT_S, get_error, run_chainps, wait_until
 from test_lifecycle import push_row
 from test_worker_ids import push_step, read_last_step
 
@@ -84,3 +86,52 @@ def test_killed_worker_does_not_count_as_inactive_after_a_restart(cluster):
         cluster.start()
     assert "Forgot 1 " in cluster.run_command("forget-workers", "--inactive").stdout
     assert [read_last_step(cluster, name) for name in ("closed", "killed")] == [0, 1]
+
+
+def test_checkpoint_leaves_free_space_for_other_files(namespace_cluster, cluster, tmp_path):
+    """`namespace_cluster` provides the mount namespace."""
+    disk = tmp_path / "small"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=40m", "tmpfs", disk], check=True)
+    cluster.start()
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 256).push(np.arange(500), np.ones((500, 256), np.float32))
+    (disk / "filler").write_bytes(bytes(38 << 20))
+    assert "No space left" in get_error("checkpoint", "--cluster", cluster.file, "--output", disk / "live")
+    cluster.stop("--output", disk / "final")
+    subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def test_printed_restore_steps_discard_nothing_before_the_verification(cluster):
+    cluster.start()
+    push_row(cluster)
+    cluster.stop()
+    cluster.start()
+    cluster.control_nodes("kill", "server-0", "server-1", "server-2")
+    text = wait_until(lambda: cluster.run_command("status").stdout, lambda text: "--restore" in text)
+    script = "\n".join(line for line in text.splitlines() if line.startswith("  chainps ")) + " --detach"
+    path = next(cluster.data_directory.glob("checkpoints/*/range-*"))
+    content = path.read_bytes()
+    os.truncate(path, 8)
+    assert subprocess.run(["sh", "-c", script], timeout=TIMEOUT_S).returncode != 0
+    assert (cluster.data_directory / "model.json").exists()
+    path.write_bytes(content)
+    subprocess.run(["sh", "-c", script], timeout=2 * TIMEOUT_S, check=True)
+    assert push_row(cluster) == 2
+
+
+def test_restore_needs_no_deletion_of_the_saved_replicas(namespace_cluster, start_process, tmp_path):
+    cluster = namespace_cluster
+    cluster.start()
+    push_row(cluster)
+    cluster.run_command("checkpoint", "--output", tmp_path / "saved")
+    push_row(cluster)
+    cluster.run_command("restore", tmp_path / "saved", "--verify-only")
+    cluster.run_command("stop")
+    for name in cluster.servers:
+        cluster.processes[name].wait(TIMEOUT_S)
+    restore = start_process("chainps", "restore", tmp_path / "saved", "--cluster", cluster.source_file)
+    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
+    cluster.start_nodes(*cluster.servers)
+    assert restore.wait(TIMEOUT_S) == 0
+    assert push_row(cluster) == 2

@@ -215,3 +215,23 @@ def test_import_accepts_an_export_with_extreme_values_and_names(cluster, tmp_pat
         export_and_import(tmp_path / "extreme")
         assert np.array_equal(client.get_table("saturated").pull([0]), expected_row)
         assert all(np.array_equal(client.get_table(name).pull(), ONES) for name in ("dense.ids", "dense.values"))
+
+
+def test_import_refuses_duplicate_ids_under_the_metadata_of_an_export(cluster, tmp_path):
+    cluster.start()
+    tensors = {"item.ids": np.array([1, 2, 1]), "item.values": np.ones((3, 2), np.float32)}
+    safetensors.numpy.save_file(tensors, tmp_path / "edited.safetensors", {"chainps.tables": "[]"})
+    arguments = ["--cluster", cluster.file, "--optimizer=sgd", "--learning-rate=1"]
+    assert "id 1 more than once" in get_error("import", tmp_path / "edited.safetensors", *arguments)
+
+
+def test_import_assigns_a_tied_weight_to_the_tables_of_both_names(cluster, tmp_path):
+    cluster.start()
+    model = torch.nn.ModuleDict({name: torch.nn.Embedding(3, 2) for name in ("first", "second", "third")})
+    model["third"].weight = model["second"].weight = model["first"].weight
+    safetensors.torch.save_model(model, tmp_path / "tied.safetensors")
+    with chainps.connect(cluster.file) as client:
+        tables = [client.create_table(f"{name}.weight", 2) for name in ("first", "second")]
+        output = cluster.run_command("import", tmp_path / "tied.safetensors").stdout
+        assert [table.pull([0, 1, 2]).tolist() for table in tables] == [model["first"].weight.tolist()] * 2
+    assert 'Skipped "third.weight"' in output

@@ -139,5 +139,13 @@ TEST(CapacitySearch, ConvergesInFewProbesFromEitherSide) {
   }
 }
 
+TEST(CapacitySearch, AColdFirstProbeDoesNotBoundTheResult) {
+  bool is_cold = true;
+  const double found_ms = search_step_interval_ms(200, [&](double interval_ms) {
+    return ProbeResult{!std::exchange(is_cold, false) && interval_ms >= 11, std::min(1.0, interval_ms / 10)};
+  });
+  EXPECT_LE(found_ms, 1.02 * 11);
+}
+
 }  // namespace
 }  // namespace chainps::bench
