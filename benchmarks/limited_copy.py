@@ -45,6 +45,9 @@ def measure_repair(cluster: Cluster, failure_count: int, scale: int, limit_bytes
     cluster.wait_for_status(lambda status: all(len(entry["members"]) >= 3 for entry in status["ranges"]))
     duration_s = time.time() - start_time
     training_bytes = read_link_bytes(cluster) - start_bytes - copy_bytes
+    if not copy_bytes:
+        print(f"repair: {duration_s:.1f} s; no range had a joiner when the victims were evicted")
+        return
     share, link = max(
         (count / (limit_bytes_per_s * duration_s - training_bytes[link]), link) for link, count in copy_bytes.items()
     )

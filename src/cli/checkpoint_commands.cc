@@ -65,8 +65,7 @@ void add_restore_command(CLI::App& app) {
     prepare_restore(cluster, checkpoint, arguments.timeout);
     fmt::print("The checkpoint is intact. Start the servers now.\n");
     std::fflush(stdout);
-    load_new_cluster(cluster, checkpoint, arguments.timeout);
-    finish_restore(cluster, arguments.timeout);
+    finish_restore(cluster, arguments.timeout, load_new_cluster(cluster, checkpoint, arguments.timeout));
     print_checkpoint("Restored", checkpoint.get_manifest(), *directory);
   };
   CLI::App& command = add_cluster_command(app, "restore", "Replace a cluster whose servers are stopped by a checkpoint",
