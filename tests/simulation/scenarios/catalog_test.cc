@@ -22,9 +22,10 @@ TEST(Catalog, LateCopiesOfRequestsChangeNothing) {
     Worker& worker = scenario.open_worker("writer");
     TableId table{};
     for (int round = 0; round < 10; ++round) {
-      // One manager receives the requests of this round, from a random one on, only after the round.
-      const auto is_held = [&random](const Buffer& frame) {
-        return get_frame_type(frame) == FrameType::kTableRequest && random.draw_integer(0, 1) == 0;
+      // One manager handles the requests of this round, from a random one on, only after the round.
+      const auto is_held = [delay = random.draw_duration(0us, 3ms), start_time = scenario.scheduler.get_time(),
+                            &scenario](const Buffer& frame) {
+        return get_frame_type(frame) == FrameType::kTableRequest && scenario.scheduler.get_time() >= start_time + delay;
       };
       const RuleId rule = scenario.hold_frames(worker, scenario.cluster.get_manager(round % 3), is_held);
       for (uint64_t count = random.draw_integer(1, 3); count > 0; --count) {
