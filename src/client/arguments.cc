@@ -15,10 +15,6 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 /// Small enough that the hashed blocks of a large tensor load the ranges evenly; ids add less than 1%.
 constexpr uint64_t kMaxBlockSize = 256;
 
-uint64_t count_elements(const std::vector<uint64_t>& shape) {
-  return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
-}
-
 uint64_t count_blocks(const TableSpec& spec) {
   return round_up(count_elements(spec.tensor_shape), spec.dim) / spec.dim;
 }

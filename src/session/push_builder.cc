@@ -1,7 +1,9 @@
 #include "session/push_builder.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/value_check.h"
@@ -64,6 +66,21 @@ void check_values(const Section& section, const PushPart& part) {
       part.table->spec.name, location, section.values[*index]);
 }
 
+/// Row-wise Adagrad averages the squares of a whole block's gradients. Padding that has the mean square of the tensor's
+/// elements leaves that average unchanged.
+void pad_row_wise_gradients(const Section& section, const TableSpec& spec) {
+  if (spec.tensor_shape.empty() || spec.optimizer.kind != OptimizerKind::kRowWiseAdagrad) return;
+  const uint64_t element_count = count_elements(spec.tensor_shape);
+  const auto last_id = std::ranges::find(section.ids, element_count / spec.dim);
+  if (last_id == section.ids.end()) return;
+  const std::span<float> block = section.values.subspan((last_id - section.ids.begin()) * spec.dim, spec.dim);
+  const size_t used_count = element_count % spec.dim;
+  double square_sum = 0;
+  for (const double gradient : block.first(used_count)) square_sum += gradient * gradient;
+  std::ranges::fill(block.subspan(used_count),
+                    static_cast<float>(std::sqrt(square_sum / static_cast<double>(used_count))));
+}
+
 Buffer build_fragment(const RowPartition& partition, const RequestHeader& header, std::span<const Row> rows,
                       std::span<const PushPart> parts) {
   Buffer request = partition.build_request(header, rows);
@@ -74,6 +91,7 @@ Buffer build_fragment(const RowPartition& partition, const RequestHeader& header
       merge_row(partition, rows[index], part, section.values.subspan(index * dim, dim));
     }
     check_values(section, part);
+    if (part.kind == SectionKind::kGradients) pad_row_wise_gradients(section, part.table->spec);
     rows = rows.subspan(section.ids.size());
   });
   return request;
@@ -101,6 +119,10 @@ Buffer build_placeholder(const RangeIndex& ranges) {
 }
 
 }  // namespace
+
+uint64_t count_elements(const std::vector<uint64_t>& shape) {
+  return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
+}
 
 std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts, size_t target_request_bytes) {
   const RowPartition partition = partition_rows(ranges, parts);

@@ -23,4 +23,6 @@ struct PushPart {
 std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts,
                                size_t target_request_bytes = kTargetRequestBytes);
 
+uint64_t count_elements(const std::vector<uint64_t>& shape);
+
 }  // namespace chainps

@@ -80,6 +80,17 @@ TEST_F(TableTest, StoresTensorsOfAnyShape) {
   }
 }
 
+TEST_F(TableTest, RowWiseAdagradAveragesOnlyOverTheElementsOfATensor) {
+  const Table tensor = client_.create_tensor(name_ + "/tensor", {258}, Optimizer::make_rowwise_adagrad(1));
+  Values gradients(258, 5);
+  gradients[256] = 1;
+  gradients[257] = 7;
+  client_.push({{tensor, {}, gradients}});
+  Values values(258);
+  client_.pull({{tensor, {}, values}});
+  for (size_t index = 0; index < values.size(); ++index) EXPECT_NEAR(values[index], -gradients[index] / 5, 1e-5);
+}
+
 TEST_F(TableTest, AddressesTheBlocksOfATensorLargerThanMemory) {
   const Table tensor = client_.create_tensor(name_ + "/huge", {1 << 20, 1 << 20}, Optimizer::make_sgd(1));
   const uint64_t block_count = (uint64_t{1} << 40) / tensor.get_spec().dim;
