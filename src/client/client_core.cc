@@ -131,7 +131,7 @@ ClientCore::Call ClientCore::enqueue_push(Submission& submission, std::optional<
                                           const Deadline& deadline) {
   const Call push = submission.call;
   Lock lock = lock_state();
-  if (is_closed_ || !step || steps_.is_unused_step(*step)) await_capacity(lock, deadline);
+  if (close_call_ || !step || steps_.is_unused_step(*step)) await_capacity(lock, deadline);
   push->is_blocking = deadline.is_blocking;
   Call original = steps_.submit_push(push, step);
   if (original == push) enqueue_call(lock, std::move(submission));
@@ -215,8 +215,15 @@ void ClientCore::close(Timeout timeout) {
   if (io_thread_.is_inherited()) return;
   const Deadline deadline = make_deadline(timeout);
   Lock lock(mutex_);
-  if (std::exchange(is_closed_, true)) return;
-  const Call call = std::make_shared<CallState>(CallState{.is_flush = true});
+  if (close_call_) {
+    // The process may exit once this returns, so it waits for another thread's close() too.
+    if (close_call_->is_ready || io_thread_.is_current_thread()) return;
+    if (!wait_until(lock, deadline, [this] { return close_call_->is_ready; })) {
+      throw_error(StatusCode::kTimeout, "close timed out after {} s", to_seconds(deadline.timeout));
+    }
+    return throw_if_error(close_call_->status);
+  }
+  const Call call = close_call_ = std::make_shared<CallState>(CallState{.is_flush = true});
   enqueue_call(lock, {call, CloseCommand{}});
   clean_up_on_exception([&] { await_or_cancel_call(call, "close", deadline); }, [this] { release_session(); });
   release_session();
@@ -246,12 +253,12 @@ bool ClientCore::wait_until(Lock& lock, const Deadline& deadline, const std::fun
 }
 
 void ClientCore::await_capacity(Lock& lock, const Deadline& deadline) {
-  if (!wait_until(lock, deadline, [this] { return is_closed_ || pending_bytes_ <= options_.max_pending_bytes; })) {
+  if (!wait_until(lock, deadline, [this] { return close_call_ || pending_bytes_ <= options_.max_pending_bytes; })) {
     throw_error(StatusCode::kTimeout,
                 "the call was not submitted: after {} s, incomplete calls still hold more than max_pending_bytes ({})",
                 to_seconds(deadline.timeout), options_.max_pending_bytes);
   }
-  if (is_closed_) throw_error(StatusCode::kClosed, "the client is closed");
+  if (close_call_) throw_error(StatusCode::kClosed, "the client is closed");
 }
 
 void ClientCore::enqueue_call(Lock& lock, Submission submission) {

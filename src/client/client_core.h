@@ -105,7 +105,7 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   std::shared_ptr<const RangeIndex> range_index_;  // Null until the session is open.
   ClientCounters counters_;
   size_t pending_bytes_ = 0;
-  bool is_closed_ = false;
+  Call close_call_;  // Set once the client is closed.
   bool is_session_released_ = false;
 };
 

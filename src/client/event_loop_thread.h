@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "net/event_loop.h"
+#include "net/openssl_setup.h"
 
 namespace chainps {
 
@@ -16,7 +17,10 @@ class EventLoopThread {
   explicit EventLoopThread(const Credentials& credentials)
       : loop_(std::make_shared<EventLoop>(
             Credentials{.secret = credentials.secret, .encryption = credentials.encryption, .is_worker = true})),
-        thread_(std::make_unique<std::thread>([loop = loop_] { loop->run(); })) {}
+        thread_(std::make_unique<std::thread>([loop = loop_] {
+          loop->run();
+          release_openssl_thread_state();
+        })) {}
   ~EventLoopThread();
 
   [[nodiscard]] EventLoop& get_loop() const { return *loop_; }

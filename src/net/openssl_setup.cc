@@ -6,11 +6,17 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "net/fork_blocker.h"
 
 namespace chainps {
 
 void disable_openssl_configuration() {
   CHAINPS_CHECK(OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
+}
+
+void release_openssl_thread_state() {
+  const ForkBlocker fork_blocker;
+  OPENSSL_thread_stop();
 }
 
 void trust_system_authorities(SSL_CTX* context) {

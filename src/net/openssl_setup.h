@@ -10,6 +10,9 @@ namespace chainps {
 /// application that links the C++ client configures its own.
 void disable_openssl_configuration();
 
+/// Does now what OpenSSL would do at the end of this thread, where no ForkBlocker covers its locks.
+void release_openssl_thread_state();
+
 /// Trusts $SSL_CERT_FILE and $SSL_CERT_DIR, which default to the locations that Linux distributions use.
 void trust_system_authorities(SSL_CTX* context);
 

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/thread_instance.h"
+#include "net/fork_blocker.h"
 
 namespace chainps {
 namespace {
@@ -26,6 +27,7 @@ void expand_label(const Secret& secret, std::string_view label, std::span<uint8_
 /// One per thread: expanding a key for each record costs less than the cache misses on a context per connection.
 struct CipherContext {
   CipherContext() {
+    const ForkBlocker fork_blocker;
     CHAINPS_CHECK(context && EVP_EncryptInit_ex2(context.get(), EVP_aes_128_gcm(), nullptr, nullptr, nullptr) == 1);
   }
 

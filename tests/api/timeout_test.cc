@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "api/cluster_fixture.h"
 
 namespace chainps {
@@ -84,6 +86,27 @@ TEST_F(TimeoutTest, ClosingWithAPendingPushAppliesAllOfItOrNone) {
   const uint64_t last_step = connect_client({.worker_id = name_}).get_last_step();
   observer.sync();
   EXPECT_THAT(pull_counts(observer), Each(last_step));
+}
+
+TEST_F(TimeoutTest, AConcurrentCloseWaitsForTheFlushToo) {
+  std::jthread first_close;
+  {
+    const Outage outage;
+    client_.push_async(increment_);
+    first_close = std::jthread([&] { client_.close(); });
+    const auto is_closed = [&] {
+      try {
+        client_.pull_async({});
+        return false;
+      } catch (const Error&) {
+        return true;
+      }
+    };
+    ASSERT_TRUE(poll_until(is_closed, 1min, 1ms));
+    expect_error(kTimeout, "close timed out", [&] { client_.close(kTimeoutDuration); });
+  }
+  client_.close();
+  EXPECT_EQ(client_.get_last_step(), 1U);
 }
 
 }  // namespace
