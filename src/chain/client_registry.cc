@@ -11,6 +11,7 @@ constexpr size_t kTotalQueueLimitFactor = 8;
 void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& hello) {
   connections_[connection] = hello.client;
   clients_[hello.client].connections.push_back(connection);
+  relay_times_.erase(hello.client);
   record_activity(connection);
   if (!hello.coalesce) transport_.set_send_mode(connection, SendMode::kImmediate);
 }
@@ -51,12 +52,21 @@ void ClientRegistry::record_activity(ClientId client) {
     found->second.last_frame_time = transport_.get_time();
   } else {
     relayed_clients_.insert(client);
+    relay_times_[client] = transport_.get_time();
   }
 }
 
+boost::unordered_flat_set<ClientId> ClientRegistry::take_relayed_clients() {
+  boost::unordered::erase_if(relay_times_, [this](const auto& entry) { return !is_active(entry.first); });
+  return std::exchange(relayed_clients_, {});
+}
+
 bool ClientRegistry::is_active(ClientId client) const {
-  const auto found = clients_.find(client);
-  return found != clients_.end() && transport_.get_time() - found->second.last_frame_time < kOwnerSilenceTimeout;
+  const auto is_recent = [this](TimePoint time) { return transport_.get_time() - time < kOwnerSilenceTimeout; };
+  if (const auto found = clients_.find(client); found != clients_.end())
+    return is_recent(found->second.last_frame_time);
+  const auto relay = relay_times_.find(client);
+  return relay != relay_times_.end() && is_recent(relay->second);
 }
 
 bool ClientRegistry::is_congested(ClientId client) {

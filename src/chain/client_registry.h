@@ -33,8 +33,8 @@ class ClientRegistry {
   /// The same for a client whose request has come through a gateway.
   void record_activity(ClientId client);
   /// Returns the unconnected clients whose requests have come through a gateway since the previous call.
-  boost::unordered_flat_set<ClientId> take_relayed_clients() { return std::exchange(relayed_clients_, {}); }
-  /// Whether `client` is connected and has sent a frame within kOwnerSilenceTimeout.
+  boost::unordered_flat_set<ClientId> take_relayed_clients();
+  /// Whether `client` has sent a frame within kOwnerSilenceTimeout, on an open connection or through a gateway.
   [[nodiscard]] bool is_active(ClientId client) const;
   [[nodiscard]] bool is_connected(ClientId client) const { return clients_.contains(client); }
   /// Whether `client` can receive no rows now: it is disconnected, its backlog exceeds `queue_limit_bytes`, or it has a
@@ -81,6 +81,7 @@ class ClientRegistry {
   CallLatencies reported_latencies_;
   boost::unordered_flat_map<ClientId, Client> clients_;
   boost::unordered_flat_set<ClientId> relayed_clients_;
+  boost::unordered_flat_map<ClientId, TimePoint> relay_times_;  // Of unconnected clients' latest requests.
   boost::unordered_flat_map<ConnectionId, ClientId> connections_;
 };
 

@@ -114,10 +114,20 @@ void CommitSender::send_notice(std::vector<uint32_t>& range_indexes) {
   get_router().get_transport().send_frame(connection, encode_message(notice));
 }
 
+void CommitSender::notify_silent_heads() {
+  RouteTable& routes = get_router().get_routes();
+  cancel_notifications();  // Otherwise they would accumulate while a range is unavailable.
+  routes.for_each_range({}, [&](uint32_t range_index) {
+    if (!routes.has_silent_head(routes.get_route(range_index))) return;
+    silent_head_requests_.send_request(make_commit_request(routes.get_map().ranges[range_index].arc));
+  });
+}
+
 void CommitSender::reconnect_heads() {
   if (get_router().is_stopped()) return;
   keep_heads_connected();
-  cancel_requests();  // Otherwise they would accumulate while a range is unavailable.
+  get_router().schedule_map_poll();  // A planned change of a head closes no connection.
+  cancel_requests();                 // Otherwise they would accumulate while a range is unavailable.
   schedule_commits();
   RouteTable& routes = get_router().get_routes();
   routes.for_each_range({}, [&](uint32_t range_index) {

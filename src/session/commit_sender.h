@@ -20,10 +20,18 @@ class CommitSender final : public RequestGroup {
   void postpone_commits();
   /// Periodically sends a commit to each head without a connection, which opens one or reveals a newer map.
   void keep_heads_connected() { reconnect_timer_.fire_within(kAnonymousReconnectInterval); }
+  /// Sends a commit to each head that only a gateway reaches, as a sign of life. Gateways relay no heartbeats.
+  void notify_silent_heads();
+  void cancel_notifications() { silent_head_requests_.cancel_requests(); }
   /// Returns a kCommit request for each range that has not confirmed the commit that it needs.
   [[nodiscard]] std::vector<Buffer> build_flush_requests() const;
 
  private:
+  class UnawaitedRequests final : public RequestGroup {
+    using RequestGroup::RequestGroup;
+    void handle_reply(const Reply& /*reply*/) override {}
+  };
+
   void handle_reply(const Reply& /*reply*/) override {}
   void send_commits();
   /// Sends one notice, and removes the ranges that it covers from `range_indexes`.
@@ -32,6 +40,7 @@ class CommitSender final : public RequestGroup {
 
   Timer timer_;
   Timer reconnect_timer_;
+  UnawaitedRequests silent_head_requests_{get_router()};
 };
 
 }  // namespace chainps

@@ -147,7 +147,10 @@ void PushPipeline::complete_first_push() {
   const Status outcome = std::move(pushes_.front().outcome);
   pushes_.pop_front();
   if (sent_count_ > 0) --sent_count_;
-  if (pushes_.empty()) heartbeat_timer_.cancel();
+  if (pushes_.empty()) {
+    heartbeat_timer_.cancel();
+    commit_sender_.cancel_notifications();
+  }
   completion(outcome);
 }
 
@@ -216,6 +219,7 @@ void PushPipeline::send_heartbeats() {
   if (pushes_.empty()) return;
   if (router_.get_commit().sequence < std::exchange(heartbeat_sequence_, last_sequence_)) {
     router_.get_routes().send_to_all_peers(encode_message(ClientHeartbeat{}));
+    commit_sender_.notify_silent_heads();
   }
   heartbeat_timer_.fire_within(kClientHeartbeatInterval);
 }

@@ -114,6 +114,10 @@ class RouteTable {
   [[nodiscard]] std::vector<ConnectionId> list_peer_connections() const;
   void send_to_all_peers(const Buffer& frame);
 
+  [[nodiscard]] bool has_silent_head(const Route& route) const {
+    return !route.members.empty() && is_silent(*route.members.front());
+  }
+
  private:
   using PeerKey = std::pair<ServerId, uint32_t>;
 

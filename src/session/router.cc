@@ -22,6 +22,8 @@ constexpr size_t kMaxQueuedBytes = 256 * kKiB;
 constexpr Duration kSubscriptionThreshold = 50ms;
 /// A request that is overdue by this much makes the client probe the members.
 constexpr Duration kStallThreshold = 100ms;
+/// The same for a request that its caller cancels.
+constexpr Duration kCancelledStallThreshold = 5ms;
 constexpr Duration kMinProbeTimeout = 250ms;
 /// Enough for the ranges of one failed server. If many more requests are overdue, the cause is usually congestion, and
 /// a probe of every peer would be several times the packets of the call itself.
@@ -86,6 +88,19 @@ void Router::update_map(const ClusterMap& map) {
   if (map.version <= current.version || !validate_successor_map(current, map).is_ok()) return;
   routes_.adopt_map(map);
   requests_.for_each_request([this](PendingRequest& request) { reroute_request(request); });
+}
+
+void Router::probe_overdue_members(const RequestGroup& group) {
+  const Duration tolerated_latency = get_tolerated_latency();
+  const TimePoint overdue_send_time = transport_.get_time() - tolerated_latency - kCancelledStallThreshold;
+  size_t pending_probe_count = routes_.count_pending_probes();
+  requests_.for_each_request([&](const PendingRequest& request) {
+    if (request.group != &group || !request.is_in_flight() || request.send_time > overdue_send_time) return;
+    map_fetcher_.schedule_poll();
+    if (pending_probe_count >= kMaxPendingProbes) return;
+    pending_probe_count +=
+        routes_.probe_members(routes_.get_route(request.range_index), kMinProbeTimeout + tolerated_latency);
+  });
 }
 
 void Router::stop() {

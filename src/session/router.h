@@ -63,6 +63,8 @@ class Router final : private ConnectionHandler {
   /// Ignores a map that is not newer.
   void update_map(const ClusterMap& map);
   void schedule_map_poll() { map_fetcher_.schedule_poll(); }
+  /// Call it before a timeout cancels `group`. Short timeouts would otherwise keep a silent server from being probed.
+  void probe_overdue_members(const RequestGroup& group);
   /// Cancels all requests and closes the connections.
   void stop();
 

@@ -119,6 +119,9 @@ void Session::finish_call(CallId call, const Status& status) {
   if (position == calls_.end()) return;
   const Completion completion = std::move(position->second.completion);
   managers_.cancel_call(position->second.manager_call_id);
+  if (const auto& requests = position->second.range_call; requests && requests->has_pending_requests()) {
+    router_->probe_overdue_members(*requests);
+  }
   calls_.erase(position);
   completion(status);
 }

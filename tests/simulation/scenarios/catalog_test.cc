@@ -16,6 +16,13 @@ TableId request_item_table(Scenario& scenario, Worker& worker, TableAction actio
   return id;
 }
 
+size_t count_ranges_that_dropped(Scenario& scenario, TableId table) {
+  return std::ranges::count_if(scenario.cluster.get_map().ranges, [&](const RangeConfig& range) {
+    const Role* role = scenario.cluster.get_server(range.members.back()).find_role(range);
+    return role->get_log()->get_state().tables.get_dropped_tables().contains(table);
+  });
+}
+
 TEST(Catalog, LateCopiesOfRequestsChangeNothing) {
   const auto script = [](Scenario& scenario) {
     Random& random = scenario.scheduler.get_random();
@@ -39,6 +46,24 @@ TEST(Catalog, LateCopiesOfRequestsChangeNothing) {
     }
   };
   run_scenario(kCatalogOptions, script, 30);
+}
+
+TEST(Catalog, ADropOfADeadWorkerTakesEffectEverywhereOrNowhere) {
+  for (const FrameFilter& filter : {match_frames(FrameType::kTableRequest), match_frames(Operation::kDropTable)}) {
+    run_scenario(kCatalogOptions, [&](Scenario& scenario) {
+      Worker& worker = scenario.open_worker("writer");
+      const TableId table = request_item_table(scenario, worker, TableAction::kCreate);
+      scenario.hold_frames(worker, scenario.get_member(kHead));
+      worker.request_tables(TableAction::kDrop, {.name = "item"}, [](const TableRecord& /*table*/) {});
+      scenario.wait_for_delivery(filter);
+      worker.crash(CrashKind::kPowerLoss);
+      for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+      scenario.scheduler.run_for(5s);
+
+      const bool exists = request_item_table(scenario, scenario.open_worker("reader"), TableAction::kGet) == table;
+      EXPECT_EQ(count_ranges_that_dropped(scenario, table), exists ? 0 : scenario.cluster.get_map().ranges.size());
+    });
+  }
 }
 
 TEST(Catalog, ARepeatOfACancelledDropKeepsTheNextTable) {

@@ -90,6 +90,21 @@ TEST(SessionExpiry, SparesAWorkerThatReachesTheHeadThroughAGateway) {
       3);
 }
 
+TEST(SessionExpiry, SparesAnIdleWorkerWhileAddedServersBecomeHeads) {
+  SimulationOptions options = make_expiry_options(0);
+  options.cluster.limits.session_expiry_delay = ServerLimits{}.session_expiry_delay;
+  run_scenario(
+      options,
+      [&](Scenario& scenario) {
+        Worker& worker = scenario.open_worker("");
+        scenario.scheduler.run_for(2 * kAnonymousReconnectInterval);
+        for (int count = 0; count < 3; ++count) scenario.cluster.add_server();
+        scenario.scheduler.run_for(2 * options.cluster.limits.session_expiry_delay);
+        scenario.wait_for_success(worker.push({scenario.create_row()}));
+      },
+      3);
+}
+
 TEST(SessionExpiry, WorkerThatReturnsGetsAnError) {
   run_scenario(
       make_expiry_options(0),

@@ -20,6 +20,50 @@ TEST(Gateway, AWorkerThatReachesOnlyOneMemberTrainsThroughIt) {
   }
 }
 
+TEST(Gateway, NoManagerRecoversAWorkerWhoseSlowPushReachesAHeadThroughAGateway) {
+  const SimulationOptions options{.cluster = {.server_count = 8, .range_count = 8}, .workload = {.worker_count = 0}};
+  run_scenario(options, [](Scenario& scenario) {
+    const std::vector<RangeConfig> ranges = scenario.cluster.get_map().ranges;
+    const auto other_range = std::ranges::find_if(ranges, [&](const RangeConfig& range) {
+      return std::ranges::none_of(range.members, [&](ServerId member) { return ranges[0].has_member(member); });
+    });
+    ASSERT_NE(other_range, ranges.end());
+    Worker& worker = scenario.open_worker("writer");
+    const TrackedRows rows{scenario.create_row(), scenario.create_row(other_range - ranges.begin())};
+    scenario.hold_frames(worker, scenario.get_member(kHead));
+    scenario.network.reset_connections(worker.get_host(), {}, 100);
+    scenario.wait_for_success(worker.push(rows));
+    scenario.wait_for_success(worker.flush());
+
+    for (const ServerId member : other_range->members)
+      scenario.hold_frames(worker, scenario.cluster.get_server(member));
+    const Call& push = worker.push(rows);
+    EXPECT_FALSE(scenario.wait_for_frame(match_frames(Operation::kFence), 2 * kOwnerSilenceTimeout));
+    scenario.network.remove_all_rules();
+    scenario.wait_for_success(push);
+  });
+}
+
+TEST(Gateway, PullsWithShortTimeoutsFindAGateway) {
+  run_scenario({.cluster = {.range_count = 1}, .workload = {.worker_count = 0}}, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("reader");
+    const TrackedRow* row = scenario.create_row();
+    scenario.hold_frames(worker, scenario.get_member(kHead));
+    Session& session = worker.get_session();
+    session.add_table(*row->table);
+    std::vector<float> output(row->table->spec.dim);
+    const PullPart part{row->table, {&row->id, 1}, output};
+    bool has_succeeded = false;
+    for (int attempt = 0; attempt < 25 && !has_succeeded; ++attempt) {
+      const CallId pull = session.pull(plan_pull(*session.get_range_index(), {&part, 1}),
+                                       [&](const Status& status) { has_succeeded = status.is_ok(); });
+      scenario.scheduler.run_for(40ms);
+      session.finish_call(pull, {StatusCode::kTimeout});
+    }
+    EXPECT_TRUE(has_succeeded);
+  });
+}
+
 const SimulationOptions kGroupedOptions{
     .cluster = {.max_thread_count = 4}, .workload = {.group_ranges = true}, .checks_latency = true};
 
