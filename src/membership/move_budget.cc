@@ -42,7 +42,7 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
   const double share_per_byte = kMaxPlannedMemoryFraction * total_share / static_cast<double>(total_bytes);
   for (const auto& [id, server] : servers) {
     const double limit = share_per_byte * static_cast<double>(server.threads.front().heartbeat.memory_limit_bytes);
-    if (!is_measured(server) || limit >= kMaxNeededShare) continue;
+    if (!server.has_reported() || limit >= kMaxNeededShare) continue;
     limits[id] = std::floor(limit / kShareResolution) * kShareResolution;
   }
   return limits;
@@ -51,8 +51,8 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
 MoveBudget::MoveBudget(const ClusterMap& map, const ShareLimits& limits)
     : limits_(limits), max_copy_count_(compute_max_copy_count(map)) {
   for (const ServerRecord& record : map.servers) usages_.try_emplace(record.info.id);
-  for (const RangeConfig& range : map.ranges) add_range(range);
   if (!limits.empty()) compute_ring_shares(map);
+  for (const RangeConfig& range : map.ranges) add_range(range);
 }
 
 void MoveBudget::compute_ring_shares(const ClusterMap& map) {
@@ -61,6 +61,7 @@ void MoveBudget::compute_ring_shares(const ClusterMap& map) {
   for (const RangeConfig& range : map.ranges) {
     for (const ServerId server : get_target_chain(complete_map, range)) {
       usages_[server].ring_share += range.arc.get_share();
+      own_ranges_.insert({server, range.id});
     }
   }
 }
@@ -71,9 +72,12 @@ bool MoveBudget::has_memory_for(ServerId server, double added_share) const {
 }
 
 bool MoveBudget::has_memory_for_replica(ServerId server, const RangeConfig& range) const {
-  if (has_memory_for(server, range.arc.get_share())) return true;
   const Usage& usage = usages_.at(server);
   constexpr double kRoundingTolerance = 1e-9;
+  if (!is_own_range(server, range)) {
+    return has_memory_for(server, range.arc.get_share() + usage.ring_share - usage.own_share - kRoundingTolerance);
+  }
+  if (has_memory_for(server, range.arc.get_share())) return true;
   return usage.share + range.arc.get_share() <= usage.ring_share + kRoundingTolerance &&
          usage.ring_share <= limits_.at(server) * kMaxReplacementMemoryFraction / kMaxPlannedMemoryFraction;
 }
@@ -84,7 +88,12 @@ bool MoveBudget::can_add_joiner(const RangeConfig& range, ServerId joiner) const
 }
 
 void MoveBudget::update_usage(const RangeConfig& range, int sign) {
-  for (const ServerId server : range.list_participants()) usages_[server].share += sign * range.arc.get_share();
+  std::vector<ServerId> holders = range.list_participants();
+  if (range.rebuild) holders.push_back(range.rebuild->target);
+  for (const ServerId server : holders) {
+    usages_[server].share += sign * range.arc.get_share();
+    if (is_own_range(server, range)) usages_[server].own_share += sign * range.arc.get_share();
+  }
   if (range.members.size() == 1 && !range.joiners.empty()) usages_[range.members.front()].sole_member_count += sign;
   for (const ServerId joiner : range.joiners) {
     usages_[joiner].received_copy_count += sign;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "membership/observations.h"
 #include "membership/server_view.h"
@@ -24,11 +25,12 @@ class MoveBudget {
   void add_range(const RangeConfig& range) { update_usage(range, 1); }
   void remove_range(const RangeConfig& range) { update_usage(range, -1); }
 
-  /// Returns the share of the ring of which `server` is a member or a joiner.
+  /// Returns the share of the ring of which `server` is a member, a joiner or the target of a rebuild.
   [[nodiscard]] double get_share(ServerId server) const { return usages_.at(server).share; }
   [[nodiscard]] bool has_memory_for(ServerId server, double added_share) const;
   /// Unlike has_memory_for(), it lets a server take its own share of the ring even if that reaches its memory limit.
-  /// That makes it no fuller than the server that it replaces.
+  /// That makes it no fuller than the server that it replaces. Any other replica must leave room for that share, or
+  /// servers would fill up with each other's replicas and could never exchange them.
   [[nodiscard]] bool has_memory_for_replica(ServerId server, const RangeConfig& range) const;
   /// Whether `server` is the head, the tail and the copy source of some range.
   [[nodiscard]] bool is_sole_member(ServerId server) const { return usages_.at(server).sole_member_count > 0; }
@@ -39,17 +41,22 @@ class MoveBudget {
   struct Usage {
     double share = 0;
     double ring_share = 0;  // Its share once every server of the ring serves. Computed only if there are limits.
+    double own_share = 0;   // The part of `ring_share` that it holds.
     int sent_copy_count = 0;
     int received_copy_count = 0;
     int sole_member_count = 0;
   };
 
   void compute_ring_shares(const ClusterMap& map);
+  [[nodiscard]] bool is_own_range(ServerId server, const RangeConfig& range) const {
+    return own_ranges_.contains({server, range.id});
+  }
   void update_usage(const RangeConfig& range, int sign);
 
   const ShareLimits& limits_;
   int max_copy_count_;
   std::map<ServerId, Usage> usages_;
+  std::set<std::pair<ServerId, RangeId>> own_ranges_;  // Those of each `ring_share`.
 };
 
 }  // namespace chainps

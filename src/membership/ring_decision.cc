@@ -51,29 +51,74 @@ bool has_restarted_ring_server(const ClusterMap& map, ServerId server) {
   });
 }
 
-}  // namespace
+/// Returns the spare that has the data directory of `replaced`, or else its name.
+ServerRecord* find_successor(ClusterMap& map, const ServerInfo& replaced) {
+  const auto get_rank = [&](const ServerRecord& record) {
+    const bool is_spare = record.state == ServerState::kSpare;
+    return std::pair(is_spare && record.info.has_directory_of(replaced), is_spare && record.info.name == replaced.name);
+  };
+  const auto best = std::ranges::max_element(map.servers, {}, get_rank);
+  return get_rank(*best) != std::pair(false, false) ? &*best : nullptr;
+}
 
-void assign_spares(MapDecision& decision, const Observations& observations) {
-  const ShareLimits& limits = observations.share_limits;
+/// Whether `server` is probably starting with the rest of the cluster, and no range needs another server to serve. A
+/// spare in its position would send it to the next vacant one, and so on, and every replica would be copied.
+bool awaits_restart(const ClusterMap& map, const ServerInfo& server) {
+  const auto has_member = [&](const RangeConfig& range) {
+    return std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_available, &map));
+  };
+  const auto needs_files = [&](const RangeConfig& range) {
+    return !has_member(range) && contains_value(range.list_referenced_servers(), server.id);
+  };
+  const bool has_files = map.is_stopped(server.id) || server.disk_id != DiskId{};
+  const size_t serving_count = std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state);
+  return has_files && std::ranges::any_of(map.ranges, needs_files) &&
+         (serving_count >= map.replica_count || std::ranges::none_of(map.ranges, has_member));
+}
+
+/// Gives each position of the ring to the spare that `choose_spare(record)` returns for its server, if any.
+template <class ChooseSpare>
+void replace_ring_servers(MapDecision& decision, const ChooseSpare& choose_spare) {
   ClusterMap& map = decision.map;
-  const bool lacks_participants = std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
-    return range.members.size() + range.joiners.size() < map.replica_count;
-  });
-  const auto is_too_small = [&](ServerId server) { return get_memory_sufficiency(map, server, limits) < 1; };
   for (ServerId& server : map.ring) {
     ServerRecord* replaced = map.find_server(server);
-    if (replaced == nullptr) continue;
-    const bool is_serving = replaced->state == ServerState::kServing;
-    if (is_serving && !(lacks_participants && is_too_small(server))) continue;
-    ServerRecord* spare = select_spare(map, replaced->info, observations);
-    if (spare == nullptr || (is_serving && is_too_small(spare->info.id))) continue;
-    if (is_serving) replaced->state = ServerState::kSpare;
+    ServerRecord* spare = replaced != nullptr ? choose_spare(*replaced) : nullptr;
+    if (spare == nullptr) continue;
+    if (replaced->state == ServerState::kServing) replaced->state = ServerState::kSpare;
     spare->state = ServerState::kServing;
     transfer_tokens(map, server, spare->info.id);
     server = spare->info.id;
     decision.reasons.push_back(
         fmt::format("server {} takes over the tokens of {}", spare->info.name, replaced->info.name));
   }
+}
+
+}  // namespace
+
+void assign_spares(MapDecision& decision, const Observations& observations) {
+  ClusterMap& map = decision.map;
+  // A restarted server loads the replicas of its earlier process, and may have no memory for another share as well.
+  replace_ring_servers(decision, [&](const ServerRecord& record) {
+    return record.state != ServerState::kServing ? find_successor(map, record.info) : nullptr;
+  });
+  replace_ring_servers(decision, [&](const ServerRecord& record) {
+    ServerRecord* spare =
+        record.state != ServerState::kServing ? select_spare(map, record.info, observations) : nullptr;
+    return spare != nullptr && !awaits_restart(map, record.info) ? spare : nullptr;
+  });
+
+  const auto lacks_participants = [&](const RangeConfig& range) {
+    return range.members.size() + range.joiners.size() < map.replica_count;
+  };
+  if (std::ranges::none_of(map.ranges, lacks_participants)) return;
+  const auto is_too_small = [&](const ServerRecord& record) {
+    return get_memory_sufficiency(map, record.info.id, observations.share_limits) < 1;
+  };
+  replace_ring_servers(decision, [&](const ServerRecord& record) {
+    if (record.state != ServerState::kServing || !is_too_small(record)) return static_cast<ServerRecord*>(nullptr);
+    ServerRecord* spare = select_spare(map, record.info, observations);
+    return spare != nullptr && !is_too_small(*spare) ? spare : nullptr;
+  });
 }
 
 void grow_ring(MapDecision& decision, const Observations& observations) {

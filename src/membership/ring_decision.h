@@ -5,8 +5,8 @@
 // Decides which servers are in the ring, and which tokens they own. decide_range() then moves the replicas.
 namespace chainps {
 
-/// Gives the tokens of failed and restarting servers to spares. While a range lacks a participant, it does the
-/// same for a server that has too little memory for its share.
+/// Gives the tokens of failed and restarting servers to spares, first to their own new processes. While a range
+/// lacks a participant, it does the same for a server that has too little memory for its share.
 void assign_spares(MapDecision& decision, const Observations& observations);
 
 /// Adds the idle servers to the ring, except as many as were started as spares. Waits for running copies.

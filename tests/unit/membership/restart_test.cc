@@ -1,0 +1,55 @@
+// Servers that restart keep their positions in the ring, and room for their own replicas.
+#include <gmock/gmock.h>
+
+#include "membership/move_budget.h"
+#include "membership/ring_decision.h"
+#include "unit/ring/test_maps.h"
+
+namespace chainps {
+namespace {
+
+class RestartTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kRestartOffset = 100;
+
+  ServerRecord& get_record(uint64_t number) { return *decision_.map.find_server(ServerId{number}); }
+
+  void register_successor(uint64_t number) {
+    ServerInfo info = make_server(number + kRestartOffset);
+    info.stopped_predecessors = {ServerId{number}};
+    decision_.map.servers.push_back({info, ServerState::kSpare});
+    assign_spares(decision_, observations_);
+  }
+
+  MapDecision decision_{create_initial_map(make_servers(6, 1), 6, 3)};
+  Observations observations_;
+};
+
+TEST_F(RestartTest, EachServerTakesItsOwnTokensInAnyOrderAndBeforeASpare) {
+  for (uint64_t number = 1; number <= 6; ++number) get_record(number).state = ServerState::kStopped;
+  assign_spares(decision_, observations_);
+  for (uint64_t number = 6; number >= 1; --number) register_successor(number);
+  EXPECT_EQ(decision_.map.ring, make_ids({101, 102, 103, 104, 105, 106}));
+}
+
+TEST_F(RestartTest, ARestartedServerReplacesItselfAndNotAFullServer) {
+  get_record(7).state = ServerState::kCrashed;
+  get_record(4).state = ServerState::kStopped;
+  std::erase(decision_.map.ranges[3].members, ServerId{4});
+  for (uint64_t number = 1; number <= 6; ++number) observations_.share_limits[ServerId{number}] = 0.48;
+  register_successor(4);
+  EXPECT_EQ(decision_.map.ring, make_ids({1, 2, 3, 104, 5, 6}));
+}
+
+TEST_F(RestartTest, AServerKeepsRoomForItsOwnShare) {
+  ClusterMap& map = decision_.map;
+  const ServerId server{1};
+  for (RangeConfig& range : map.ranges) std::erase(range.members, server);
+  const ShareLimits limits{{server, 0.6}};
+  const MoveBudget budget(map, limits);
+  EXPECT_TRUE(budget.has_memory_for_replica(server, map.ranges[0]));
+  EXPECT_FALSE(budget.has_memory_for_replica(server, map.ranges[2]));
+}
+
+}  // namespace
+}  // namespace chainps
