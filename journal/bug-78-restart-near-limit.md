@@ -1,0 +1,17 @@
+# Restarted servers exchanged their tokens, and overfilled
+
+An independent, model-run stress check found that one restart in a cluster over 95% full never settled. A later check of the core found
+worse: after a stop and start at 80%, rows reached 142% of the limit, workers were refused, and 12 of 28 runs did not settle.
+
+**Cause.** The first vacant position of the ring went to whichever server had registered. That server loaded its own replicas for
+rebuilds and received another share as copies. Full servers then held each other's replicas, and no exchange had room to begin.
+
+**Fix.**
+- A server first takes the position of the process whose directory or name it has.
+- A spare leaves alone a position whose ranges still wait for that server's files, unless the ring is too small without it.
+- A replica outside a server's own share must leave room for that share, and a rebuild counts like a copy.
+- A new server's memory is known before it is admitted, so it no longer seems larger than a full one.
+
+**Cost.** Near the limit, a repair may wait for the right server instead of filling another.
+
+**Tests.** `RestartTest`.
