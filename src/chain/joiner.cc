@@ -75,11 +75,11 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
 }
 
 void Joiner::record_frame(const Buffer& frame) {
-  if (config_.former_members.empty() || is_bug_seeded("no_joiner_log") || joiner_log_.try_append_to_memory(frame))
-    return;
+  if (config_.joiner_history.empty() || is_bug_seeded("no_joiner_log")) return;
+  if (!config_.is_synced() && joiner_log_.try_append_to_memory(frame)) return;
   if (!log_file_) {
     const auto handle_sync = [this](const LogWriter& writer) {
-      if (writer.get_synced_index()) joiner_log_.mark_file_synced(config_.epoch);
+      joiner_log_.mark_file_synced(config_.epoch, writer.get_synced_bytes());
       echo_timer_.fire_within(0s);
     };
     log_file_ =
@@ -136,7 +136,7 @@ void Joiner::handle_store_sync() {
 LogIndex Joiner::get_safe_index() const {
   // Until its first snapshot is durable the copy cannot become a member, so only the joiner log counts.
   const LogIndex index = get_log()->get_durable_index().value_or(get_log()->get_last_index());
-  return log_file_ && !config_.former_members.empty()
+  return log_file_ && !config_.joiner_history.empty()
              ? std::min(index, log_file_->get_synced_index().value_or(kNoLogIndex))
              : index;
 }

@@ -38,8 +38,8 @@ DataFile JoinerLog::add_file(const RangeConfig& config) {
   return files_.back().file;
 }
 
-void JoinerLog::mark_file_synced(Epoch epoch) {
-  if (EpochFile* file = find_element(files_, epoch, &EpochFile::epoch)) file->is_synced = true;
+void JoinerLog::mark_file_synced(Epoch epoch, uint64_t byte_count) {
+  if (EpochFile* file = find_element(files_, epoch, &EpochFile::epoch)) file->synced_bytes = byte_count;
 }
 
 void JoinerLog::discard_before(Epoch epoch) {
@@ -50,17 +50,18 @@ void JoinerLog::discard_before(Epoch epoch) {
   if (first_complete_epoch_ <= epoch) first_complete_epoch_.reset();
 }
 
-JoinerLogReader::JoinerLogReader(const JoinerLog& log, const Arc& arc)
+JoinerLogReader::JoinerLogReader(const JoinerLog& log, const RangeConfig& range)
     : file_system_(log.server_.directory.get_file_system()),
-      is_incomplete_(log.first_complete_epoch_.has_value()),
+      status_(log.server_.directory.check_stop_markers(range)),
       timer_(log.server_.transport, [this] { read_next_part(); }) {
+  if (log.first_complete_epoch_) status_ = {StatusCode::kDataLoss, "a map that etcd has lost discarded the joiner log"};
   const DataDirectory& directory = log.server_.directory;
-  for (const DataFileName& name : directory.list_inherited_files(arc)) {
-    if (name.kind == DataFileKind::kJoinerLog) parts_.push_back({directory.get_path(name)});
+  for (const auto& [name, min_byte_count] : directory.list_inherited_files(range)) {
+    if (name.kind == DataFileKind::kJoinerLog) parts_.push_back({directory.get_path(name), min_byte_count});
   }
   for (const auto& segment : log.segments_) parts_.push_back({.segment = segment});
-  for (const auto& [file, epoch, is_synced] : log.files_) {
-    if (is_synced) parts_.push_back({*held_files_.emplace_back(file)});
+  for (const auto& [file, epoch, synced_bytes] : log.files_) {
+    if (synced_bytes > 0) parts_.push_back({*held_files_.emplace_back(file), synced_bytes});
   }
 }
 
@@ -70,8 +71,8 @@ void JoinerLogReader::read_frames(LogReader::Callback callback) {
 }
 
 void JoinerLogReader::read_next_part() {
-  if (is_incomplete_) {
-    std::exchange(callback_, {})({StatusCode::kDataLoss, "a map that etcd has lost discarded the joiner log"}, {});
+  if (!status_.is_ok()) {
+    std::exchange(callback_, {})(Status(status_), {});  // A copy, because the callback may destroy this object.
     return;
   }
   if (!file_) {
@@ -82,7 +83,7 @@ void JoinerLogReader::read_next_part() {
       return;
     }
     record_probe("joiner_log_file_read");
-    file_.emplace(file_system_, part.path);
+    file_.emplace(file_system_, part.path, part.synced_bytes);
   }
   file_->read_frames([this](const Status& status, std::vector<Buffer> frames) {
     if (status.is_ok() && frames.empty()) {

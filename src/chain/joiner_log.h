@@ -10,9 +10,16 @@ namespace chainps {
 
 /// The entries and kStreamApply messages that a server received as a joiner while its range had a former member,
 /// stamped with the epoch of receipt. A rebuild replays them on that server's replica. They are kept in memory up to
-/// the thread's joiner_log_bytes, and from then on in files. With durability = "disk", all are kept in files.
+/// the thread's joiner_log_bytes, and from then on in files. With durability = "disk", all are kept in files, and so
+/// are those from a synced epoch on. It also holds the files of a SyncedEpochWriter, which only a later process reads.
 class JoinerLog {
  public:
+  struct EpochFile {
+    DataFile file;
+    Epoch epoch{};
+    uint64_t synced_bytes = 0;
+  };
+
   explicit JoinerLog(const ServerContext& server) : server_(server) {}
   ~JoinerLog() { discard_before(kMaxEpoch); }
   JoinerLog(const JoinerLog&) = delete;
@@ -23,12 +30,13 @@ class JoinerLog {
   /// Adds the file to which the joiner of `config` writes.
   DataFile add_file(const RangeConfig& config);
   /// Only then is the file of `epoch` read. Before its first sync it may not exist, and nothing in it was echoed.
-  void mark_file_synced(Epoch epoch);
+  void mark_file_synced(Epoch epoch, uint64_t byte_count);
   /// Releases the segments and files that hold only frames received before `epoch`.
   void discard_before(Epoch epoch);
   /// Makes reads fail until discard_before(`epoch`). A rebuild would take a discarded log for an epoch without entries.
   void mark_missing_before(Epoch epoch) { first_complete_epoch_ = epoch; }
 
+  [[nodiscard]] const std::vector<EpochFile>& get_files() const { return files_; }
   // The part in memory.
   [[nodiscard]] size_t get_segment_count() const { return segments_.size(); }
   [[nodiscard]] std::vector<Buffer> copy_frames(size_t segment_index) const {
@@ -49,12 +57,6 @@ class JoinerLog {
     [[nodiscard]] std::vector<Buffer> copy_frames() const;
   };
 
-  struct EpochFile {
-    DataFile file;
-    Epoch epoch{};
-    bool is_synced = false;
-  };
-
   const ServerContext& server_;
   std::deque<Segment> segments_;
   MapVersion first_map_version_{};
@@ -65,7 +67,7 @@ class JoinerLog {
 /// Reads all that a server holds of a range's joiner logs, the inherited ones included, in the order of receipt.
 class JoinerLogReader {
  public:
-  JoinerLogReader(const JoinerLog& log, const Arc& arc);
+  JoinerLogReader(const JoinerLog& log, const RangeConfig& range);
 
   /// As LogReader::read_frames().
   void read_frames(LogReader::Callback callback);
@@ -76,11 +78,12 @@ class JoinerLogReader {
   /// A file, or else a segment.
   struct Part {
     std::string path;
+    uint64_t synced_bytes = 0;
     JoinerLog::Segment segment;
   };
 
   FileSystem& file_system_;
-  bool is_incomplete_;
+  Status status_;  // An error if a part of the log is known to be missing.
   std::deque<Part> parts_;
   std::vector<DataFile> held_files_;  // The log may discard them during the read.
   std::optional<LogReader> file_;

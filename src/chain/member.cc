@@ -49,6 +49,7 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
     : server_(server),
       messages_{config.id, config.epoch},
       map_version_(server.map.version),
+      syncs_entries_(server.is_durable() || config.is_synced()),
       log_(std::move(log)),
       predecessor_(acquire_neighbour_link(server, config, LinkDirection::kUpstream)),
       successor_(acquire_neighbour_link(server, config, LinkDirection::kDownstream)),
@@ -234,14 +235,15 @@ void Member::propagate_entries() {
   while (successor_index_ && *successor_index_ < log_->get_last_index()) {
     successor_->send_frame(successor_cache_.encode_entry(log_->stamp_entry(++*successor_index_, messages_.epoch)));
   }
-  if (successor_index_ && server_.is_durable()) announce_durable_index();
+  if (successor_index_ && syncs_entries_) announce_durable_index();
 }
 
 LogIndex Member::get_durable_index() const {
   // A recovery from an older map could choose a replica that lacks the entries of this epoch.
-  if (server_.has_replica_files() && server_.stored_map_version < map_version_) return kNoLogIndex;
+  const bool has_files = syncs_entries_ || server_.directory.has_stop_marker(server_.map.cluster_id);
+  if (has_files && server_.stored_map_version < map_version_) return kNoLogIndex;
   const LogIndex index = log_->get_durable_index().value_or(kNoLogIndex);
-  if (is_head() || !server_.is_durable() || is_bug_seeded("only_tail_syncs")) return index;
+  if (is_head() || !syncs_entries_ || is_bug_seeded("only_tail_syncs")) return index;
   return std::min(index, upstream_durable_index_);
 }
 

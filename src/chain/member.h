@@ -17,8 +17,8 @@ namespace chainps {
 /// the exchange. After SYNC, entries travel down, the tail applies them once every joiner has echoed them, and the
 /// other members apply them when the tail's acknowledgement arrives.
 ///
-/// With durability = "disk", a member forwards an entry while it syncs it, and kDurable follows down the chain. The
-/// tail applies only what every member has synced, so the syncs overlap.
+/// With durability = "disk", and in a synced epoch, a member forwards an entry while it syncs it, and kDurable follows
+/// down the chain. The tail applies only what every member has synced, so the syncs overlap.
 class Member final : public Role {
  public:
   Member(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog> log);
@@ -67,6 +67,7 @@ class Member final : public Role {
   const ServerContext& server_;
   ChainMessageBuilder messages_;
   MapVersion map_version_;  // Of the first map with this epoch that the thread adopted.
+  bool syncs_entries_;
   std::unique_ptr<RangeLog> log_;
   std::shared_ptr<Link> predecessor_;
   std::shared_ptr<Link> successor_;

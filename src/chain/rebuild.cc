@@ -30,7 +30,7 @@ void RebuildSource::handle_link_close(Link& link) {
 
 void RebuildSource::handle_link_frame(Link& link, Buffer frame) {
   if (&link != target_.get() || get_frame_type(frame) != FrameType::kJoinerLogRequest) return;
-  if (get_header<ChainHeader>(frame).index == kFirstBatch) reader_.emplace(joiner_log_, config_.arc);
+  if (get_header<ChainHeader>(frame).index == kFirstBatch) reader_.emplace(joiner_log_, config_);
   if (reader_) reader_->read_frames(std::bind_front(&RebuildSource::send_batch, this));
 }
 
@@ -70,15 +70,17 @@ void RebuildTarget::plan_steps() {
   const Rebuild& rebuild = *config_.rebuild;
   first_epoch_ = config_.find_former_member(rebuild.former_member)->eviction_epoch;
   // Files may be older than the eviction. Their epoch is known only once they are loaded.
-  Epoch first_epoch = former_log_ ? first_epoch_ : config_.former_members.front().eviction_epoch;
+  Epoch first_epoch = former_log_ ? first_epoch_ : config_.get_first_logged_epoch();
   for (const auto& [epoch, joiners, synced_members] : config_.joiner_history) {
     if (epoch < first_epoch) continue;
     for (const ServerId source : rebuild.sources) {
       // Crash verdicts do not matter here, because they may be withdrawn within the epoch.
-      const auto has_log = [&](ServerId joiner) {
-        return server_.map.find_server(source)->info.has_data_of(server_.map.find_server(joiner)->info);
+      const auto has_log = [&, is_synced = !synced_members.empty()](ServerId writer) {
+        const ServerInfo& holder = server_.map.find_server(source)->info;
+        const ServerInfo& info = server_.map.find_server(writer)->info;
+        return is_synced ? holder.has_directory_of(info) : holder.has_data_of(info);
       };
-      if (std::ranges::none_of(joiners, has_log)) continue;
+      if (std::ranges::none_of(joiners, has_log) && std::ranges::none_of(synced_members, has_log)) continue;
       auto link = source == server_.id ? nullptr : server_.acquire_link(config_, source, LinkDirection::kDownstream);
       steps_.push_back({first_epoch, epoch, source, std::move(link)});
     }
@@ -124,7 +126,7 @@ void RebuildTarget::request_batch(bool is_first) {
                                                                                   is_first ? kFirstBatch : kNextBatch));
     return;
   }
-  if (is_first) local_reader_.emplace(joiner_log_, config_.arc);
+  if (is_first) local_reader_.emplace(joiner_log_, config_);
   local_reader_->read_frames(std::bind_front(&RebuildTarget::handle_batch, this));
 }
 

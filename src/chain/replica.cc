@@ -20,15 +20,10 @@ std::string_view get_role_name(const RangeConfig& config, ServerId server) {
   return config.find_former_member(server) != nullptr ? "a former member" : "a former joiner";
 }
 
-/// Returns the first epoch whose joiner logs a rebuild may need.
-Epoch get_first_logged_epoch(const RangeConfig& config) {
-  return config.former_members.empty() ? config.epoch + 1 : config.former_members.front().eviction_epoch;
-}
-
 /// Whether `next` relies on a joiner log that `previous` told `server` to discard. Then etcd has lost `previous`.
 bool needs_discarded_log(const RangeConfig& previous, const RangeConfig& next, ServerId server) {
   return std::ranges::any_of(next.joiner_history, [&](const EpochJoiners& entry) {
-    return entry.epoch < get_first_logged_epoch(previous) && contains_value(entry.joiners, server);
+    return entry.epoch < previous.get_first_logged_epoch() && contains_value(entry.joiners, server);
   });
 }
 
@@ -44,13 +39,14 @@ bool Replica::has_all_rows() const {
 
 void Replica::adopt_config(const RangeConfig& config) {
   if (needs_discarded_log(config_, config, server_.id))
-    joiner_log_.mark_missing_before(get_first_logged_epoch(config_));
+    joiner_log_.mark_missing_before(config_.get_first_logged_epoch());
   if (config.epoch != config_.epoch) start_epoch(config);
   config_ = config;
 
   // A joiner may be catching up with the replica that it kept as a former member.
   if (config.find_former_member(server_.id) == nullptr && !config.has_joiner(server_.id)) idle_log_.reset();
-  joiner_log_.discard_before(get_first_logged_epoch(config));
+  joiner_log_.discard_before(config.get_first_logged_epoch());
+  if (config.snapshot_epoch == kNoEpoch) synced_snapshot_ = {};
 }
 
 void Replica::handle_tick() {
@@ -114,6 +110,17 @@ void Replica::stop_serving() {
   role_.reset();
 }
 
+std::unique_ptr<ReplicaWriter> Replica::start_final_snapshot() {
+  if (!idle_log_) return nullptr;
+  auto* synced_writer = dynamic_cast<SyncedEpochWriter*>(idle_log_->get_persistence());
+  auto writer = synced_writer != nullptr ? synced_writer->release_replica_writer()
+                                         : std::make_unique<ReplicaWriter>(server_.disk, config_.arc, *idle_log_);
+  // If the server crashes before its stop marker, this file takes the place of `synced_snapshot_` in a rebuild.
+  writer->record_epoch(synced_writer != nullptr ? config_.epoch : std::max(kFirstEpoch, synced_snapshot_.epoch));
+  idle_log_->set_persistence(nullptr);
+  return writer;
+}
+
 bool Replica::separate_rows() {
   RangeLog* log = get_log();
   return log != nullptr && log->get_state().tables.separate_rows(server_.limits.separation_step_bytes);
@@ -139,6 +146,8 @@ void Replica::start_epoch(const RangeConfig& config) {
   end_role(keeps_log);
   // Only a map that etcd has lost can have dropped the replica of a former member. A rebuild that needs it then fails.
   CHAINPS_CHECK(idle_log_ || !config.has_member(server_.id));
+  if (!server_.is_durable() && idle_log_ && !(config.has_member(server_.id) && config.is_synced()))
+    idle_log_->set_persistence(nullptr);
   if (keeps_log && idle_log_) {
     server_.attach_persistence(*idle_log_, config.arc);
     start_replay_log(config_.epoch + 1);
@@ -157,6 +166,10 @@ void Replica::start_epoch(const RangeConfig& config) {
 
 std::unique_ptr<Role> Replica::create_role() {
   if (config_.has_member(server_.id)) {
+    if (config_.is_synced() && idle_log_->get_persistence() == nullptr) {
+      idle_log_->set_persistence(
+          std::make_unique<SyncedEpochWriter>(server_, config_, *idle_log_, joiner_log_, synced_snapshot_));
+    }
     if (LogPersistence* persistence = idle_log_->get_persistence()) persistence->record_epoch(config_.epoch);
     auto member = std::make_unique<Member>(server_, config_, std::move(idle_log_));
     if (member->is_head()) head_ = member.get();
@@ -183,6 +196,7 @@ std::vector<SessionRecord> Replica::sweep_fragments() {
 
 ReplicaReport Replica::build_report() const {
   ReplicaReport report{config_.id, config_.epoch, role_ ? role_->get_phase() : ReplicaPhase::kIdle};
+  report.snapshot_epoch = synced_snapshot_.epoch;
   if (const RangeLog* log = get_log()) {
     report.applied_index = log->get_applied_index();
     report.last_index = log->get_last_index();

@@ -6,6 +6,7 @@
 #include "chain/joiner_log.h"
 #include "chain/member.h"
 #include "chain/role.h"
+#include "chain/synced_epoch_writer.h"
 
 namespace chainps {
 
@@ -32,6 +33,8 @@ class Replica {
   void leave_chain();
   /// Ends the role for good. get_log() then returns the most advanced complete replica, or null.
   void stop_serving();
+  /// Call it once after stop_serving(), with durability = "memory". Returns null unless there is a complete replica.
+  std::unique_ptr<ReplicaWriter> start_final_snapshot();
   /// Takes one step of separating the rows after a split. Returns whether work remains.
   bool separate_rows();
   /// Returns the sessions whose fragments have waited since the previous call. Returns none unless this server has been
@@ -58,6 +61,7 @@ class Replica {
   RangeConfig config_;
   std::unique_ptr<RangeLog> idle_log_;  // A complete replica that no role is using.
   JoinerLog joiner_log_{server_};
+  SyncedSnapshot synced_snapshot_;
   std::unique_ptr<Role> role_;
   Member* head_ = nullptr;
   TimePoint owner_connect_deadline_;

@@ -30,7 +30,7 @@ struct ServerContext {
   Gateway& gateway;
   Timer& report_timer;  // Sends a heartbeat. Fire it when the managers wait for a new phase.
   DataDirectory& directory;
-  /// With durability = "disk", the latest map that is durable in `directory`.
+  /// The latest map that is durable in `directory`.
   MapVersion stored_map_version{};
   /// Of all joiner logs in memory.
   mutable size_t joiner_log_bytes = 0;
@@ -46,8 +46,6 @@ struct ServerContext {
                    .compaction_slack_bytes = limits.compaction_slack_bytes};
 
   [[nodiscard]] bool is_durable() const { return map.durability == Durability::kDisk; }
-  /// Whether the data directory has files that an older map would take for current.
-  [[nodiscard]] bool has_replica_files() const { return is_durable() || directory.has_stop_marker(map.cluster_id); }
 
   /// With durability = "disk", starts to keep the complete replica `log` on disk, unless it is kept already.
   void attach_persistence(RangeLog& log, const Arc& arc) const {

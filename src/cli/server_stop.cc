@@ -59,8 +59,22 @@ bool is_dispensable(ServerId server, const ClusterFile& cluster) {
   }
 }
 
+/// The managers would take an earlier exit for a crash, and might let the last member serve alone or report a loss.
+void wait_until_stop_is_confirmed(ServerId server, const ClusterFile& cluster, TimePoint deadline) {
+  for (TimePoint now; (now = TimePoint::clock::now()) < deadline; std::this_thread::sleep_for(kSavePollInterval)) {
+    try {
+      const ClusterMap map = fetch_status(cluster, deadline - now).map;
+      const bool is_unlisted = map.version != kNoMapVersion && map.find_server(server) == nullptr;
+      if (is_unlisted || map.is_stopped(server) || map.is_removed(server)) return;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the deadline ends the wait.
+    }
+  }
+}
+
 void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
   write_log("saving the remaining replicas to {:?}", process.get_data_directory());
+  const bool holds_data = process.advance_stop().holds_data;  // It sends no further heartbeat.
+  const TimePoint deadline = TimePoint::clock::now() + kUnconfirmedStopDuration;
   for (bool has_warned = false;; std::this_thread::sleep_for(kSavePollInterval)) {
     const StopProgress progress = process.advance_stop();
     if (progress.is_stopped) break;
@@ -72,8 +86,9 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
       write_error("this may be the last copy of a range, so the server retries until the write succeeds or SIGKILL");
     }
   }
-  // Lets the StopNotice reach the managers first. They would take an unannounced exit for a crash, until the restart.
-  std::this_thread::sleep_for(3 * kHeartbeatInterval);
+  std::this_thread::sleep_for(3 * kHeartbeatInterval);  // Lets the StopNotice reach every manager.
+  if (holds_data && cluster.durability == Durability::kMemory)
+    wait_until_stop_is_confirmed(process.get_id(), cluster, deadline);
   write_log("stopped");
 }
 

@@ -5,12 +5,15 @@
 #include <charconv>
 
 #include "base/containers.h"
+#include "base/error.h"
 #include "base/log.h"
+#include "wire/record_file.h"
 
 namespace chainps {
 namespace {
 
-constexpr std::array<std::string_view, 4> kFileExtensions = {"snapshot", "continuation", "joiner-log", "stopped"};
+constexpr std::array<std::string_view, 5> kFileExtensions = {"snapshot", "continuation", "joiner-log", "stopped",
+                                                             "started"};
 constexpr Duration kWriteErrorLifetime = 500ms;
 
 }  // namespace
@@ -39,11 +42,30 @@ std::string DataFileName::format_text() const {
                      to_underlying(server), arc.first, arc.last, kFileExtensions.at(to_underlying(kind)));
 }
 
-std::vector<ServerId> DataDirectoryOptions::list_stopped_servers() const {
+void DataDirectoryOptions::read_stop_markers(const std::function<Buffer(const std::string&)>& read_file) {
+  for (const std::string& text : file_names) {
+    const auto name = DataFileName::parse_text(text);
+    if (!name || name->kind != DataFileKind::kStopMarker || name->number != StopMarker::kFileNumber) continue;
+    RecordReader reader;
+    reader.supply_bytes(read_file(path + "/" + text));
+    const std::optional<StopMarker>& marker = stop_markers[name->server] = reader.read_message<StopMarker>();
+    if (!marker) write_warning("{}/{} is corrupt, so the files that it lists are not used", path, text);
+  }
+}
+
+void DataDirectoryOptions::add_predecessors(ServerInfo& info) const {
+  info.stopped_predecessors = list_stopped_servers();
+  if (info.disk_id != DiskId{}) return;
+  info.predecessors = list_writers(DataFileKind::kStartMarker);
+  info.logging_predecessors = list_writers(DataFileKind::kJoinerLog);
+  std::erase_if(info.logging_predecessors, [&](ServerId server) { return !contains_value(info.predecessors, server); });
+}
+
+std::vector<ServerId> DataDirectoryOptions::list_writers(DataFileKind kind) const {
   std::vector<ServerId> servers;
   for (const std::string& text : file_names) {
     const auto name = DataFileName::parse_text(text);
-    if (name && name->kind == DataFileKind::kStopMarker) servers.push_back(name->server);
+    if (name && name->kind == kind && !contains_value(servers, name->server)) servers.push_back(name->server);
   }
   return servers;
 }
@@ -55,9 +77,21 @@ bool DataDirectoryOptions::has_saved_cluster() const {
   });
 }
 
+bool DataDirectoryOptions::has_cluster_files() const {
+  return std::ranges::any_of(file_names, [](const std::string& text) {
+    const auto name = DataFileName::parse_text(text);
+    return name && name->cluster != ClusterId{};
+  });
+}
+
 DataDirectory::DataDirectory(FileSystem& file_system, const DataDirectoryOptions& options, const Transport& transport,
                              const ClusterMap& map, ServerId server)
-    : file_system_(file_system), transport_(transport), map_(map), server_(server), path_(options.path) {
+    : file_system_(file_system),
+      transport_(transport),
+      map_(map),
+      server_(server),
+      path_(options.path),
+      marker_contents_(options.stop_markers) {
   for (const std::string& text : options.file_names) {
     if (const auto name = DataFileName::parse_text(text)) inherited_files_.push_back(*name);
   }
@@ -77,18 +111,48 @@ DataFile DataDirectory::allocate_file(const Arc& arc, DataFileKind kind) {
 
 std::string DataDirectory::get_path(const DataFileName& name) const { return path_ + "/" + name.format_text(); }
 
-std::vector<DataFileName> DataDirectory::list_inherited_files(const Arc& arc) const {
-  std::vector<DataFileName> names;
-  std::ranges::copy_if(inherited_files_, std::back_inserter(names), [&](const DataFileName& name) {
-    return name.cluster == map_.cluster_id && name.arc.contains(arc) &&
-           (map_.durability == Durability::kDisk ||
-            find_element(stop_markers_, name.server, &DataFileName::server) != nullptr);
+std::vector<InheritedFile> DataDirectory::list_inherited_files(const RangeConfig& range) const {
+  std::vector<InheritedFile> files;
+  for (const DataFileName& name : inherited_files_) {
+    const bool has_stopped = find_element(stop_markers_, name.server, &DataFileName::server) != nullptr;
+    const bool is_usable = has_stopped
+                               ? !marker_contents_.contains(name.server)
+                               : map_.durability == Durability::kDisk || range.has_synced_participant(name.server);
+    if (is_usable) files.push_back({name});
+  }
+  // The files of the servers that `range` no longer names may have been removed.
+  for (const ServerId server : range.list_referenced_servers()) {
+    const auto marker = marker_contents_.find(server);
+    if (marker == marker_contents_.end()) continue;
+    for (const SavedFile& file : marker->second.value_or(StopMarker{}).files) {
+      if (const auto name = DataFileName::parse_text(file.name)) files.push_back({*name, file.byte_count});
+    }
+  }
+  std::erase_if(files, [&](const InheritedFile& file) {
+    return file.name.cluster != map_.cluster_id || !file.name.arc.contains(range.arc);
   });
-  return names;
+  std::ranges::sort(files, {}, &InheritedFile::name);
+  return files;
+}
+
+Status DataDirectory::check_stop_markers(const RangeConfig& range) const {
+  for (const ServerId server : range.list_referenced_servers()) {
+    const auto marker = marker_contents_.find(server);
+    if (marker == marker_contents_.end() || marker->second) continue;
+    return make_status(StatusCode::kDataLoss, "the stop marker of server {:016x} in {} is corrupt",
+                       to_underlying(server), path_);
+  }
+  return {};
 }
 
 bool DataDirectory::has_inherited_files(ClusterId cluster) const {
   return find_element(inherited_files_, cluster, &DataFileName::cluster) != nullptr;
+}
+
+bool DataDirectory::has_data_files() const {
+  return has_own_files() || std::ranges::any_of(inherited_files_, [](const DataFileName& name) {
+           return name.kind != DataFileKind::kStartMarker;
+         });
 }
 
 bool DataDirectory::has_stop_marker(ClusterId cluster) const {
@@ -97,8 +161,9 @@ bool DataDirectory::has_stop_marker(ClusterId cluster) const {
 
 bool DataDirectory::has_stopped_without_map(ServerId server) const {
   const DataFileName* marker = find_element(stop_markers_, server, &DataFileName::server);
-  return marker != nullptr && marker->cluster == ClusterId{} &&
-         std::ranges::count(inherited_files_, server, &DataFileName::server) == 1;
+  return marker != nullptr && std::ranges::none_of(inherited_files_, [&](const DataFileName& name) {
+           return name.server == server && name.cluster != ClusterId{};
+         });
 }
 
 void DataDirectory::remove_released_files() {

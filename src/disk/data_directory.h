@@ -1,10 +1,13 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "disk/stop_marker.h"
 #include "ring/cluster_map.h"
 #include "wire/file_system.h"
 #include "wire/transport.h"
@@ -15,7 +18,10 @@ enum class DataFileKind : uint8_t {
   kSnapshot,      // A copy stream of a replica, and the entries after it.
   kContinuation,  // The sorted entries of one part of a split range. They continue the file of the whole.
   kJoinerLog,
-  kStopMarker,  // Empty. Its server has stopped, and its other files hold all that it had. See OrderlyStop.
+  kStopMarker,  // Its server has stopped, and the files that it lists hold all that it had. See OrderlyStop.
+  // Empty, and only with durability = "memory". It tells the directory of a crashed server that had synced nothing from
+  // a new one.
+  kStartMarker,
 };
 
 /// The name of a file in a server's data directory.
@@ -28,6 +34,9 @@ struct DataFileName {
   DataFileKind kind{};
 
   static std::optional<DataFileName> parse_text(std::string_view text);
+  static DataFileName make_start_marker(ServerId server) {
+    return {.server = server, .arc = {0, UINT64_MAX}, .kind = DataFileKind::kStartMarker};
+  }
   [[nodiscard]] std::string format_text() const;
 
   auto operator<=>(const DataFileName&) const = default;
@@ -36,14 +45,27 @@ struct DataFileName {
 /// The path of a file that this process created. The file is removed once nothing holds it.
 using DataFile = std::shared_ptr<const std::string>;
 
+struct InheritedFile {
+  DataFileName name;
+  uint64_t min_byte_count = 0;  // It is corrupt unless this much is valid.
+};
+
 struct DataDirectoryOptions {
   std::string path;
-  std::vector<std::string> file_names;  // The entries of the directory when the process started.
+  std::vector<std::string> file_names;                         // The entries of the directory when the process started.
+  std::map<ServerId, std::optional<StopMarker>> stop_markers;  // Those that list files. nullopt if one is corrupt.
 
-  /// Returns the earlier processes that have left a stop marker.
-  [[nodiscard]] std::vector<ServerId> list_stopped_servers() const;
+  /// Fills `stop_markers`. `read_file` returns the content of the file at a path.
+  void read_stop_markers(const std::function<Buffer(const std::string&)>& read_file);
+  /// Sets the lists of earlier processes in `info`, whose `disk_id` is set.
+  void add_predecessors(ServerInfo& info) const;
+  /// Returns the earlier processes that have left a file of `kind`.
+  [[nodiscard]] std::vector<ServerId> list_writers(DataFileKind kind) const;
+  [[nodiscard]] std::vector<ServerId> list_stopped_servers() const { return list_writers(DataFileKind::kStopMarker); }
   /// Whether one of those had adopted a map. Otherwise they saved nothing, and their markers have cluster id 0.
   [[nodiscard]] bool has_saved_cluster() const;
+  /// Whether an earlier process has left data of any cluster, by a stop or in a synced epoch.
+  [[nodiscard]] bool has_cluster_files() const;
 };
 
 /// One server thread's view of the data directory. It names the files and removes those that nothing needs.
@@ -58,13 +80,15 @@ class DataDirectory {
   DataFile allocate_file(const Arc& arc, DataFileKind kind);
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] std::string get_path(const DataFileName& name) const;
-  /// Returns this cluster's inherited files whose arcs contain `arc`, oldest first. With durability = "memory", a
-  /// process that crashed has left only a part of its data, so its files are not among them.
-  [[nodiscard]] std::vector<DataFileName> list_inherited_files(const Arc& arc) const;
+  /// Returns this cluster's inherited files of `range`, oldest first. With durability = "memory", these are the files
+  /// that stop markers list, even if they are missing, and those of the crashed participants of synced epochs.
+  [[nodiscard]] std::vector<InheritedFile> list_inherited_files(const RangeConfig& range) const;
+  /// Returns kDataLoss if a corrupt stop marker may have listed further files of `range`.
+  [[nodiscard]] Status check_stop_markers(const RangeConfig& range) const;
   [[nodiscard]] bool has_own_files() const { return !own_files_.empty(); }
   [[nodiscard]] bool has_inherited_files(ClusterId cluster) const;
-  /// Whether an inherited stop marker remains, so that the next process would start from the stored map.
-  [[nodiscard]] bool has_stop_marker() const { return !stop_markers_.empty(); }
+  /// Whether data or a stop marker remains, so that the next process would start from the stored map.
+  [[nodiscard]] bool has_data_files() const;
   [[nodiscard]] bool has_stop_marker(ClusterId cluster) const;
   /// Whether the earlier process `server` stopped before its first map, and left nothing but its marker.
   [[nodiscard]] bool has_stopped_without_map(ServerId server) const;
@@ -87,6 +111,7 @@ class DataDirectory {
   std::string path_;
   std::vector<DataFileName> inherited_files_;
   std::vector<DataFileName> stop_markers_;  // Those among `inherited_files_`.
+  std::map<ServerId, std::optional<StopMarker>> marker_contents_;
   std::vector<DataFile> own_files_;
   uint64_t last_number_ = 0;
   std::string write_error_;

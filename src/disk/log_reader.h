@@ -14,7 +14,9 @@ class LogReader {
   /// The frames are empty at the end of the file and after an error. The callback may destroy the reader.
   using Callback = std::function<void(const Status&, std::vector<Buffer> frames)>;
 
-  LogReader(FileSystem& file_system, std::string path) : path_(std::move(path)), file_(file_system.open_file(path_)) {}
+  /// The caller knows that at least `synced_bytes` were synced.
+  LogReader(FileSystem& file_system, std::string path, uint64_t synced_bytes)
+      : path_(std::move(path)), file_(file_system.open_file(path_)), synced_bytes_(synced_bytes) {}
   LogReader(const LogReader&) = delete;
   LogReader& operator=(const LogReader&) = delete;
 
@@ -30,7 +32,7 @@ class LogReader {
   std::unique_ptr<InputFile> file_;
   RecordReader records_;
   std::string unsearched_bytes_;  // May be the start of a marker.
-  uint64_t synced_bytes_ = 0;     // According to the markers so far.
+  uint64_t synced_bytes_;         // According to the caller and the markers so far.
 };
 
 }  // namespace chainps

@@ -13,8 +13,8 @@ ReplicaLoader::ReplicaLoader(const DiskContext& disk, const RangeConfig& config,
       arc_(config.arc),
       mode_(mode),
       callback_(std::move(callback)),
-      files_(disk.directory.list_inherited_files(config.arc)) {
-  std::erase_if(files_, [&](const DataFileName& name) { return name.server != writer; });
+      files_(disk.directory.list_inherited_files(config)) {
+  std::erase_if(files_, [&](const InheritedFile& file) { return file.name.server != writer; });
   file_index_ = files_.size();
   open_previous_snapshot();
 }
@@ -23,19 +23,20 @@ void ReplicaLoader::open_previous_snapshot() {
   log_.reset();
   position_ = {};
   while (file_index_ > 0) {
-    if (files_[--file_index_].kind != DataFileKind::kSnapshot) continue;
-    log_arc_ = files_[file_index_].arc;
+    if (files_[--file_index_].name.kind != DataFileKind::kSnapshot) continue;
+    log_arc_ = files_[file_index_].name.arc;
     open_file();
     return;
   }
-  callback_({.status = {StatusCode::kDataLoss, "the data directory has no complete snapshot of it"}});
+  callback_(
+      {.status = {StatusCode::kDataLoss, "the data directory has no complete snapshot of it"}, .lacks_snapshot = true});
 }
 
 void ReplicaLoader::open_next_continuation() {
   while (++file_index_ < files_.size()) {
-    if (files_[file_index_].kind != DataFileKind::kContinuation) continue;
+    if (files_[file_index_].name.kind != DataFileKind::kContinuation) continue;
     record_probe("continuation_loaded");
-    restrict_log(files_[file_index_].arc);
+    restrict_log(files_[file_index_].name.arc);
     open_file();
     return;
   }
@@ -44,7 +45,8 @@ void ReplicaLoader::open_next_continuation() {
 }
 
 void ReplicaLoader::open_file() {
-  reader_.emplace(disk_.directory.get_file_system(), disk_.directory.get_path(files_[file_index_]));
+  const auto& [name, min_byte_count] = files_[file_index_];
+  reader_.emplace(disk_.directory.get_file_system(), disk_.directory.get_path(name), min_byte_count);
   read_frames();
 }
 
@@ -54,7 +56,7 @@ void ReplicaLoader::handle_frames(const Status& status, const std::vector<Buffer
   const bool is_contiguous = std::ranges::all_of(frames, std::bind_front(&ReplicaLoader::handle_frame, this));
   if (!status.is_ok() || !is_contiguous) {
     log_.reset();
-    const std::string path = disk_.directory.get_path(files_[file_index_]);
+    const std::string path = disk_.directory.get_path(files_[file_index_].name);
     callback_({is_contiguous ? status : make_status(StatusCode::kDataLoss, "{} skips log entries", path)});
   } else if (!frames.empty()) {
     read_frames();

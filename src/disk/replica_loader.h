@@ -23,6 +23,7 @@ class ReplicaLoader {
     Status status;
     LogPosition position;           // Its epoch is 0 if the files name none, like those of format version 1.
     std::unique_ptr<RangeLog> log;  // Null after an error, and with kFindPosition.
+    bool lacks_snapshot = false;    // The error is that no snapshot is complete. No file is known to be corrupt.
   };
 
   using Callback = std::function<void(Result)>;
@@ -45,7 +46,7 @@ class ReplicaLoader {
   Arc arc_;
   Mode mode_;
   Callback callback_;
-  std::vector<DataFileName> files_;
+  std::vector<InheritedFile> files_;
   size_t file_index_ = 0;
   std::optional<LogReader> reader_;
   std::unique_ptr<RangeLog> log_;

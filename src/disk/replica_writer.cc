@@ -65,10 +65,12 @@ void ReplicaWriter::append_frame(const Buffer& frame) {
 
 void ReplicaWriter::append_fragments(size_t credit_bytes) {
   fragments_.add_credit(credit_bytes);
-  while (fragments_.has_credit()) {
-    next_->append_frame(fragments_.take_message(kStoredMessages));
-    if (fragments_.empty()) next_->append_frame(build_apply_message());
-  }
+  while (fragments_.has_credit()) append_next_fragment();
+}
+
+void ReplicaWriter::append_next_fragment() {
+  next_->append_frame(fragments_.take_message(kStoredMessages));
+  if (fragments_.empty()) next_->append_frame(build_apply_message());
 }
 
 void ReplicaWriter::append_retained_entries(LogWriter& writer) const {
@@ -127,6 +129,7 @@ void ReplicaWriter::handle_current_sync() {
 void ReplicaWriter::continue_snapshot() {
   record_applied_index();
   TableSet& tables = log_.get_state().tables;
+  if (!fragments_.empty()) append_next_fragment();  // It may be larger than a step.
   append_fragments(disk_.snapshot_step_bytes);
   if (!fragments_.empty() || tables.separate_rows(disk_.separation_step_bytes)) {
     compensated_bytes_ = tables.get_created_bytes();  // Credit that accumulated would be written in one step.

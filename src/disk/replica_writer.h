@@ -11,7 +11,7 @@
 
 namespace chainps {
 
-/// Keeps a complete replica on disk, for durability = "disk".
+/// Keeps a complete replica on disk, for durability = "disk", a synced epoch or a stop.
 ///
 /// The current file holds a snapshot, written like a copy stream while entries keep arriving, and every later entry.
 /// Once it has doubled, or a write has failed, a new snapshot replaces it. At every instant, the newest file whose
@@ -30,6 +30,8 @@ class ReplicaWriter final : public LogPersistence {
   void start_snapshot() override;
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const override;
   void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }
+  /// Only the observer may call it. The file then has a durable snapshot, or continues one.
+  [[nodiscard]] const LogWriter& get_current_file() const { return *current_; }
 
  private:
   [[nodiscard]] std::optional<LogIndex> get_synced_index() const;
@@ -37,6 +39,7 @@ class ReplicaWriter final : public LogPersistence {
   std::unique_ptr<LogWriter> create_writer(DataFileKind kind);
   void append_frame(const Buffer& frame);
   void append_fragments(size_t credit_bytes);
+  void append_next_fragment();
   void append_retained_entries(LogWriter& writer) const;
   void record_applied_index();
 

@@ -62,9 +62,11 @@ std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, co
   if (plan.missing_servers.empty()) {
     return "waiting for a server with readable files of it; see the servers' logs, or restore a checkpoint";
   }
+  const bool is_stopped = std::ranges::all_of(plan.missing_servers, std::bind_front(&ClusterMap::is_stopped, &map));
   return fmt::format("{} {}. If they are gone: {}",
                      map.durability == Durability::kDisk ? "the files that returned may be old; waiting for those of"
-                                                         : "stopped; start servers on the data directories of",
+                     : is_stopped ? "stopped; start servers on the data directories of"
+                                  : "no member is left; start servers on the data directories of",
                      map.format_names(plan.missing_servers), format_removal_command(plan.missing_servers));
 }
 
@@ -80,8 +82,9 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
   if (!range.members.empty() && range.joiners.empty() && std::ranges::all_of(range.members, is_evicted_but_heard))
     return {};
   const bool has_files =
-      map.durability == Durability::kDisk ||
-      std::ranges::any_of(range.list_referenced_servers(), std::bind_front(&ClusterMap::is_stopped, &map));
+      map.durability == Durability::kDisk || std::ranges::any_of(range.list_referenced_servers(), [&](ServerId server) {
+        return map.may_have_stopped(server) || (map.has_crashed(server) && range.has_synced_participant(server));
+      });
   if (has_files && std::ranges::none_of(range.members, is_available) && !is_rebuild_running(map, range)) {
     return describe_wait_for_files(map, range, stored_replicas);
   }

@@ -19,11 +19,17 @@ MapVersion get_adopted_version(const ServerView& server) { return server.threads
 /// A data directory is locked, so a later process on it has replaced `server`, even at another address. Delayed
 /// heartbeats make an earlier process look alive too, but that one cannot have adopted a map that lists `server`.
 bool is_data_directory_taken(const ServerViews& servers, const ServerView& server, Duration timeout, TimePoint now) {
-  return server.info.disk_id != DiskId{} && std::ranges::any_of(servers, [&](const auto& entry) {
-           const ServerView& other = entry.second;
-           return &other != &server && other.info.disk_id == server.info.disk_id &&
-                  other.is_heard_within(timeout, now) && get_adopted_version(other) >= server.first_listed_version;
-         });
+  return std::ranges::any_of(servers, [&](const auto& entry) {
+    const ServerView& other = entry.second;
+    return &other != &server && other.info.has_directory_of(server.info) && other.is_heard_within(timeout, now) &&
+           get_adopted_version(other) >= server.first_listed_version;
+  });
+}
+
+/// Call it while there is evidence that `server` has ended.
+void update_crash_witness(ServerView& server, TimePoint now) {
+  const bool was_running = server.running_time && now - *server.running_time < kCrashWitnessTimeout;
+  server.is_crash_witnessed = (server.is_crash_witnessed || was_running) && server.stop.phase == StopPhase::kRunning;
 }
 
 }  // namespace
@@ -72,6 +78,7 @@ void CrashDetector::update_verdict(const ServerViews& servers, ServerView& serve
   const bool has_moved = !is_connected && server.state == ServerState::kEvicted &&
                          is_data_directory_taken(servers, server, failure_timeout_ / 2, now);
   const bool has_evidence = is_refused || is_replaced || has_moved;
+  if (has_evidence) update_crash_witness(server, now);
   if (!has_evidence) server.crash_doubt_time = now;
   if (!has_evidence && std::ranges::none_of(peer_votes, &CrashVote::has_evidence)) return;
 
@@ -97,6 +104,11 @@ void CrashDetector::update_verdicts(ServerViews& servers, MapVersion map_version
   votes_.clear();
   for (auto& [id, server] : servers) {
     server.crash_reason.reset();
+    if (has_current_view && !server.is_disconnected() && server.is_heard_within(failure_timeout_ / 2, now)) {
+      server.running_time = now - server.get_silence(now);
+      server.is_crash_witnessed = false;
+    }
+    if (server.state == ServerState::kCrashed) update_crash_witness(server, now);
     if (server.state && !has_crashed(*server.state)) update_verdict(servers, server, has_current_view, now);
     // A heartbeat from before the crash may arrive late, but cannot name the map that has the verdict.
     server.has_outlived_verdict = server.state == ServerState::kCrashed && hears_server(server, now) &&
@@ -106,7 +118,11 @@ void CrashDetector::update_verdicts(ServerViews& servers, MapVersion map_version
 
 void CrashDetector::collect_observations(const ServerViews& servers, TimePoint now, Observations& observations) const {
   for (const auto& [id, server] : servers) {
-    if (server.crash_reason) observations.failures.push_back({id, ServerState::kCrashed, *server.crash_reason});
+    if (server.crash_reason) {
+      const bool may_have_stopped = !server.is_crash_witnessed && !is_bug_seeded("unheard_stop_is_crash");
+      observations.failures.push_back({id, ServerState::kCrashed, *server.crash_reason, may_have_stopped});
+    }
+    if (server.state == ServerState::kCrashed && server.is_crash_witnessed) observations.witnessed_crashes.insert(id);
     if (server.has_outlived_verdict) observations.false_crashes.push_back(id);
     const bool is_doubtful =
         now - server.verdict_time < kLossTimeoutFactor * failure_timeout_ || hears_server(server, now);

@@ -21,6 +21,9 @@ namespace chainps {
 ///   a later process on its disk     as for a refused port        as for a refused port
 ///
 /// Messages may arrive arbitrarily late, so each kind of evidence must be causally later than the server's start.
+///
+/// An orderly stop that no manager has heard leaves the same evidence. A verdict therefore says that the server may
+/// have stopped, unless the evidence follows a heartbeat within kCrashWitnessTimeout.
 class CrashDetector {
  public:
   CrashDetector(Duration failure_timeout, bool has_peers) : failure_timeout_(failure_timeout), has_peers_(has_peers) {}

@@ -49,7 +49,7 @@ bool needs_decision(const ReplicaReport& report) {
 bool has_write_error(const ThreadView& thread) { return !thread.heartbeat.write_error.empty(); }
 
 std::optional<ServerFailure> find_write_failure(const ServerView& server) {
-  // Without disk durability, only a joiner log has failed, and the end of its copy is the quickest repair.
+  // Without disk durability, the end of a copy is the quickest repair, and a synced epoch has no replacement.
   if (!server.is_available() || server.info.disk_id == DiskId{}) return std::nullopt;
   for (const ThreadView& thread : server.threads) {
     if (!has_write_error(thread)) continue;
@@ -296,7 +296,8 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .share_limits = compute_share_limits(map, servers_),
       .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_,
       .stored_replicas = collect_stored_replicas(servers_),
-      .catch_up_candidates = find_catch_up_candidates(map, servers_)};
+      .catch_up_candidates = find_catch_up_candidates(map, servers_),
+      .snapshot_epochs = collect_snapshot_epochs(map, servers_)};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   const auto witnessed_failures =
@@ -304,7 +305,6 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);
     if (now < server.copy_retry_time) observations.share_limits[id] = 0;
-    if (std::ranges::any_of(server.threads, has_write_error)) observations.full_log_servers.insert(id);
     if (const auto stop = find_stop(server)) observations.failures.push_back(*stop);
     if (is_current && !server.is_presumed_dead()) {
       if (const ServerFailure* witnessed_failure = find_element(witnessed_failures, id, &ServerFailure::server)) {

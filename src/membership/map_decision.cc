@@ -45,6 +45,7 @@ void apply_failure(MapDecision& decision, const ServerFailure& failure) {
   const bool corrects_verdict = record->state == ServerState::kCrashed && failure.state == ServerState::kStopped;
   if (has_crashed(record->state) && !corrects_verdict) return;
   record->state = failure.state;
+  record->may_have_stopped = failure.may_have_stopped && decision.map.durability == Durability::kMemory;
   record->failure_reason = failure.reason.substr(0, kMaxFailureReasonBytes);
   decision.reasons.push_back(
       fmt::format("server {} {}: {}", record->info.name, get_failure_name(failure.state), failure.reason));
@@ -55,9 +56,25 @@ void withdraw_verdict(MapDecision& decision, ServerId server) {
   if (record == nullptr || record->state != ServerState::kCrashed) return;
   record_probe("verdict_withdrawn");
   record->state = ServerState::kEvicted;
+  record->may_have_stopped = false;
   record->failure_reason = "it was taken for crashed, but its heartbeats arrive again";
   for (RangeConfig& range : decision.map.ranges) range.crash_count = 0;  // Any of them may have counted this verdict.
   decision.reasons.push_back(fmt::format("server {} has not crashed: its heartbeats arrive again", record->info.name));
+}
+
+/// A server has not stopped if a manager saw it crash, or if a later process has found no stop marker in its directory.
+void rule_out_stops(MapDecision& decision, const Observations& observations) {
+  for (ServerRecord& record : decision.map.servers) {
+    const auto lacks_marker = [&](const ServerRecord& successor) {
+      return successor.info.has_directory_of(record.info) && !successor.info.has_data_of(record.info);
+    };
+    if (!record.may_have_stopped || (!observations.witnessed_crashes.contains(record.info.id) &&
+                                     std::ranges::none_of(decision.map.servers, lacks_marker))) {
+      continue;
+    }
+    record.may_have_stopped = false;
+    decision.reasons.push_back(fmt::format("server {} ended without saving its replicas", record.info.name));
+  }
 }
 
 void admit_server(MapDecision& decision, const ServerInfo& server, const CatchUpCandidates& catch_up_candidates) {
@@ -143,6 +160,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   for (const ServerId server : observations.false_crashes) withdraw_verdict(decision, server);
   for (const ServerInfo& server : observations.candidates)
     admit_server(decision, server, observations.catch_up_candidates);
+  rule_out_stops(decision, observations);
   assign_spares(decision, observations);
   grow_ring(decision, observations);
   reconfigure_ranges(decision, observations);

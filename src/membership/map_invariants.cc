@@ -4,6 +4,8 @@
 #include <functional>
 
 #include "base/check.h"
+#include "base/test_hooks.h"
+#include "membership/crash_count.h"
 
 namespace chainps {
 namespace {
@@ -14,6 +16,7 @@ void assert_epoch_names_one_configuration(const RangeConfig& previous, const Ran
   if (next.epoch > previous.epoch) return;
   CHAINPS_CHECK(next.arc == previous.arc && next.rebuild == previous.rebuild);
   CHAINPS_CHECK(next.members == previous.members && next.joiners == previous.joiners);
+  CHAINPS_CHECK(next.is_synced() == previous.is_synced());
 }
 
 /// Only a member of the previous epoch, or a server that caught up in it, holds every acknowledged push.
@@ -38,7 +41,7 @@ void assert_former_members_were_members(const RangeConfig& previous, const Range
 
 /// A rebuild learns from the joiner history which epochs may have acknowledged pushes since a former member's eviction.
 void assert_serving_epoch_is_recorded(const RangeConfig& next) {
-  if (next.former_members.empty()) return;
+  if (next.get_first_logged_epoch() > next.epoch) return;
   CHAINPS_CHECK(!next.joiner_history.empty());
   CHAINPS_CHECK(next.joiner_history.back().epoch == next.epoch && next.joiner_history.back().joiners == next.joiners);
 }
@@ -53,21 +56,24 @@ void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) 
   // With disk durability, the members' files may show instead that an epoch acknowledged nothing.
   if (map.durability == Durability::kDisk) return;
   for (const auto& [epoch, joiners, synced_members] : next.joiner_history) {
-    const auto source = std::ranges::find_first_of(sources, joiners, std::bind_front(&ClusterMap::holds_data, &map));
-    CHAINPS_CHECK(epoch < former_member->eviction_epoch || source != sources.end());
+    const auto has_source = [&](const std::vector<ServerId>& writers) {
+      return std::ranges::find_first_of(sources, writers, std::bind_front(&ClusterMap::holds_data, &map)) !=
+             sources.end();
+    };
+    CHAINPS_CHECK(epoch < former_member->eviction_epoch || has_source(joiners) || has_source(synced_members));
   }
 }
 
-/// A push is acknowledged by at least two servers. The exception needs crash verdicts on the others, and no disk.
+/// A push is acknowledged by replica_count servers, or by at least two that sync it to their disks. The exception needs
+/// crash verdicts on all others, and memory durability.
 void assert_enough_participants(const ClusterMap& map, const RangeConfig& next) {
   const std::vector<ServerId> participants = next.list_participants();
   CHAINPS_CHECK(!next.members.empty() && !next.is_lost);
   CHAINPS_CHECK(std::ranges::all_of(participants, std::bind_front(&ClusterMap::is_available, &map)));
-  if (participants.size() >= std::min(2U, map.replica_count)) return;
-  const auto listed_crash_count =
-      std::ranges::count_if(next.list_referenced_servers(), std::bind_front(&ClusterMap::has_crashed, &map));
-  CHAINPS_CHECK(map.durability == Durability::kMemory &&
-                1 + next.crash_count + listed_crash_count >= map.replica_count);
+  CHAINPS_CHECK(participants.size() >= map.replica_count || map.durability == Durability::kDisk || next.is_synced() ||
+                is_bug_seeded("no_synced_epoch"));
+  CHAINPS_CHECK(participants.size() >= std::min(2U, map.replica_count) ||
+                may_serve_alone(map, next, participants.front()));
 }
 
 /// The replicas and joiner logs of a removed server have been forgotten.

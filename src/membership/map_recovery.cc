@@ -45,7 +45,7 @@ bool has_returned_without_data(const ServerInfo& witness, const ServerViews& ser
     // The manager also remembers the processes that had this name before the witness.
     if (!server.has_reported() || server.is_presumed_dead()) continue;
     if (server.threads.front().receive_time <= view.threads.front().receive_time) continue;
-    if (server.info.has_data_of(witness)) return false;
+    if (server.info.has_promises_of(witness)) return false;
     has_returned = has_returned || server.info.name == witness.name;
   }
   return has_returned;
@@ -100,7 +100,7 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
   const auto is_confirmed = [&](ServerId witness) {
     const ServerInfo& info = map.find_server(witness)->info;
     return std::ranges::any_of(confirmers, [&](const auto& entry) {
-      return entry.second->has_data_of(info) || is_bug_seeded("one_witness_confirms_map");
+      return entry.second->has_promises_of(info) || is_bug_seeded("one_witness_confirms_map");
     });
   };
   const bool relies_on_files = std::ranges::any_of(

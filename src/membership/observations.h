@@ -14,6 +14,7 @@ struct ServerFailure {
   ServerId server{};
   ServerState state = ServerState::kEvicted;  // kEvicted, kCrashed or kStopped.
   std::string reason;
+  bool may_have_stopped = false;  // See ServerRecord.
 
   bool operator==(const ServerFailure&) const = default;
 };
@@ -44,7 +45,6 @@ struct Observations {
   bool has_recent_registration = false;  // More servers may follow, and adding them together copies less.
   std::vector<ServerId> false_crashes;   // Alive, although the map lists them as crashed.
   std::set<ServerId> recent_crashes;     // Their verdicts are too new to report a range lost.
-  std::set<ServerId> full_log_servers;   // They cannot extend their joiner logs.
   std::set<ServerId> slow_servers;       // They were replaced for that, so other spares are used first.
   StoredReplicas stored_replicas;
   CatchUpCandidates catch_up_candidates;

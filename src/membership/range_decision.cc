@@ -5,6 +5,7 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "membership/crash_count.h"
 #include "membership/joiner_choice.h"
 #include "membership/rebuild_decision.h"
 #include "ring/placement.h"
@@ -33,6 +34,7 @@ class RangePlanner {
     const auto change = survivors.members.empty() ? plan_rebuild_epoch() : plan_serving_epoch(std::move(survivors));
     RangeDecision decision = change.value_or(RangeDecision{current_});
     if (change) ++decision.range.epoch;
+    if (change && !decision.range.members.empty()) map_.record_serving_epoch(decision.range);
     prune_repair_state(decision.range);
     decision.range.is_lost = is_lost(decision.range);
     return decision;
@@ -45,12 +47,6 @@ class RangePlanner {
       return true;
     }
     return observations_.reports.contains({current_.id, current_.epoch, server, phase});
-  }
-
-  /// Stopped servers do not count. If the last of a cluster to stop served alone, only its directory would be current.
-  [[nodiscard]] uint32_t count_crashed_servers(const RangeConfig& range) const {
-    return std::ranges::count_if(range.list_referenced_servers(),
-                                 [&](ServerId id) { return map_.has_crashed(id) && !map_.is_stopped(id); });
   }
 
   /// Returns the available participants, with every complete replica as a member.
@@ -81,9 +77,6 @@ class RangePlanner {
     if (!cause && !is_copying) cause = find_convergence_cause(next);
     if (!cause) return std::nullopt;
     record_former_members(next);
-    if (!next.joiner_history.empty() && next.joiner_history.back().joiners == next.joiners)
-      next.joiner_history.pop_back();
-    next.joiner_history.push_back({current_.epoch + 1, next.joiners});
     return RangeDecision{std::move(next), cause};
   }
 
@@ -92,8 +85,7 @@ class RangePlanner {
       return true;
     // Serving would outdate the files of the stopped servers, and one crash would then lose the range.
     if (current_.rebuild && map_.is_stopped(current_.rebuild->former_member)) return false;
-    return map_.durability == Durability::kMemory &&
-           1 + current_.crash_count + count_crashed_servers(current_) >= map_.replica_count;
+    return may_serve_alone(map_, current_, next.members.front());
   }
 
   void converge_members(std::vector<ServerId>& members) const {
@@ -143,13 +135,37 @@ class RangePlanner {
     }
   }
 
+  /// Whether the members have snapshots with all that the replica of `former_member` could contribute to a rebuild.
+  [[nodiscard]] bool is_superseded(const FormerMember& former_member) const {
+    return get_common_snapshot_epoch() >= former_member.eviction_epoch;
+  }
+
+  [[nodiscard]] Epoch get_common_snapshot_epoch() const {
+    const auto found = observations_.snapshot_epochs.find(current_.id);
+    return found != observations_.snapshot_epochs.end() && current_.snapshot_epoch != kNoEpoch ? found->second
+                                                                                               : kNoEpoch;
+  }
+
+  /// Whether `server` has no memory for a copy until it may drop its former replica. As a joiner it would end the
+  /// synced epoch, and with it the snapshots that permit that.
+  [[nodiscard]] bool awaits_snapshots(ServerId server) const {
+    const FormerMember* former_member = current_.find_former_member(server);
+    if (former_member == nullptr || !current_.is_synced() || is_superseded(*former_member) || can_catch_up(server))
+      return false;
+    double added_share = current_.arc.get_share();
+    for (const RangeConfig& range : map_.ranges) {
+      if (range.find_former_member(server) != nullptr) added_share += range.arc.get_share();
+    }
+    return !budget_.has_memory_for(server, added_share);
+  }
+
   /// A server that a repair has filled would refuse new rows for all its ranges, so a range rather keeps two replicas.
   /// A second participant is needed whatever its memory: even without the rows it logs every entry.
   void add_repair_joiners(RangeConfig& next) const {
     add_returned_former_members(next);
     while (next.list_participants().size() < map_.replica_count) {
       const std::optional<ServerId> joiner = choose_repair_joiner(map_, next, target_, budget_);
-      if (!joiner) break;
+      if (!joiner || awaits_snapshots(*joiner)) break;
       next.joiners.push_back(*joiner);
     }
     for (const ServerId server : target_) {
@@ -213,24 +229,26 @@ class RangePlanner {
     return map_.is_removed(server) && map_.durability == Durability::kMemory;
   }
 
-  /// A crash verdict may be wrong, so a crashed former member is kept unless that would stall the range.
+  /// Invariant: a former member is kept while a rebuild may need it, even with a crash verdict, which may be wrong.
   [[nodiscard]] bool may_forget_former_member(const RangeConfig& next, const FormerMember& former_member) const {
     const auto is_available = [&](ServerId server) { return map_.is_available(server); };
-    const bool is_copying = !next.joiners.empty() && std::ranges::all_of(next.members, is_available);
-    if (map_.durability == Durability::kDisk || !is_copying) return false;
-    // It may be catching up.
-    if (next.has_joiner(former_member.server) && (next.epoch == current_.epoch || can_catch_up(former_member.server)))
+    if (map_.durability == Durability::kDisk || next.members.empty() ||
+        !std::ranges::all_of(next.members, is_available))
       return false;
-    // No joiner has logged such an epoch, so the replica is useless, and its server may need the memory for the copy.
+    const bool has_crashed = is_crash_presumed(map_, former_member.server);
+    if (has_crashed && is_bug_seeded("forget_crashed_standby")) return true;
+    if (has_crashed && has_long_history(next) && is_superseded(former_member)) return true;
+    // Its server may need the memory for the copy, unless it is catching up.
+    if (!next.has_joiner(former_member.server) || next.epoch == current_.epoch || can_catch_up(former_member.server))
+      return false;
+    // Nobody has a log of such an epoch, because an operator has removed its joiners or an earlier release decided it.
     const auto is_unlogged = [&](const EpochJoiners& entry) {
-      return entry.epoch >= former_member.eviction_epoch && entry.joiners.empty();
+      return entry.epoch >= former_member.eviction_epoch && entry.joiners.empty() && entry.synced_members.empty();
     };
-    if (std::ranges::any_of(next.joiner_history, is_unlogged)) return true;
-    const auto has_full_log = [&](ServerId joiner) { return observations_.full_log_servers.contains(joiner); };
-    return map_.has_crashed(former_member.server) && !map_.is_stopped(former_member.server) &&
-           (std::ranges::any_of(next.joiners, has_full_log) ||
-            next.joiner_history.size() > kMaxHistoryForCrashedFormerMember || is_bug_seeded("forget_crashed_standby"));
+    return is_superseded(former_member) || std::ranges::any_of(next.joiner_history, is_unlogged);
   }
+
+  static bool has_long_history(const RangeConfig& range) { return range.joiner_history.size() > kMaxJoinerHistorySize; }
 
   /// Drops the former members and past joiners that no rebuild can use, and counts each crashed server as it is
   /// dropped.
@@ -239,20 +257,27 @@ class RangePlanner {
     std::erase_if(next.former_members, [&](const FormerMember& former_member) {
       return is_repaired || has_lost_data(former_member.server) || may_forget_former_member(next, former_member);
     });
-    std::erase_if(next.joiner_history, [&](const EpochJoiners& entry) {
-      return next.former_members.empty() || entry.epoch < next.former_members.front().eviction_epoch;
-    });
+    if (is_repaired) {
+      next.snapshot_epoch = kNoEpoch;
+    } else if (has_long_history(next) && !next.members.empty()) {
+      next.snapshot_epoch = std::max(next.snapshot_epoch, get_common_snapshot_epoch());
+    }
+    const Epoch first_epoch = next.get_first_logged_epoch();
+    std::erase_if(next.joiner_history, [&](const EpochJoiners& entry) { return entry.epoch < first_epoch; });
     for (EpochJoiners& entry : next.joiner_history) {
       std::erase_if(entry.joiners, [&](ServerId joiner) { return has_lost_data(joiner); });
     }
     next.crash_count =
-        is_repaired ? 0 : current_.crash_count + count_crashed_servers(current_) - count_crashed_servers(next);
+        is_repaired ? 0
+                    : current_.crash_count + count_listed_crashes(map_, current_) - count_listed_crashes(map_, next);
   }
 
   [[nodiscard]] bool is_lost(const RangeConfig& range) const {
     if (map_.durability == Durability::kDisk) return false;  // A disk may always return, or become readable.
-    const auto has_crashed = [&](ServerId server) { return map_.has_crashed(server) && !map_.is_stopped(server); };
-    if (!std::ranges::all_of(range.members, has_crashed) || may_be_rebuilt(map_, range)) return false;
+    if (!std::ranges::all_of(range.members, std::bind_front(is_crash_presumed, std::cref(map_))) ||
+        may_be_recovered(map_, range, observations_.stored_replicas)) {
+      return false;
+    }
     if (range.is_lost && range.epoch == current_.epoch) return true;
     // The end of a copy, or the report of it, may still be in flight.
     const auto may_be_complete = [&](ServerId server) {

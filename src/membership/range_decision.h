@@ -8,9 +8,6 @@
 
 namespace chainps {
 
-/// Bounds the map while joiners keep failing: a longer joiner history makes a range forget its crashed former members.
-inline constexpr size_t kMaxHistoryForCrashedFormerMember = 16;
-
 /// Why a range gets a new epoch.
 enum class EpochCause : uint8_t {
   // Repairs, which may interrupt a copy.
@@ -45,8 +42,8 @@ struct RangeDecision {
 ///   the rebuild target has caught up                 with it as the only member
 ///
 /// If no server with enough memory can replace a participant, two serve. One serves alone only with memory durability,
-/// and after crash verdicts on the others. Otherwise the range waits. A range that has all its members gets only the
-/// joiners that `budget` permits.
+/// and after crash verdicts on all others. Otherwise the range waits. Either epoch is synced: see
+/// ClusterMap::record_serving_epoch(). A range that has all its members gets only the joiners that `budget` permits.
 RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
                            const MoveBudget& budget);
 

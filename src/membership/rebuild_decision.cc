@@ -6,6 +6,7 @@
 
 #include "base/containers.h"
 #include "base/test_hooks.h"
+#include "membership/crash_count.h"
 #include "ring/accepted_loss.h"
 
 namespace chainps {
@@ -27,12 +28,15 @@ enum class CopyState : uint8_t {
   kGone,     // It is missing or unreadable, or its server was removed.
 };
 
+/// What a plan takes to return, and to be current.
+enum class AssumedReturns : uint8_t { kNone, kServers, kServersAndDirectories };
+
 struct Copy {
   ServerId writer{};
   CopyState state{};
   ServerId holder{};
-  LogPosition position;  // Only of a replica.
-  DiskId erased_disk{};  // Only with kErased.
+  LogPosition position;      // Only of a replica.
+  uint64_t erased_disk = 0;  // Only with kErased: the id of the disk or, without one, of the writer.
 
   [[nodiscard]] bool is_readable() const { return state == CopyState::kCurrent || state == CopyState::kInFiles; }
 };
@@ -46,7 +50,7 @@ bool has_state(const std::vector<Copy>& copies, CopyState state) {
 /// one of those was the faulty one. Several empty directories disprove that, so an operator must then decide.
 bool has_quorum(const std::vector<Copy>& copies) {
   std::set<ServerId> holders;
-  std::set<DiskId> erased_disks;
+  std::set<uint64_t> erased_disks;
   for (const Copy& copy : copies) {
     if (copy.state == CopyState::kErased) erased_disks.insert(copy.erased_disk);
     if (copy.is_readable()) holders.insert(copy.holder);
@@ -63,7 +67,7 @@ bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
   return std::ranges::any_of(map.servers, [&](const ServerRecord& successor) {
     // Otherwise two servers have merely exchanged their addresses.
     const auto wrote_its_disk = [&](const ServerRecord& other) {
-      return other.info.disk_id == successor.info.disk_id && !is_same_machine(other.info);
+      return successor.info.has_directory_of(other.info) && !is_same_machine(other.info);
     };
     return successor.is_available() && is_same_machine(successor.info) &&
            std::ranges::none_of(map.servers, wrote_its_disk);
@@ -72,15 +76,18 @@ bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
 
 /// Invariant: a rebuild has every acknowledged entry. The most advanced replica has all from before its epoch, even if
 /// its disk is old. For that epoch and each later one, a quorum of the copies is read, so one of them is current:
-/// either a replica, which is then no more advanced, or a joiner log, which is replayed.
+/// either a replica, which is then no more advanced, or a joiner log, which is replayed. With memory durability, files
+/// count only for synced epochs, of which a member has both kinds of copy: see SyncedEpochWriter.
 class RebuildPlanner {
  public:
-  /// Without `stored_replicas`, it assumes that every unreachable server returns, and that all files are current.
-  RebuildPlanner(const ClusterMap& map, const RangeConfig& range, const StoredReplicas* stored_replicas)
-      : map_(map), range_(range), stored_replicas_(stored_replicas) {}
+  RebuildPlanner(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas,
+                 AssumedReturns returns)
+      : map_(map), range_(range), stored_replicas_(stored_replicas), returns_(returns) {}
 
   [[nodiscard]] RebuildPlan make_plan() const {
-    const std::vector<Copy> replicas = list_replicas(kNoEpoch);
+    std::vector<Copy> replicas = list_replicas(kNoEpoch);
+    // After more crashes than a range tolerates, it is reported lost until a snapshot has in fact returned.
+    if (range_.crash_count + count_listed_crashes(map_, range_) < map_.replica_count) assume_returns(replicas);
     if (has_state(replicas, CopyState::kUnread)) return {.is_reading_files = true};
     const Copy* base = select_base(replicas);
     if (base == nullptr) return {};
@@ -88,7 +95,7 @@ class RebuildPlanner {
     // A former member in memory has every entry up to its eviction. Files may end anywhere within their epoch.
     const Epoch first_epoch = base->position.epoch + (base->state == CopyState::kCurrent ? 1 : 0);
     // Before the first eviction, the range had all its members, and joiners kept no logs.
-    if (first_epoch < range_.former_members.front().eviction_epoch && !has_quorum(replicas))
+    if (first_epoch < range_.get_first_logged_epoch() && (!is_durable() || !has_quorum(replicas)))
       return wait_for_quorum(replicas);
     bool has_absent_copy = has_state(replicas, CopyState::kAbsent);
     Rebuild rebuild{.target = base->holder, .former_member = base->writer};
@@ -96,9 +103,11 @@ class RebuildPlanner {
       if (epoch < first_epoch) continue;
       std::vector<Copy> copies;
       copies.reserve(joiners.size());
-      for (const ServerId joiner : joiners) copies.push_back(find_copy(joiner, std::nullopt));
+      for (const ServerId joiner : joiners) copies.push_back(find_copy(joiner, std::nullopt, !synced_members.empty()));
+      for (const ServerId member : synced_members) copies.push_back(find_member_log(member));
+      assume_returns(copies);
       add_sources(rebuild.sources, copies);
-      std::ranges::copy(list_replicas(epoch), std::back_inserter(copies));
+      if (is_durable()) std::ranges::copy(list_replicas(epoch), std::back_inserter(copies));
       const bool is_waived = is_loss_accepted(map_, range_) && !has_state(copies, CopyState::kAbsent);
       if (!has_quorum(copies) && !is_waived) return wait_for_quorum(copies);
       has_absent_copy = has_absent_copy || has_state(copies, CopyState::kAbsent);
@@ -107,6 +116,15 @@ class RebuildPlanner {
   }
 
  private:
+  [[nodiscard]] bool is_durable() const { return map_.durability == Durability::kDisk; }
+
+  void assume_returns(std::vector<Copy>& copies) const {
+    if (returns_ != AssumedReturns::kServersAndDirectories) return;
+    for (Copy& copy : copies) {
+      if (copy.state == CopyState::kAbsent || copy.state == CopyState::kErased) copy.state = CopyState::kCurrent;
+    }
+  }
+
   /// Returns the most advanced of the readable replicas, or null.
   static const Copy* select_base(const std::vector<Copy>& replicas) {
     const Copy* base = nullptr;
@@ -150,45 +168,61 @@ class RebuildPlanner {
   }
 
   [[nodiscard]] Copy find_replica(const FormerMember& former_member) const {
-    Copy replica = find_copy(former_member.server, former_member.server);
+    Copy replica =
+        find_copy(former_member.server, former_member.server, range_.has_synced_participant(former_member.server));
     replica.position = {former_member.eviction_epoch - 1, kMaxLogIndex};
     if (replica.state != CopyState::kInFiles) return replica;
-    const auto report = stored_replicas_->find({range_.id, replica.writer, replica.holder});
-    if (report == stored_replicas_->end()) return {replica.writer, CopyState::kUnread};
+    const auto report = stored_replicas_.find({range_.id, replica.writer, replica.holder});
+    if (report == stored_replicas_.end()) return {replica.writer, CopyState::kUnread};
     const std::optional<LogPosition>& position = report->second;
     if (!position) return {replica.writer, CopyState::kGone};
     replica.position = {position->epoch != kNoEpoch ? position->epoch : replica.position.epoch, position->last_index};
     return replica;
   }
 
-  /// Returns the replica of `former_member` or, without one, the joiner log of `writer`.
-  [[nodiscard]] Copy find_copy(ServerId writer, std::optional<ServerId> former_member) const {
+  /// A member's log of a synced epoch ends where its snapshot takes over, so it counts only together with that.
+  [[nodiscard]] Copy find_member_log(ServerId member) const {
+    const FormerMember* former_member = range_.find_former_member(member);
+    if (former_member == nullptr || find_replica(*former_member).state == CopyState::kGone)
+      return {member, CopyState::kGone};
+    return find_copy(member, std::nullopt, /*is_synced=*/true);
+  }
+
+  /// Returns the replica of `former_member` or, without one, the joiner log of `writer`. With `is_synced`, `writer` has
+  /// written that in a synced epoch.
+  [[nodiscard]] Copy find_copy(ServerId writer, std::optional<ServerId> former_member, bool is_synced) const {
     const ServerInfo& info = map_.find_server(writer)->info;
     const bool had_disk = info.disk_id != DiskId{};
+    const bool has_left_files = had_disk || (is_synced && !map_.is_stopped(writer));
     std::optional<CopyState> unusable_state;  // Several processes may have had the directory without a crash verdict.
     for (const ServerRecord& record : std::views::reverse(map_.servers)) {
       const ServerId holder = record.info.id;
       if (!map_.holds_data(holder, writer)) continue;
+      const bool is_current = holder == writer || (!had_disk && record.info.has_data_of(info));
+      if (!is_current && !has_left_files) continue;
       if (contains_value(range_.failed_inputs, RebuildInput{holder, former_member})) {
         unusable_state = CopyState::kGone;
-      } else if (stored_replicas_ == nullptr || record.is_available()) {
-        const bool is_current = holder == writer || !had_disk || stored_replicas_ == nullptr;
+      } else if (record.is_available() || (is_current && returns_ != AssumedReturns::kNone)) {
         return {writer, is_current ? CopyState::kCurrent : CopyState::kInFiles, holder};
       } else if (!unusable_state) {
         unusable_state = CopyState::kAbsent;
       }
     }
     if (unusable_state) return {writer, *unusable_state};
-    if (!had_disk && map_.is_stopped(writer))
-      return {writer, stored_replicas_ == nullptr ? CopyState::kCurrent : CopyState::kAbsent, writer};
-    if (map_.is_removed(writer) || !had_disk) return {writer, CopyState::kGone};
+    if (!had_disk && map_.may_have_stopped(writer)) {
+      const auto needed = map_.is_stopped(writer) ? AssumedReturns::kServers : AssumedReturns::kServersAndDirectories;
+      return {writer, returns_ >= needed ? CopyState::kCurrent : CopyState::kAbsent, writer};
+    }
+    if (map_.is_removed(writer) || !has_left_files) return {writer, CopyState::kGone};
     if (!has_returned_empty(map_, info)) return {writer, CopyState::kAbsent};
-    return {.writer = writer, .state = CopyState::kErased, .erased_disk = info.disk_id};
+    const uint64_t disk = had_disk ? to_underlying(info.disk_id) : to_underlying(writer);
+    return {.writer = writer, .state = CopyState::kErased, .erased_disk = disk};
   }
 
   const ClusterMap& map_;
   const RangeConfig& range_;
-  const StoredReplicas* stored_replicas_;
+  const StoredReplicas& stored_replicas_;
+  AssumedReturns returns_;
 };
 
 }  // namespace
@@ -212,11 +246,20 @@ bool is_rebuild_running(const ClusterMap& map, const RangeConfig& range) {
 }
 
 RebuildPlan plan_rebuild(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas) {
-  return RebuildPlanner(map, range, &stored_replicas).make_plan();
+  return RebuildPlanner(map, range, stored_replicas, AssumedReturns::kNone).make_plan();
 }
 
 bool may_be_rebuilt(const ClusterMap& map, const RangeConfig& range) {
-  return RebuildPlanner(map, range, nullptr).make_plan().rebuild.has_value();
+  return RebuildPlanner(map, range, {}, AssumedReturns::kServers).make_plan().rebuild.has_value();
+}
+
+bool may_be_recovered(const ClusterMap& map, RangeConfig range, const StoredReplicas& stored_replicas) {
+  for (const ServerId member : range.members) {
+    if (!map.is_removed(member)) range.former_members.push_back({member, range.epoch + 1});
+  }
+  const RebuildPlan plan =
+      RebuildPlanner(map, range, stored_replicas, AssumedReturns::kServersAndDirectories).make_plan();
+  return plan.is_reading_files ? !range.is_lost : plan.rebuild.has_value();
 }
 
 }  // namespace chainps

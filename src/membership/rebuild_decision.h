@@ -6,7 +6,8 @@
 
 // Which former member and joiner logs can rebuild a range that has no reachable member. With durability = "disk", the
 // data of a crashed server counts too, once another process has started on its data directory. But a disk does not
-// prove that it is current, so files are used only once enough others have been compared with them.
+// prove that it is current, so files are used only once enough others have been compared with them. With durability =
+// "memory", the same holds for the files of synced epochs.
 namespace chainps {
 
 /// A rebuild, or what it waits for. It is empty while no replica is readable.
@@ -27,7 +28,11 @@ bool is_rebuild_running(const ClusterMap& map, const RangeConfig& range);
 /// members.
 RebuildPlan plan_rebuild(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas);
 
-/// Whether a rebuild would be possible if every unreachable server returned.
+/// Whether a rebuild would be possible if every unreachable or stopped server returned.
 bool may_be_rebuilt(const ClusterMap& map, const RangeConfig& range);
+
+/// Like may_be_rebuilt(), but the data directories of crashed servers may return too, with the files of a synced epoch
+/// or of an unheard stop. `range` has no available member.
+bool may_be_recovered(const ClusterMap& map, RangeConfig range, const StoredReplicas& stored_replicas);
 
 }  // namespace chainps

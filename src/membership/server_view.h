@@ -43,6 +43,8 @@ struct ServerView {
   TimePoint crash_doubt_time;               // When the managers last did not agree that it has crashed.
   TimePoint verdict_time;                   // While its state is kCrashed: since when.
   bool has_outlived_verdict = false;        // Its state is kCrashed, but it has adopted the map that says so.
+  std::optional<TimePoint> running_time;    // Its last heartbeat that arrived while this manager was not paused.
+  bool is_crash_witnessed = false;          // It ended within kCrashWitnessTimeout of `running_time`.
   bool is_removed = false;                  // Remains true when the map no longer lists it.
   TimePoint admission_time;                 // When a map last made it available.
   TimePoint last_silent_time;               // When its silence last exceeded the failure timeout.

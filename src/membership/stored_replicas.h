@@ -31,4 +31,18 @@ inline StoredReplicas collect_stored_replicas(const ServerViews& servers) {
   return replicas;
 }
 
+/// Returns, for each range with synced epochs, the oldest of its members' snapshots of those.
+inline std::map<RangeId, Epoch> collect_snapshot_epochs(const ClusterMap& map, const ServerViews& servers) {
+  std::map<RangeId, Epoch> epochs;
+  for (const RangeConfig& range : map.ranges) {
+    if (range.snapshot_epoch == kNoEpoch) continue;
+    for (const ServerId member : range.members) {
+      const ReplicaReport* report = servers.at(member).find_report(range);
+      Epoch& epoch = epochs.try_emplace(range.id, kMaxEpoch).first->second;
+      epoch = std::min(epoch, report != nullptr ? report->snapshot_epoch : kNoEpoch);
+    }
+  }
+  return epochs;
+}
+
 }  // namespace chainps

@@ -10,13 +10,16 @@ std::vector<StoredReplicaReport> FileSurvey::list_needed_replicas() const {
   const ClusterMap& map = server_.map;
   const ServerRecord* record = map.find_server(server_.id);
   std::vector<StoredReplicaReport> replicas;
-  if (record == nullptr || !server_.is_durable()) return replicas;
+  if (record == nullptr) return replicas;
   for (const RangeConfig& range : map.ranges) {
     if (range.get_thread_index(record->info) != server_.thread_index) continue;
     if (std::ranges::any_of(range.members, [&](ServerId member) { return map.is_available(member); })) continue;
     for (const ServerId writer : range.list_referenced_servers()) {
       const bool had_replica = range.has_member(writer) || range.find_former_member(writer) != nullptr;
-      if (had_replica && writer != server_.id && map.holds_data(server_.id, writer))
+      if (!had_replica || writer == server_.id || !map.holds_data(server_.id, writer)) continue;
+      // The files of a stop are final, so the map tells their position.
+      const bool has_stopped = contains_value(record->info.stopped_predecessors, writer);
+      if (server_.is_durable() || (range.has_synced_participant(writer) && !has_stopped))
         replicas.push_back({range.id, writer});
     }
   }
@@ -60,6 +63,8 @@ void FileSurvey::handle_result(const ReplicaLoader::Result& result) {
     report.position = result.position;
     write_log("the files of range {} end at index {} of epoch {}", to_underlying(report.range),
               result.position.last_index, result.position.epoch);
+  } else if (result.lacks_snapshot && !server_.is_durable()) {
+    report.position = {kFirstEpoch, kNoLogIndex};  // Its logs of the synced epochs are then complete.
   } else {
     write_warning("cannot use the files of range {}: {}", to_underlying(report.range), result.status.message);
   }

@@ -33,15 +33,19 @@ bool OrderlyStop::are_files_durable() const {
   return server_.is_durable() || (are_replicas_saved_ && server_.stored_map_version >= map_version_);
 }
 
-void OrderlyStop::write_marker() {
+void OrderlyStop::add_files(StopMarker& marker) const {
+  for (const ReplicaSaver& saver : savers_) std::ranges::copy(saver.get_files(), std::back_inserter(marker.files));
+}
+
+void OrderlyStop::write_marker(const StopMarker& marker) {
   CHAINPS_CHECK(are_files_durable());
   if (phase_ == StopPhase::kStopped || std::exchange(is_writing_marker_, true)) return;
   if (server_.is_durable()) return handle_marker_write({});
   // Even without a map this server may be a joiner. Its marker then proves to a rebuild that its log is empty.
   DataDirectory& directory = server_.directory;
-  const DataFileName name{server_.map.cluster_id, server_.map.version,      0, server_.id,
+  const DataFileName name{server_.map.cluster_id, server_.map.version,      StopMarker::kFileNumber, server_.id,
                           {0, UINT64_MAX},        DataFileKind::kStopMarker};
-  directory.get_file_system().replace_file(directory.get_path(name), {},
+  directory.get_file_system().replace_file(directory.get_path(name), encode_record_file(encode_message(marker)),
                                            std::bind_front(&OrderlyStop::handle_marker_write, this));
 }
 

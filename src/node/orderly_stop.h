@@ -12,9 +12,9 @@ namespace chainps {
 /// Carries the data of one server thread to the next process on its data directory.
 ///
 /// Each thread ends its roles for good, and then writes its replicas, joiner logs and map. When all have, one of them
-/// writes the stop marker. Files without a marker are never read, so those that are read are the *final* state of their
-/// server id. They are exactly as current as that server would be had it only paused, and are used in the same way: by
-/// a rebuild, while the map names the id, and together with a joiner log of every later epoch.
+/// writes the stop marker, which lists the files and their lengths. So those files are the complete, *final* state of
+/// their server id. They are exactly as current as that server would be had it only paused, and are used in the same
+/// way: by a rebuild, while the map names the id, and together with a joiner log of every later epoch.
 ///
 /// With durability = "disk", all that was acknowledged is on disk already, and nothing is written.
 class OrderlyStop {
@@ -26,8 +26,10 @@ class OrderlyStop {
   [[nodiscard]] bool holds_data() const { return !replicas_.empty(); }
   /// Failed writes are retried until this is true.
   [[nodiscard]] bool are_files_durable() const;
-  /// Call it on one thread, once the files of all are durable, and repeat it until the phase is kStopped.
-  void write_marker();
+  /// Call it once the files are durable.
+  void add_files(StopMarker& marker) const;
+  /// Call it on one thread, with the files of all, and repeat it until the phase is kStopped.
+  void write_marker(const StopMarker& marker);
   [[nodiscard]] StopNotice build_notice() const;
 
  private:

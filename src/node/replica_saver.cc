@@ -4,11 +4,29 @@
 
 namespace chainps {
 
-ReplicaSaver::ReplicaSaver(const ServerContext& server, const Replica& replica, std::function<void()> on_progress)
-    : server_(server), replica_(replica), on_progress_(std::move(on_progress)) {
-  if (RangeLog* log = replica.get_log())
-    replica_writer_.emplace(server.disk, replica.get_config().arc, *log).set_observer(on_progress_);
+ReplicaSaver::ReplicaSaver(const ServerContext& server, Replica& replica, std::function<void()> on_progress)
+    : server_(server),
+      replica_(replica),
+      on_progress_(std::move(on_progress)),
+      replica_writer_(replica.start_final_snapshot()) {
+  if (replica_writer_) replica_writer_->set_observer([this] { handle_snapshot_sync(); });
+  for (const JoinerLog::EpochFile& file : replica.get_joiner_log().get_files()) {
+    if (file.synced_bytes > 0) add_file(file.file, file.synced_bytes);
+  }
   if (replica.get_joiner_log().get_segment_count() > 0 && !is_bug_seeded("stop_drops_joiner_log")) start_log_file();
+}
+
+void ReplicaSaver::add_file(const DataFile& file, uint64_t byte_count) {
+  files_.push_back({file->substr(file->rfind('/') + 1), byte_count});
+}
+
+void ReplicaSaver::handle_snapshot_sync() {
+  if (replica_writer_->get_durable_index() != replica_.get_log()->get_last_index()) return;
+  const LogWriter& file = replica_writer_->get_current_file();
+  add_file(file.get_file(), file.get_synced_bytes());
+  replica_writer_->suspend_writes();  // A compaction would remove the file.
+  is_snapshot_saved_ = true;
+  on_progress_();
 }
 
 void ReplicaSaver::start_log_file() {
@@ -43,6 +61,7 @@ void ReplicaSaver::handle_log_sync() {
   } else if (appended_segment_count_ < replica_.get_joiner_log().get_segment_count()) {
     append_log_segments();
   } else {
+    add_file(log_file_->get_file(), log_file_->get_synced_bytes());
     log_file_.reset();
     on_progress_();
   }

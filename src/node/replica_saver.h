@@ -12,15 +12,17 @@ namespace chainps {
 class ReplicaSaver {
  public:
   /// `replica` has stopped serving, and outlives this object. `on_progress` is called when it may have finished.
-  ReplicaSaver(const ServerContext& server, const Replica& replica, std::function<void()> on_progress);
+  ReplicaSaver(const ServerContext& server, Replica& replica, std::function<void()> on_progress);
   ReplicaSaver(const ReplicaSaver&) = delete;
   ReplicaSaver& operator=(const ReplicaSaver&) = delete;
 
-  [[nodiscard]] bool is_finished() const {
-    return (!replica_writer_ || replica_writer_->get_durable_index()) && !log_file_;
-  }
+  [[nodiscard]] bool is_finished() const { return (!replica_writer_ || is_snapshot_saved_) && !log_file_; }
+  /// Once it has finished: all files that hold the replica and its joiner log.
+  [[nodiscard]] const std::vector<SavedFile>& get_files() const { return files_; }
 
  private:
+  void add_file(const DataFile& file, uint64_t byte_count);
+  void handle_snapshot_sync();
   void start_log_file();
   void append_log_segments();
   void handle_log_sync();
@@ -28,7 +30,9 @@ class ReplicaSaver {
   const ServerContext& server_;
   const Replica& replica_;
   std::function<void()> on_progress_;
-  std::optional<ReplicaWriter> replica_writer_;
+  std::vector<SavedFile> files_;
+  std::unique_ptr<ReplicaWriter> replica_writer_;
+  bool is_snapshot_saved_ = false;
   std::optional<LogWriter> log_file_;  // Until the joiner log is durable.
   size_t appended_segment_count_ = 0;
 };

@@ -274,7 +274,7 @@ void ServerNode::handle_stored_map(MapVersion version) {
   tick_timer_.fire_within(0s);  // Resumes the members that wait for it.
 }
 
-bool ServerNode::stores_configuration() const { return context_.is_durable() || stop_ || directory_.has_stop_marker(); }
+bool ServerNode::stores_configuration() const { return context_.is_durable() || stop_ || directory_.has_data_files(); }
 
 void ServerNode::handle_tick() {
   const TimePoint now = transport_.get_time();
@@ -308,9 +308,6 @@ void ServerNode::handle_tick() {
 ServerHeartbeat ServerNode::build_heartbeat() const {
   const MapPromise promise =
       stores_configuration() ? configuration_file_.get_stored_promise() : MapPromise{fence_, map_.version};
-  // Without disk durability, the managers take a write error for a full joiner log, and may give up a former member for
-  // it.
-  const bool writes_data = context_.is_durable() || directory_.has_own_files();
   return {.server = options_.info,
           .thread_index = options_.thread_index,
           .cluster_id = map_.cluster_id,
@@ -320,7 +317,7 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .replicas = replicas_.build_reports(),
           .links = links_.build_reports(),
           .registry = registry_.get_version(),
-          .write_error = writes_data ? directory_.get_write_error() : "",
+          .write_error = directory_.get_write_error(),
           .is_map_inherited = is_map_inherited_,
           .stored_replicas = file_survey_.get_reports(),
           .disk_delay = file_system_.get_delay(),

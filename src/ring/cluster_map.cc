@@ -4,6 +4,7 @@
 
 #include "base/containers.h"
 #include "base/error.h"
+#include "base/test_hooks.h"
 
 namespace chainps {
 namespace {
@@ -174,7 +175,8 @@ bool ClusterMap::has_redundant_server() const {
 
 bool ClusterMap::holds_data(ServerId holder, ServerId server) const {
   if (has_crashed(holder)) return false;
-  return holder == server || (has_crashed(server) && find_server(holder)->info.has_data_of(find_server(server)->info));
+  return holder == server ||
+         (has_crashed(server) && find_server(holder)->info.has_directory_of(find_server(server)->info));
 }
 
 std::string ClusterMap::format_names(const std::vector<ServerId>& ids) const {
@@ -197,7 +199,19 @@ size_t ClusterMap::find_range_index(RingPosition position) const {
 void ClusterMap::record_serving_epoch(RangeConfig& range) const {
   std::vector<EpochJoiners>& history = range.joiner_history;
   EpochJoiners entry{range.epoch, range.joiners};
-  if (!history.empty() && history.back().joiners == entry.joiners) history.pop_back();
+  // Invariant: an acknowledged entry is in the memory of replica_count servers, or on the disks of all participants.
+  // Whatever the map says of the absent servers, they may be alive, and then do not count as failures.
+  const bool lacks_participants = range.list_participants().size() < replica_count && !is_bug_seeded("no_synced_epoch");
+  const bool has_long_history = range.members.size() < replica_count && history.size() >= kMaxJoinerHistorySize;
+  if (durability == Durability::kMemory && (lacks_participants || has_long_history)) {
+    entry.synced_members = range.members;
+    std::ranges::sort(entry.synced_members);
+    if (range.snapshot_epoch == kNoEpoch) range.snapshot_epoch = range.epoch;
+  }
+  if (!history.empty() && history.back().joiners == entry.joiners &&
+      history.back().synced_members == entry.synced_members) {
+    history.pop_back();
+  }
   if (range.get_first_logged_epoch() <= range.epoch) history.push_back(std::move(entry));
 }
 

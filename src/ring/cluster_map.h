@@ -47,6 +47,8 @@ struct ServerInfo {
   std::vector<ServerId> stopped_predecessors;
   /// With durability kMemory, the earlier processes that started on its data directory, however they ended.
   std::vector<ServerId> predecessors;
+  /// Those of them that have left log files there. While they had any, they stored each map and fence too.
+  std::vector<ServerId> logging_predecessors;
 
   static constexpr std::array kEarlierFieldCounts = {9, 10};
 
@@ -54,6 +56,10 @@ struct ServerInfo {
   [[nodiscard]] bool has_data_of(const ServerInfo& other) const {
     return id == other.id || (disk_id != DiskId{} && disk_id == other.disk_id) ||
            contains_value(stopped_predecessors, other.id);
+  }
+  /// Whether this process is `other`, or has started from the map and the fence that `other` stored.
+  [[nodiscard]] bool has_promises_of(const ServerInfo& other) const {
+    return has_data_of(other) || contains_value(logging_predecessors, other.id);
   }
   /// Unlike has_data_of(), also true if `other` wrote only the entries of its synced epochs there.
   [[nodiscard]] bool has_directory_of(const ServerInfo& other) const {

@@ -38,25 +38,29 @@ void create_writable_directory(const std::filesystem::path& path) {
 
 }  // namespace
 
-DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durability durability)
+DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durability durability, ServerId server)
     : options_{.path = path} {
   create_writable_directory(path);
-  if (durability == Durability::kDisk) {
-    lock_ = open_file(path, O_RDONLY | O_DIRECTORY);
-    if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-      throw_errno("cannot lock data directory '{}', which no other server may use", path.string());
-    }
-    disk_id_ = read_or_create_disk_id(path / "disk-id");
+  // NFS passes the lock of a regular file to other hosts, but not that of a directory.
+  lock_ = open_file(path / "lock", O_RDWR | O_CREAT, kPrivateFileMode);
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw_errno("cannot lock data directory '{}', which no other server may use", path.string());
   }
   for (const auto& entry : std::filesystem::directory_iterator(path)) {
-    if (lock_ && entry.path().extension() == kTemporaryFileExtension) {
+    if (entry.path().extension() == kTemporaryFileExtension) {
       std::filesystem::remove(entry);
     } else {
       options_.file_names.push_back(entry.path().filename());
     }
   }
   std::ranges::sort(options_.file_names);
-  if (durability != Durability::kDisk && !options_.has_saved_cluster()) return;
+  options_.read_stop_markers(read_file_bytes);
+  if (durability == Durability::kDisk) {
+    disk_id_ = read_or_create_disk_id(path / "disk-id");
+  } else {
+    write_file_atomically(path / DataFileName::make_start_marker(server).format_text(), "", kPrivateFileMode);
+    if (!options_.has_cluster_files()) return;
+  }
   configuration_ = load_configuration(options_, read_file_bytes);
 }
 

@@ -7,12 +7,12 @@
 
 namespace chainps {
 
-/// A server process's claim on its data directory. With Durability::kMemory, it takes no lock, because
-/// the names of the data files of two processes differ.
+/// A server process's claim on its data directory. It proves that the earlier processes there have ended, so that their
+/// files no longer change.
 class DataDirectoryLock {
  public:
   /// Throws an Error that names the path if the directory is unusable or another server holds it.
-  DataDirectoryLock(const std::filesystem::path& path, Durability durability);
+  DataDirectoryLock(const std::filesystem::path& path, Durability durability, ServerId server);
 
   [[nodiscard]] DiskId get_disk_id() const { return disk_id_; }
   [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }

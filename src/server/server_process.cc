@@ -95,9 +95,9 @@ class ServerProcess::State {
       : memory_(choose_memory_limit(options)), listener_(options.listen_address, credentials) {
     Socket metrics_socket = Socket::listen_on({HostPort::parse(options.listen_address).host, options.metrics_port});
     ServerInfo info = describe_server(options, listener_, metrics_socket);
-    directory_.emplace(choose_data_directory(options, info.name), options.cluster.durability);
+    directory_.emplace(choose_data_directory(options, info.name), options.cluster.durability, info.id);
     info.disk_id = directory_->get_disk_id();
-    info.stopped_predecessors = directory_->get_options().list_stopped_servers();
+    directory_->get_options().add_predecessors(info);
     id_ = info.id;
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
@@ -129,11 +129,13 @@ class ServerProcess::State {
 
   StopProgress advance_stop() {
     StopProgress progress;
+    StopMarker marker;
     bool are_files_durable = true;
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
         const OrderlyStop& stop = thread.node.begin_stop();
         are_files_durable = are_files_durable && stop.are_files_durable();
+        if (are_files_durable) stop.add_files(marker);
         progress.holds_data = progress.holds_data || stop.holds_data();
         progress.has_write_error = progress.has_write_error || !stop.build_notice().write_error.empty();
       });
@@ -141,7 +143,7 @@ class ServerProcess::State {
     if (!are_files_durable) return progress;
     threads_.front().run_task([&] {
       OrderlyStop& stop = threads_.front().node.begin_stop();
-      stop.write_marker();
+      stop.write_marker(marker);
       progress.is_stopped = stop.build_notice().phase == StopPhase::kStopped;
     });
     return progress;

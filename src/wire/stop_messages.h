@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "wire/frame.h"
 
 // The messages of an orderly stop (node/orderly_stop.h), between a server and the managers.
@@ -11,6 +12,11 @@ namespace chainps {
 
 /// The ServerRecord::failure_reason of a server that is evicted while it saves its replicas.
 inline constexpr const char* kStoppingReason = "it is stopping";
+
+/// A server that has stopped serving exits once the map lists it as stopped, or else after this long.
+inline constexpr Duration kUnconfirmedStopDuration = 3s;
+/// So a server that ends within this time of a heartbeat has not stopped unheard.
+inline constexpr Duration kCrashWitnessTimeout = 2s;
 
 /// A process passes through the phases in this order, and never returns to an earlier one.
 enum class StopPhase : uint32_t {

@@ -94,7 +94,7 @@ def test_two_servers_cannot_share_a_data_directory(cluster):
     assert f"cannot lock data directory '{cluster.data_directory}/servers/server-0'" in error
 
 
-def test_default_durability_creates_no_file(cluster):
+def test_default_durability_writes_no_data(cluster):
     cluster.start()
     cluster.run_bench(duration_s=1)
-    assert not list(cluster.data_directory.glob("servers/*/*"))
+    assert {path.stat().st_size for path in cluster.data_directory.glob("servers/*/*")} == {0}

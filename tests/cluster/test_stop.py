@@ -82,11 +82,11 @@ def test_only_a_server_with_the_last_copy_waits_for_a_full_disk(namespace_cluste
     for name in (first, last):  # The limit leaves room for the log.
         resource.prlimit(cluster.processes[name].pid, resource.RLIMIT_FSIZE, (20_000, resource.RLIM_INFINITY))
     cluster.run_bench(duration_s=0.1)
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
     cluster.signal_nodes(signal.SIGTERM, first)
     wait_for_exits(cluster, first)
     cluster.kill_nodes(second)
-    with run_workers(cluster) as steps:
-        wait_for_steps(steps)
     assert "File too large" in get_error("stop", "--cluster", cluster.file)
     cluster.signal_nodes(signal.SIGTERM, last)
     wait_until(lambda: "last copy" in cluster.read_log(last))

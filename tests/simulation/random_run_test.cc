@@ -79,6 +79,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "split",
                             "stale_suffix_discarded",
                             "standby_replaces_joiner",
+                            "synced_snapshot",
                             "timeout_backed_off",
                             "timeout_follows_jitter",
                             "tokens_returned",
@@ -118,7 +119,7 @@ INSTANTIATE_TEST_SUITE_P(
                     "no_preview", "fused_read_skips_push", "lose_update", "double_update", "cut_from_first_range",
                     "restore_beyond_cut", "stop_drops_joiner_log", "catch_up_keeps_stale_entry",
                     "catch_up_keeps_stale_suffix", "catch_up_skips_queued_entry", "replay_log_has_gap",
-                    "oldest_cached_request"),
+                    "oldest_cached_request", "no_synced_epoch"),
     [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

@@ -1,4 +1,4 @@
-# These bugs cost time or copies but never a right answer, so no checker of random runs sees them.
+# Random runs miss these bugs: most cost time or copies but never a right answer, and the others need a rare schedule.
 
 # Requires the test `filter` of `executable` to fail under each of the seeded bugs that follow.
 function(chainps_require_failure executable filter)
@@ -28,3 +28,5 @@ chainps_require_failure(simulation_test SlowServer.ReturnsOnceARangeLacksAReplic
 chainps_require_failure(simulation_test SlowServer.BecomesTheSpareOfLastResort slow_spare_is_forgotten)
 chainps_require_failure(chain_test CopyWindow.* copy_never_drains copy_has_no_min_share saturated_sole_member_yields)
 chainps_require_failure(session_test RangeGroups.* sole_member_keeps_groups)
+chainps_require_failure(simulation_test SyncedEpoch.APauseAndTwoCrashes* no_member_log)
+chainps_require_failure(simulation_test UnheardStop.* unheard_stop_is_crash)

@@ -27,6 +27,16 @@ SimulatedServer* find_dispensable_small_server(Cluster& cluster) {
   return std::ranges::min(servers, {}, [](const SimulatedServer* server) { return server->memory.get_limit_bytes(); });
 }
 
+/// Restarts the dead machines whose data directories have entries of `range` that no live server may have.
+void restart_synced_participants(Cluster& cluster, const RangeConfig& range) {
+  const auto is_alive = [&](ServerId member) { return cluster.get_server(member).is_alive(); };
+  if (std::ranges::any_of(range.members, is_alive)) return;
+  for (SimulatedServer* server : cluster.list_stopped_servers()) {
+    if (std::ranges::any_of(server->data_disk.users, std::bind_front(&RangeConfig::has_synced_participant, &range)))
+      cluster.restart_server(*server);
+  }
+}
+
 }  // namespace
 
 Simulation::Simulation(const SimulationOptions& options, uint64_t seed, bool is_traced)
@@ -167,7 +177,9 @@ bool Simulation::may_stay_unavailable(const RangeConfig& range) {
 
 void Simulation::wait_for_repair() {
   const auto is_settled = [this](const RangeConfig& range) {
-    return cluster.is_repaired(range) || may_stay_unavailable(range);
+    if (cluster.is_repaired(range) || may_stay_unavailable(range)) return true;
+    restart_synced_participants(cluster, range);
+    return false;
   };
   wait_for_ranges("the repair", is_settled);
 }

@@ -7,15 +7,23 @@
 
 namespace chainps::simulation {
 
+namespace {
+
+Buffer read_disk_file(const VirtualDisk& disk, const std::string& path) {
+  return Buffer::copy_from(disk.files.at(path)->content);
+}
+
+}  // namespace
+
 DataDirectoryOptions list_data_directory(const VirtualDisk& disk) {
   DataDirectoryOptions directory{.path = "data"};
   for (const auto& [path, file] : disk.files) directory.file_names.push_back(path.substr(path.find('/') + 1));
+  directory.read_stop_markers(std::bind_front(read_disk_file, std::cref(disk)));
   return directory;
 }
 
 StoredConfiguration read_configuration(const VirtualDisk& disk) {
-  return load_configuration(list_data_directory(disk),
-                            [&](const std::string& path) { return Buffer::copy_from(disk.files.at(path)->content); });
+  return load_configuration(list_data_directory(disk), std::bind_front(read_disk_file, std::cref(disk)));
 }
 
 SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDisk& data_disk,
@@ -24,8 +32,13 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDis
       info(options.info),
       data_disk(data_disk) {
   const DataDirectoryOptions& directory = options.data_directory = list_data_directory(data_disk);
-  info.stopped_predecessors = options.info.stopped_predecessors = directory.list_stopped_servers();
-  const bool inherits_configuration = info.disk_id != DiskId{} || !info.stopped_predecessors.empty();
+  directory.add_predecessors(info);
+  options.info = info;
+  if (info.disk_id == DiskId{}) {
+    data_disk.files["data/" + DataFileName::make_start_marker(info.id).format_text()] =
+        std::make_shared<VirtualDisk::File>(VirtualDisk::File{.is_name_synced = true});
+  }
+  const bool inherits_configuration = info.disk_id != DiskId{} || directory.has_cluster_files();
   if (inherits_configuration && !is_bug_seeded("no_stored_configuration")) {
     options.inherited_configuration = read_configuration(data_disk);
   }
@@ -62,7 +75,7 @@ Cluster::Cluster(VirtualNetwork& network, const ClusterOptions& options)
       options_(options),
       store_{network.get_host("etcd")},
       maps_([this](ServerId server) { return !get_server(server).is_alive(); },
-            [this](ServerId server) { return get_server(server).data_disk.has_refused_write; }),
+            [this](ServerId server) { return get_server(server).has_crashed(); }),
       current_managers_(kManagerCount) {
   options_.limits.initial_index = LogIndex{options.counter_origin};
   for (uint32_t index = 0; index < kManagerCount; ++index) manager_addresses_.push_back(fmt::format("m{}", index));
@@ -199,14 +212,8 @@ bool Cluster::is_map_distributed() {
 }
 
 bool Cluster::must_survive(const RangeConfig& range, const SimulatedServer* next_victim) {
-  const auto has_crashed = [&](ServerId id) { return get_server(id).has_crashed() || &get_server(id) == next_victim; };
-  const auto is_dead = [&](ServerId id) {
-    const auto has_crashed_since_stop = [&](ServerId other) {
-      return has_crashed(other) && contains_value(get_server(id).servers_alive_at_stop, &get_server(other));
-    };
-    return has_crashed(id) || std::ranges::any_of(maps_.get_recent_participants(range.id), has_crashed_since_stop);
-  };
-  return maps_.must_survive(range.id, is_dead);
+  return maps_.must_survive(
+      range.id, [&](ServerId id) { return get_server(id).has_crashed() || &get_server(id) == next_victim; });
 }
 
 }  // namespace chainps::simulation

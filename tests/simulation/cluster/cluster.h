@@ -38,13 +38,17 @@ struct SimulatedServer : VirtualProcess {
 
   /// Returns null unless the server is running, and has a role in this epoch of `range`.
   [[nodiscard]] const Role* find_role(const RangeConfig& range) const;
-  [[nodiscard]] bool is_stopping() const { return !servers_alive_at_stop.empty(); }
+  [[nodiscard]] bool is_stopping() const { return stop_time.has_value(); }
+  /// Whether its disk has logs of it, with which the next process there would confirm a map in its place.
+  [[nodiscard]] bool has_log_files() const {
+    return contains_value(list_data_directory(data_disk).list_writers(DataFileKind::kJoinerLog), info.id);
+  }
   /// Whether it has ended without saving its data.
   [[nodiscard]] bool has_crashed() const { return !is_alive() && !has_stopped; }
 
-  std::vector<SimulatedServer*> servers_alive_at_stop;  // When it was asked to stop, itself included.
-  bool has_stopped = false;                             // It has written its stop marker.
-  bool has_lost_files = false;                          // Its disk has since returned old or empty.
+  std::optional<TimePoint> stop_time;  // When it was asked to stop.
+  bool has_stopped = false;            // It has written its stop marker.
+  bool has_lost_files = false;         // Its disk has since returned old or empty.
   ServerInfo info;
   HeapMemory memory;
   VirtualDisk& data_disk;
@@ -105,8 +109,7 @@ class Cluster {
   bool is_repaired();
   /// Whether every live server thread and manager holds get_map().
   bool is_map_distributed();
-  /// See MapHistory::must_survive(). `next_victim` counts as dead. Only a crash may lose a range, so a stopped
-  /// server counts only if another participant has crashed since its stop began.
+  /// See MapHistory::must_survive(). `next_victim` counts as dead, and a stopped server does not.
   bool must_survive(const RangeConfig& range, const SimulatedServer* next_victim = nullptr);
 
   VirtualDisk checkpoint_disk;  // Shared by all servers.

@@ -4,17 +4,10 @@
 
 #include "base/test_hooks.h"
 #include "cluster/descriptions.h"
-#include "membership/range_decision.h"
+#include "membership/crash_count.h"
 #include "runtime/trace.h"
 
 namespace chainps::simulation {
-namespace {
-
-bool holds_replica(const RangeConfig& range, ServerId server) {
-  return range.has_member(server) || range.find_former_member(server) != nullptr;
-}
-
-}  // namespace
 
 void MapHistory::record_map(const ClusterMap& map) {
   const ClusterMap& previous_map = get_latest_map();
@@ -37,10 +30,14 @@ void MapHistory::record_map(const ClusterMap& map) {
         std::ranges::none_of(previous_range->members, has_failed)) {
       throw Violation("replication: {} lost a member without a failure", describe_range(map, range));
     }
-    record_repair(map, previous_range, range);
+    Repair& repair = repairs_[range.id];
+    if (range.members.size() >= map.replica_count) repair = {};
+    for (const ServerId server : range.list_participants()) repair.participants.insert(server);
+    if (range.is_synced()) repair.synced_epochs.insert(range.list_participants());
     has_reported_loss_ |= range.is_lost;
-    if (range.is_lost &&
-        must_survive(range.id, [&](ServerId server) { return is_dead_(server) || map.has_crashed(server); })) {
+    if (range.is_lost && must_survive(range.id, [&](ServerId server) {
+          return has_crashed_(server) || is_crash_presumed(map, server);
+        })) {
       throw Violation("false loss: {}", describe_range(map, range));
     }
   }
@@ -54,32 +51,15 @@ void MapHistory::check_verdicts(const ClusterMap& map) const {
   }
 }
 
-void MapHistory::record_repair(const ClusterMap& map, const RangeConfig* previous_range, const RangeConfig& range) {
-  Repair& repair = repairs_[range.id];
-  if (previous_range != nullptr && (std::ranges::any_of(range.joiners, had_full_disk_) ||
-                                    previous_range->joiner_history.size() >= kMaxHistoryForCrashedFormerMember)) {
-    for (const ServerId server : previous_range->list_referenced_servers()) {
-      const bool has_verdict =
-          map.find_server(server) == nullptr || (map.has_crashed(server) && !map.is_stopped(server));
-      if (has_verdict && holds_replica(*previous_range, server) && !holds_replica(range, server))
-        repair.forgotten_former_members.insert(server);
-    }
-  }
-  if (range.members.size() >= map.replica_count) repair = {};
-  const std::vector<ServerId> participants = range.list_participants();
-  if (!participants.empty() && participants.size() < map.replica_count)
-    repair.participants.try_emplace(map.replica_count - participants.size());
-  for (auto& [missing_count, servers] : repair.participants) servers.insert(participants.begin(), participants.end());
-}
-
 bool MapHistory::must_survive(RangeId range, const ServerPredicate& is_dead) const {
   const Repair& repair = repairs_.at(range);
-  const auto has_failed = [&](ServerId server) {
-    return is_dead(server) || removed_servers_.contains(server) || repair.forgotten_former_members.contains(server);
+  const auto is_removed = [&](ServerId server) { return removed_servers_.contains(server); };
+  const auto has_failed = [&](ServerId server) { return is_dead(server) || is_removed(server); };
+  const auto are_removed = [&](const std::vector<ServerId>& servers) {
+    return std::ranges::all_of(servers, is_removed);
   };
-  return std::ranges::all_of(repair.participants, [&](const auto& entry) {
-    return entry.first + std::ranges::count_if(entry.second, has_failed) < get_latest_map().replica_count;
-  });
+  return std::ranges::count_if(repair.participants, has_failed) < get_latest_map().replica_count &&
+         std::ranges::none_of(repair.synced_epochs, are_removed);
 }
 
 }  // namespace chainps::simulation

@@ -13,8 +13,9 @@ class MapHistory {
  public:
   using ServerPredicate = std::function<bool(ServerId)>;
 
-  MapHistory(ServerPredicate is_dead, ServerPredicate had_full_disk)
-      : is_dead_(std::move(is_dead)), had_full_disk_(std::move(had_full_disk)) {}
+  /// `has_crashed` is false for a server that is dead because it has stopped.
+  MapHistory(ServerPredicate is_dead, ServerPredicate has_crashed)
+      : is_dead_(std::move(is_dead)), has_crashed_(std::move(has_crashed)) {}
 
   void record_map(const ClusterMap& map);
   void permit_false_verdicts() { permits_false_verdicts_ = true; }
@@ -24,25 +25,21 @@ class MapHistory {
   [[nodiscard]] const std::map<MapVersion, ClusterMap>& get_maps() const { return maps_; }
   [[nodiscard]] bool has_reported_loss() const { return has_reported_loss_; }
   /// Whether fewer than replica_count have failed of the servers that took part in `range` since it last had
-  /// replica_count members. A server that left without a replacement counts as failed.
+  /// replica_count members. One that may be alive never counts, whether or not it was replaced. Also false once an
+  /// operator has given up the disks of all participants of a synced epoch.
   [[nodiscard]] bool must_survive(RangeId range, const ServerPredicate& is_dead) const;
-  [[nodiscard]] const std::set<ServerId>& get_recent_participants(RangeId range) const {
-    return repairs_.at(range).participants.at(0);
-  }
 
  private:
   /// What has happened to a range since it last had replica_count members.
   struct Repair {
-    /// By a number of missing participants: the participants of the first epoch that lacked so many, and of later ones.
-    std::map<size_t, std::set<ServerId>> participants{{0, {}}};
-    std::set<ServerId> forgotten_former_members;
+    std::set<ServerId> participants;
+    std::set<std::vector<ServerId>> synced_epochs;  // The participants of each.
   };
 
   void check_verdicts(const ClusterMap& map) const;
-  void record_repair(const ClusterMap& map, const RangeConfig* previous_range, const RangeConfig& range);
 
   ServerPredicate is_dead_;
-  ServerPredicate had_full_disk_;
+  ServerPredicate has_crashed_;
   bool permits_false_verdicts_ = false;
   std::set<ServerId> removed_servers_;  // An operator has given up their data, so even stopped ones count as dead.
   bool has_reported_loss_ = false;

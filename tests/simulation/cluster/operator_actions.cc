@@ -16,15 +16,17 @@ void send_to_managers(Simulation& simulation, const Buffer& frame) {
   }
 }
 
-bool has_left_files(const SimulatedServer& server) { return server.info.disk_id != DiskId{} || server.has_stopped; }
+bool has_left_files(const SimulatedServer& server) {
+  return server.info.disk_id != DiskId{} || server.has_stopped || server.has_log_files();
+}
 
 /// Whether `server` is dead, and no process has or will have its files.
 bool is_gone(Cluster& cluster, const SimulatedServer& server) {
   for (const SimulatedServer* other : cluster.list_live_servers()) {
-    if (&other->get_host() == &server.get_host()) return !other->info.has_data_of(server.info);
+    if (&other->get_host() == &server.get_host()) return !other->info.has_promises_of(server.info);
   }
   for (const SimulatedServer* other : cluster.list_stopped_servers()) {
-    if (&other->get_host() == &server.get_host() && !other->info.has_data_of(server.info)) return true;
+    if (&other->get_host() == &server.get_host() && !other->info.has_promises_of(server.info)) return true;
   }
   return !has_left_files(server);
 }

@@ -3,8 +3,10 @@
 namespace chainps::simulation {
 namespace {
 
-void advance_server_stop(Scheduler& scheduler, SimulatedServer& server, const Task& on_exit) {
+void advance_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit,
+                         uint32_t power_loss_percent) {
   if (!server.is_alive()) return;
+  Scheduler& scheduler = simulation.scheduler;
   Random& random = scheduler.get_random();
   bool are_files_durable = server.is_running();
   for (ServerNode& node : server.nodes) {
@@ -13,17 +15,23 @@ void advance_server_stop(Scheduler& scheduler, SimulatedServer& server, const Ta
   }
   if (are_files_durable) {
     OrderlyStop& stop = server.nodes.front().begin_stop();
-    stop.write_marker();
+    StopMarker marker;
+    for (ServerNode& node : server.nodes) node.begin_stop().add_files(marker);
+    stop.write_marker(marker);
     server.has_stopped = stop.build_notice().phase == StopPhase::kStopped;
   }
-  if (server.has_stopped && random.draw_boolean()) {
-    // The machine may be switched off, perhaps before the managers have heard of the stop.
-    server.crash(random.draw_boolean(20) ? CrashKind::kPowerLoss : CrashKind::kProcessExit);
+  const bool may_exit = server.info.disk_id != DiskId{} || simulation.cluster.get_map().is_stopped(server.info.id) ||
+                        scheduler.get_time() >= *server.stop_time + kUnconfirmedStopDuration;
+  // The machine may be switched off, perhaps before the managers have heard of the stop.
+  const bool loses_power = random.draw_boolean(power_loss_percent);
+  if (server.has_stopped && (loses_power || (may_exit && random.draw_boolean()))) {
+    server.crash(loses_power ? CrashKind::kPowerLoss : CrashKind::kProcessExit);
     server.data_disk.lose_power(random);
     return on_exit();
   }
-  scheduler.schedule_task(random.draw_duration(100us, 20ms),
-                          [&scheduler, &server, on_exit] { advance_server_stop(scheduler, server, on_exit); });
+  scheduler.schedule_task(random.draw_duration(100us, 20ms), [=, &simulation, &server] {
+    advance_server_stop(simulation, server, on_exit, power_loss_percent);
+  });
 }
 
 bool has_stop_marker(const SimulatedServer* server) {
@@ -32,11 +40,12 @@ bool has_stop_marker(const SimulatedServer* server) {
 
 }  // namespace
 
-void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit) {
+void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit,
+                       uint32_t power_loss_percent) {
   if (!server.is_alive() || server.is_stopping()) return;
   write_trace("stop {}", server.info.name);
-  server.servers_alive_at_stop = simulation.cluster.list_live_servers();
-  advance_server_stop(simulation.scheduler, server, on_exit);
+  server.stop_time = simulation.scheduler.get_time();
+  advance_server_stop(simulation, server, on_exit, power_loss_percent);
 }
 
 void finish_server_stops(Simulation& simulation) {
@@ -52,7 +61,8 @@ void finish_server_stops(Simulation& simulation) {
                              std::ranges::any_of(cluster.list_stopped_servers(), has_stop_marker)) &&
                             std::ranges::none_of(cluster.list_live_servers(), is_listed);
   for (SimulatedServer* server : cluster.list_stopped_servers()) {
-    if (restarts_all || has_stop_marker(server)) cluster.restart_server(*server);
+    if (restarts_all || has_stop_marker(server) || list_data_directory(server->data_disk).has_cluster_files())
+      cluster.restart_server(*server);
   }
   simulation.end_faults();
 }

@@ -5,10 +5,13 @@
 namespace chainps::simulation {
 
 /// Makes `server` stop as a process does after its drain: the threads stop serving one by one and save their data, and
-/// the process exits once it has written its stop marker. Does nothing if it is stopping already.
-void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit = [] {});
+/// the process exits once it has written its stop marker. Does nothing if it is stopping already. At each step of
+/// its wait for the managers, its machine is switched off with a chance of `power_loss_percent`.
+void begin_server_stop(
+    Simulation& simulation, SimulatedServer& server, const Task& on_exit = [] {}, uint32_t power_loss_percent = 10);
 
-/// Waits until the stopping servers have exited, and starts a process on each data directory that has a stop marker.
+/// Waits until the stopping servers have exited, and starts a process on each data directory that has a stop marker
+/// or other files of a cluster.
 void finish_server_stops(Simulation& simulation);
 
 }  // namespace chainps::simulation

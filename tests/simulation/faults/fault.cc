@@ -117,7 +117,11 @@ bool FaultContext::try_crash_server(SimulatedServer& server) {
       cluster.get_map().ranges, [&](const RangeConfig& range) { return cluster.must_survive(range, &server); });
   if (!(is_tolerable || allows_data_loss_) || !server.is_alive() || cluster.list_live_servers().size() == 1)
     return false;
-  server.crash(random.draw_boolean(power_loss_percent_) ? CrashKind::kPowerLoss : CrashKind::kProcessExit);
+  if (random.draw_boolean(power_loss_percent_)) {
+    cut_power(server, random);
+  } else {
+    server.crash(CrashKind::kProcessExit);
+  }
   return true;
 }
 

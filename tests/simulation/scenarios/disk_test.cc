@@ -58,7 +58,7 @@ TEST(JoinerLog, ARebuildReadsTheSpilledEntries) {
     EXPECT_TRUE(take_probe_counts().contains("joiner_log_file_read"));
     wait_for_idle_disks(scenario);
     for (const SimulatedServer* server : scenario.cluster.list_live_servers())
-      EXPECT_TRUE(server->data_disk.files.empty());
+      EXPECT_FALSE(list_data_directory(server->data_disk).has_cluster_files());
   });
 }
 

@@ -75,6 +75,7 @@ TEST(ForkedHistory, ARemovedLiveServerBringsNoEntryOfALostEpochIntoTheRecoveredC
                                          scenario.isolate_process(scenario.get_member(kTail), RuleEffect::kRefuse)};
     const std::array new_servers = {&cluster.add_server(), &cluster.add_server()};
     scenario.wait_until("the promotion", [&] { return scenario.get_range().has_member(new_servers[0]->info.id); });
+    scenario.wait_until("the head's map", [&] { return head.nodes[0].get_map().version == cluster.get_map().version; });
     // A session adds entries to the log, but no push whose loss the checkers would report.
     scenario.open_worker("idle").crash();
     const MapVersion newer_version = cluster.get_map().version;

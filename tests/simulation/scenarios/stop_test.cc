@@ -41,7 +41,8 @@ TEST(OrderlyStop, TrainingContinuesAfterEveryNodeHasStoppedAndTheFilesAreRemoved
       scenario.wait_for_repair();
       scenario.train_for(1s);
       for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
-        for (const auto& [path, file] : server->data_disk.files) EXPECT_TRUE(path.starts_with("data/configuration-"));
+        for (const auto& [path, file] : server->data_disk.files)
+          EXPECT_TRUE(path.starts_with("data/configuration-") || path.ends_with(".started"));
       }
     });
   }
@@ -87,11 +88,16 @@ TEST(OrderlyStop, TheFilesOfAnEarlierStopWaitForThoseOfTheLast) {
 
 TEST(OrderlyStop, OutdatedFilesAreNotServedWhenTheLaterServersCrash) {
   run_scenario(kThreeServerOptions, [](Scenario& scenario) {
-    stop_servers(scenario, {&scenario.get_member(kTail)});
+    SimulatedServer& stopped_server = scenario.get_member(kTail);
+    stop_servers(scenario, {&stopped_server});
     scenario.expect_progress();
     scenario.crash_members();
+    scenario.cluster.restart_server(stopped_server);
+    scenario.cluster.add_server();
+    scenario.train_for(5s);
+    EXPECT_FALSE(has_live_member(scenario));
     restore_power(scenario.cluster);
-    scenario.wait_until("the report of the loss", [&] { return scenario.get_range().is_lost; });
+    scenario.wait_until("the repair", [&] { return scenario.cluster.is_repaired(); });
   });
 }
 
@@ -130,6 +136,8 @@ TEST(OrderlyStop, RestartsWithoutAMachineThatDoesNotReturn) {
       if (server != &scenario.get_member(kTail)) scenario.cluster.restart_server(*server);
     }
     start_every_manager(scenario);
+    scenario.scheduler.run_for(3s);
+    accept_loss_of_server(scenario, scenario.get_member(kTail));
     scenario.wait_for_repair();
   });
 }
@@ -173,6 +181,40 @@ TEST(OrderlyStop, AJoinerLogSurvivesWhetherOrNotItHasSpilled) {
       scenario.wait_until("the rebuild", [&] { return scenario.cluster.is_repaired(); });
       EXPECT_TRUE(take_probe_counts().contains("joiner_log_file_read"));
     });
+  }
+}
+
+TEST(OrderlyStop, ADamagedJoinerLogOrStopMarkerIsNotTakenForFewerEntries) {
+  using Files = decltype(VirtualDisk::files);
+  const auto find_file = [](Files& files, std::string_view extension) {
+    return std::ranges::find_if(files, [&](const auto& entry) { return entry.first.ends_with(extension); });
+  };
+  const std::vector<std::function<void(Files&)>> damages = {
+      [&](Files& files) { find_file(files, ".joiner-log")->second->content[100] ^= std::byte{1}; },
+      [&](Files& files) { find_file(files, ".joiner-log")->second->content.resize(100); },
+      [&](Files& files) { files.erase(find_file(files, ".joiner-log")); },
+      [&](Files& files) { find_file(files, ".stopped")->second->content.clear(); }};
+  for (const size_t joiner_log_bytes : {size_t{0}, size_t{kMiB}}) {
+    const ServerLimits limits{.joiner_log_bytes = joiner_log_bytes, .copy_window_bytes = 1};
+    for (const auto& damage_files : damages) {
+      const auto script = [&](Scenario& scenario) {
+        SimulatedServer& former_member = scenario.get_member(kMiddle);
+        begin_server_stop(scenario, former_member);
+        scenario.wait_for_eviction(former_member);
+        SimulatedServer& joiner = scenario.get_joiner();
+        scenario.exhaust_memory(joiner);  // Stalls the copy.
+        scenario.train_for(200ms);
+        scenario.expect_progress();
+        scenario.cluster.get_store().is_available = false;
+        stop_every_server(scenario);
+        scenario.cluster.get_store().is_available = true;
+        damage_files(joiner.data_disk.files);
+        for (SimulatedServer* server : {&former_member, &joiner}) scenario.cluster.restart_server(*server);
+        scenario.train_for(5s);
+        EXPECT_FALSE(has_live_member(scenario));
+      };
+      run_scenario({.cluster = {.server_count = 4, .range_count = 1, .limits = limits}}, script, 2);
+    }
   }
 }
 

@@ -133,18 +133,21 @@ TEST(Verdict, ALostRangeReturnsWithOneMemberAndEveryPush) {
   });
 }
 
-TEST(Verdict, AFullJoinerLogForgetsACrashedFormerMemberInsteadOfStalling) {
-  run_scenario({.cluster = {.range_count = 1, .limits = {.joiner_log_bytes = 0, .copy_window_bytes = 1}},
-                .workload = {.initial_row_count = 1000},
-                .network = {.max_latency = 5ms}},
-               [](Scenario& scenario) {
-                 for (SimulatedServer* server : scenario.cluster.list_live_servers())
-                   server->data_disk.capacity_bytes = 0;
-                 scenario.get_member(kMiddle).crash();
-                 scenario.expect_progress(500ms);
-                 EXPECT_FALSE(scenario.get_range().joiners.empty());
-                 EXPECT_TRUE(scenario.get_range().former_members.empty());
-               });
+TEST(Verdict, AFullJoinerLogKeepsAFalselyCrashedFormerMember) {
+  const SimulationOptions options{
+      .cluster = {.range_count = 1, .limits = {.joiner_log_bytes = 0, .copy_window_bytes = 1}},
+      .workload = {.initial_row_count = 1000},
+      .network = {.max_latency = 5ms}};
+  run_scenario(options, [](Scenario& scenario) {
+    for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->data_disk.capacity_bytes = 0;
+    const RuleId rule = cause_false_verdicts(scenario, {scenario.get_member(kMiddle).info.id});
+    scenario.train_for(500ms);
+    ASSERT_FALSE(scenario.get_range().joiners.empty());
+    scenario.crash_members();
+    scenario.network.remove_rule(rule);
+    scenario.cluster.end_disk_faults();
+    scenario.wait_until("the repair", [&] { return scenario.cluster.is_repaired(); });
+  });
 }
 
 TEST(Verdict, ARemovedServerStaysRemoved) {

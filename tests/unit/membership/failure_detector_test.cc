@@ -283,11 +283,11 @@ TEST_F(FailureDetectorTest, AnotherServerAtTheAddressMeansACrashOnlyOnceNobodyHe
   isolate_server(2);
   run_for(500ms);
   EXPECT_THAT(get_observations().failures,
-              ElementsAre(testing::FieldsAre(ServerId{2}, ServerState::kCrashed, testing::_)));
+              ElementsAre(testing::FieldsAre(ServerId{2}, ServerState::kCrashed, testing::_, false)));
   detector.record_suspects({.manager_index = 1, .crash_votes = {{.server = ServerId{2}, .is_heard = true}}}, now);
   detector.update_crash_verdicts(now);
   EXPECT_THAT(get_observations().failures,
-              ElementsAre(testing::FieldsAre(ServerId{2}, ServerState::kEvicted, testing::_)));
+              ElementsAre(testing::FieldsAre(ServerId{2}, ServerState::kEvicted, testing::_, false)));
 }
 
 TEST_F(FailureDetectorTest, OnlyAHeartbeatFromAfterTheVerdictWithdrawsIt) {

@@ -137,8 +137,26 @@ TEST_F(MapDecisionTest, TwoServeWithoutAReplacementAndOneOnlyAfterTwoCrashes) {
   EXPECT_EQ(evict_servers({2}), "2: [s2, s3] s1@2");
   EXPECT_EQ(crash_servers({2}), "2: [s2, s3] s1@2");
   EXPECT_EQ(crash_servers({1}), "3: [s3] s1@2 s2@3");
-  EXPECT_EQ(admit_server(4), "4: [s3] joiners [s4]");
-  EXPECT_EQ(evict_servers({4}), "5: [s3]");
+  EXPECT_TRUE(get_range().is_synced());
+  EXPECT_EQ(admit_server(4), "4: [s3] joiners [s4] s1@2 s2@3");
+  EXPECT_EQ(crash_servers({4}), "5: [s3] s1@2 s2@3");
+}
+
+TEST_F(MapDecisionTest, RepeatedCrashesOfOneMachineDoNotLetOneServeAlone) {
+  start_cluster(3);
+  crash_servers({1});
+  admit_server(4);
+  EXPECT_EQ(crash_servers({4}), "4: [s2, s3] s1@2");
+  EXPECT_EQ(evict_servers({2}), "4: [s2, s3] s1@2");
+  EXPECT_EQ(crash_servers({2}), "5: [s3] s1@2 s2@5");
+}
+
+TEST_F(MapDecisionTest, AServerThatMayHaveStoppedCountsOnlyOnceAManagerHasWitnessedItsCrash) {
+  start_cluster(3);
+  crash_servers({1});
+  EXPECT_EQ(apply_observations({.failures = {{ServerId{2}, ServerState::kCrashed, "", /*may_have_stopped=*/true}}}),
+            "2: [s2, s3] s1@2");
+  EXPECT_EQ(apply_observations({.witnessed_crashes = {ServerId{2}}}), "3: [s3] s1@2 s2@3");
 }
 
 TEST_F(MapDecisionTest, WithdrawnVerdictDoesNotLetOneServeAlone) {
@@ -146,7 +164,7 @@ TEST_F(MapDecisionTest, WithdrawnVerdictDoesNotLetOneServeAlone) {
   crash_servers({1, 2});
   admit_server(4);
   apply_observations({.false_crashes = {ServerId{1}}});
-  EXPECT_EQ(evict_servers({4}), "3: [s3] joiners [s4]");
+  EXPECT_EQ(evict_servers({4}), "3: [s3] joiners [s4] s1@2 s2@2");
 }
 
 TEST(DiskDurability, NoServerServesAlone) {
@@ -157,11 +175,21 @@ TEST(DiskDurability, NoServerServesAlone) {
   EXPECT_EQ(decide_map(map, observations, {}).value_or(MapDecision{}).map.ranges.at(0).epoch, Epoch{1});
 }
 
-TEST_F(MapDecisionTest, CrashedFormerMemberIsDroppedOnlyWhenAJoinerLogIsFull) {
+TEST_F(MapDecisionTest, CrashedFormerMemberIsKept) {
   start_cluster(5);
   evict_servers({1, 2});
   EXPECT_EQ(crash_servers({1}), "2: [s3] joiners [s4, s5] s1@2 s2@2");
-  EXPECT_EQ(apply_observations({.full_log_servers = {ServerId{4}}}), "2: [s3] joiners [s4, s5] s2@2");
+}
+
+TEST_F(MapDecisionTest, FormerMemberWithoutMemoryForTwoReplicasJoinsOnceTheSnapshotsSupersedeItsOwn) {
+  start_cluster(3);
+  evict_servers({1});
+  Observations observations{.candidates = {make_server(1)}, .share_limits = {{ServerId{1}, 1.5}}};
+  EXPECT_EQ(apply_observations(observations), "2: [s2, s3] s1@2");
+  observations.snapshot_epochs = {{RangeId{0}, Epoch{2}}};
+  EXPECT_EQ(apply_observations(observations), "3: [s2, s3] joiners [s1]");
+  EXPECT_EQ(crash_servers({2, 3}), "3: [s2, s3] joiners [s1]");
+  EXPECT_EQ(report_phase({1}, ReplicaPhase::kSourceCrashed), "3: [s2, s3] joiners [s1]");
 }
 
 TEST_F(MapDecisionTest, LostRangeReturnsWhenAVerdictIsWithdrawn) {

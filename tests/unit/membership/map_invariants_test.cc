@@ -61,7 +61,7 @@ TEST_F(MapInvariantsDeathTest, RebuildHasASourceForEveryEpoch) {
   range.rebuild = Rebuild{.target = ServerId{1}, .sources = make_ids({4}), .former_member = ServerId{1}};
   assert_invariants();
   range.rebuild->sources = make_ids({5});
-  EXPECT_DEATH(assert_invariants(), "sources");
+  EXPECT_DEATH(assert_invariants(), "has_source");
 }
 
 }  // namespace

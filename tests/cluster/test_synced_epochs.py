@@ -1,0 +1,26 @@
+"""With memory durability, a server that may be alive or that has stopped is not one of a range's two failures."""
+
+import pytest
+from counting_workers import check_counts, run_workers, wait_for_steps
+from harness import get_error, list_servers
+
+
+@pytest.mark.sanitized
+def test_pause_and_two_crashes_lose_no_push(cluster):
+    cluster.start(ranges=3)
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        cluster.control_nodes("pause", "server-2")
+        wait_for_steps(steps)
+        cluster.control_nodes("kill", "server-0", "server-1")
+    cluster.control_nodes("resume", "server-2")
+    cluster.control_nodes("restart", "server-0", "server-1")
+    assert (check_counts(cluster) >= steps).all()
+
+
+def test_second_server_on_a_data_directory_is_refused(cluster):
+    cluster.start(ranges=3)
+    directory = cluster.data_directory / "servers" / "server-0"
+    arguments = ["--cluster", cluster.file, "--listen", "127.0.0.1:0", "--data-dir", directory]
+    assert "no other server may use" in get_error("server", *arguments)
+    assert len(list_servers(cluster.get_status(), "serving")) == 3
