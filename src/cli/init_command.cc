@@ -53,6 +53,16 @@ void configure_external_etcd(ClusterFile& cluster) {
 void run_init(const InitArguments& arguments) {
   const auto directory = std::filesystem::absolute(arguments.output_directory);
   ClusterFile cluster = arguments.cluster;
+  // It exists from before the first credential until after the cluster file, so those credentials were never used.
+  const std::filesystem::path marker_file = directory / "init.incomplete";
+  if (exists(marker_file) && !exists(directory / kClusterFileName)) {
+    remove(directory / cluster.secret_file);
+    std::error_code error;  // A missing directory has no entries.
+    for (const auto& entry : std::filesystem::directory_iterator(directory / kEtcdDirectoryName, error)) {
+      if (entry.is_regular_file()) remove(entry.path());
+    }
+    remove(directory / kEtcdDirectoryName, error);
+  }
   for (const char* name : {kClusterFileName, cluster.secret_file.c_str(), kEtcdDirectoryName}) {
     if (exists(directory / name))
       throw_error(StatusCode::kConflict, "'{}' already exists", (directory / name).string());
@@ -65,10 +75,12 @@ void run_init(const InitArguments& arguments) {
   }
   throw_if_error(validate_manager_settings(get_manager_settings(cluster)));
   const bool has_external_etcd = !cluster.etcd_endpoints.empty();
-  has_external_etcd ? configure_external_etcd(cluster)
-                    : configure_etcd(etcd_members, directory / kEtcdDirectoryName, cluster);
+  if (has_external_etcd) configure_external_etcd(cluster);
   create_directories(directory);
+  write_file_atomically(marker_file, "");
+  if (!has_external_etcd) configure_etcd(etcd_members, directory / kEtcdDirectoryName, cluster);
   cluster.write(directory / kClusterFileName);
+  remove(marker_file);
   fmt::print("Wrote {}.\nCopy {} and {} to every machine{}.\nThen run 'chainps manager' or 'chainps server' on each.\n",
              (directory / kClusterFileName).string(), kClusterFileName, cluster.secret_file.string(),
              has_external_etcd ? "" : ", and etcd/ only to the managers");

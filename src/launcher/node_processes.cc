@@ -67,8 +67,8 @@ void check_nodes_visible(const std::filesystem::path& data_directory, const Clus
   };
   if (poll_until(is_visible_or_unused, kLockReleaseTimeout, 50ms)) return;
   throw_error(StatusCode::kConflict,
-              "a cluster is already running in data directory '{}', but in another container, on another machine or "
-              "as another user; control it from there",
+              "a cluster is already running in data directory '{}', but in another container, on another machine, "
+              "as another user or in the original of this copy; control it from there",
               data_directory.string());
 }
 
@@ -112,6 +112,7 @@ void kill_all_nodes(const std::filesystem::path& data_directory, const ClusterRe
     for (const ProcessId process : processes) send_signal(process, SIGKILL);
     std::ranges::for_each(processes, wait_for_exit);
   }
+  remove(data_directory / kNodeLockFileName);  // A copy of the directory may share it through a hard link.
 }
 
 void kill_leftover_processes(const std::filesystem::path& data_directory, const ClusterRecord& record) {

@@ -36,7 +36,8 @@ std::string read_process_output(const std::vector<std::string>& arguments);
 [[noreturn]] void replace_current_process(const std::vector<std::string>& arguments);
 
 [[nodiscard]] ProcessId get_current_process();
-/// Returns the processes that this one may inspect and whose standard input is the file at `path`.
+/// Returns the processes of this PID namespace whose standard input is the file at `path`, opened under that name and
+/// not through another hard link. It omits those that this process may not inspect.
 [[nodiscard]] std::vector<ProcessId> list_processes_with_input(const std::filesystem::path& path);
 /// True for a paused process too; false once the process has exited and its sockets are closed. Throws if it cannot
 /// tell.

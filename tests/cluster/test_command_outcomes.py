@@ -135,3 +135,10 @@ def test_restore_needs_no_deletion_of_the_saved_replicas(namespace_cluster, star
     cluster.start_nodes(*cluster.servers)
     assert restore.wait(TIMEOUT_S) == 0
     assert push_row(cluster) == 2
+
+
+def test_init_can_be_repeated_after_a_full_disk_but_not_after_a_success(tmp_path):
+    arguments = ["init", "--output", tmp_path, "--managers", "a,b,c", "--servers", 3]
+    get_error(*arguments, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0)))
+    run_chainps(*arguments)
+    assert "already exists" in get_error(*arguments)

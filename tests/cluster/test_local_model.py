@@ -9,6 +9,7 @@ import shlex
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_S, Cluster, get_error, has_exited, kill_processes, list_pids, run_chainps, wait_until
@@ -82,6 +83,29 @@ def test_commands_from_another_container_change_nothing(cluster, durability):
     cluster.stop()
     cluster.start()
     assert push_row(cluster) == 3
+
+
+def test_commands_from_the_host_leave_the_cluster_of_a_container_running(cluster, start_process):
+    if subprocess.run([*OTHER_CONTAINER, "true"]).returncode != 0:
+        pytest.skip("cannot create a PID namespace")
+    up = start_process(*OTHER_CONTAINER, "chainps", "up", "--data-dir", cluster.data_directory)
+    try:
+        wait_until(lambda: "serving" in up.log_file.read_text())
+        for command in (["up", "--detach"], ["down"]):
+            assert "already running" in get_error(*command, "--data-dir", cluster.data_directory)
+        assert push_row(cluster) == 1
+    finally:
+        kill_processes(list_pids(cluster.data_directory))
+
+
+def test_commands_on_a_hard_linked_copy_leave_the_original_running(cluster, tmp_path):
+    cluster.start()
+    copy = tmp_path / "copy"
+    copy.mkdir()
+    for path in filter(Path.is_file, cluster.data_directory.iterdir()):
+        os.link(path, copy / path.name)
+    assert "already running" in get_error("down", "--discard", "--data-dir", copy)
+    assert push_row(cluster) == 1
 
 
 def test_commands_on_a_copy_leave_the_original_running(cluster, tmp_path):
