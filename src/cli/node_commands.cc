@@ -12,6 +12,7 @@
 #include "cli/termination.h"
 #include "etcd/configuration.h"
 #include "etcd/member.h"
+#include "etcd/member_monitor.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
 #include "os/supervisor.h"
@@ -110,7 +111,10 @@ void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, 
         {.arguments = {"/proc/self/exe", "etcd", "--cluster", std::filesystem::absolute(arguments.cluster_file),
                        fmt::format("--index={}", options.manager_index), "--data-dir",
                        choose_etcd_directory(arguments, options.manager_index)}},
-        [&] { return must_restart_etcd_member(options.cluster, options.manager_index); });
+        [monitor = EtcdMemberMonitor(options.cluster, options.manager_index,
+                                     choose_etcd_directory(arguments, options.manager_index))]() mutable {
+          return monitor.check_restart();
+        });
   }
   signals.wait_for_signal();
 }

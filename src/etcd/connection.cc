@@ -69,12 +69,15 @@ std::string encode_base64(std::string_view bytes) {
   return text;
 }
 
-std::string get_range_value(const nlohmann::json& response) {
-  // The gateway omits the fields that have their default values.
-  const std::string text = response.value("/kvs/0/value"_json_pointer, "");
+std::string decode_base64(std::string_view text) {
   std::string bytes(text.size(), '\0');
   bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
   return bytes;
+}
+
+std::string get_range_value(const nlohmann::json& response) {
+  // The gateway omits the fields that have their default values.
+  return decode_base64(response.value("/kvs/0/value"_json_pointer, ""));
 }
 
 class EtcdConnection::HttpClient {

@@ -16,6 +16,7 @@ inline constexpr const char* kLowestEtcdKey = "AA==";
 
 // The gateway's encoding of keys and values.
 [[nodiscard]] std::string encode_base64(std::string_view bytes);
+[[nodiscard]] std::string decode_base64(std::string_view text);
 /// Returns the decoded value in the response to a range request for one key, or an empty string if the key is absent.
 [[nodiscard]] std::string get_range_value(const nlohmann::json& response);
 

@@ -14,6 +14,7 @@ namespace {
 constexpr const char* kWalDirectoryName = "wal";
 constexpr const char* kInodeFileName = "chainps-inode";
 constexpr const char* kFailedStartsFileName = "chainps-failed-starts";
+constexpr const char* kDeadlockFileName = "chainps-deadlock";
 constexpr const char* kNewClusterFileName = "chainps-new-cluster";
 
 /// The inode file gets this arbitrary modification time, which every file system can store.
@@ -51,6 +52,7 @@ EtcdDirectoryState EtcdDirectory::read_state() const {
   state.is_copy = exists(inode_file) && (read_file(inode_file) != describe_inode(wal_directory) ||
                                          was_overwritten(inode_file, wal_directory));
   std::ifstream(member_path_ / kFailedStartsFileName) >> state.failed_start_count;
+  state.is_deadlocked = exists(member_path_ / kDeadlockFileName);
   return state;
 }
 
@@ -63,11 +65,14 @@ void EtcdDirectory::set_failed_start_count(uint32_t count) const {
 }
 
 void EtcdDirectory::mark_as_original() const {
+  remove(member_path_ / kDeadlockFileName);
   const std::filesystem::path inode_file = member_path_ / kInodeFileName;
   write_file_atomically(inode_file, describe_inode(member_path_ / kWalDirectoryName));
   const utimbuf times{kInodeFileTime, kInodeFileTime};
   if (utime(inode_file.c_str(), &times) != 0) throw_errno("cannot set the times of '{}'", inode_file.string());
 }
+
+void EtcdDirectory::mark_as_deadlocked() const { write_file_atomically(member_path_ / kDeadlockFileName, ""); }
 
 void EtcdDirectory::mark_as_new_cluster() const { write_file_atomically(member_path_ / kNewClusterFileName, ""); }
 

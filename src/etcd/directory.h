@@ -10,6 +10,7 @@ struct EtcdDirectoryState {
   EtcdLogSummary log;
   bool is_copy = false;             // It has been restored or moved since its member last caught up.
   uint32_t failed_start_count = 0;  // The consecutive starts of etcd on it that ended at once.
+  bool is_deadlocked = false;       // Its member has found that resuming yields no quorum.
 
   [[nodiscard]] bool has_data() const { return log.cluster_id != 0; }
 };
@@ -26,6 +27,8 @@ class EtcdDirectory {
   void set_failed_start_count(uint32_t count) const;
   /// Records that these very files have caught up with a quorum, so that a copy of them can be recognized.
   void mark_as_original() const;
+  /// Records that all members have answered without forming a quorum. mark_as_original() withdraws that.
+  void mark_as_deadlocked() const;
   /// Records that the data is that of a new cluster, which no other member has joined yet.
   void mark_as_new_cluster() const;
   /// Returns whether that mark was present.

@@ -12,6 +12,8 @@ namespace {
 /// A swap carries two values of this size.
 constexpr size_t kChunkBytes = 512 * kKiB;
 constexpr std::string_view kChunkedMagic = "CHNK ";
+constexpr std::string_view kChecksumMagic = "XXH3";
+constexpr size_t kChecksumPrefixBytes = kChecksumMagic.size() + sizeof(uint64_t);
 
 bool needs_chunks(std::string_view value) { return value.size() > kChunkBytes || value.starts_with(kChunkedMagic); }
 
@@ -24,9 +26,24 @@ std::string format_content_hash(std::string_view value) {
   return fmt::format("{:016x}{:016x}", hash_bytes(bytes, 0), hash_bytes(bytes, 1));
 }
 
+std::string encode_checksum(std::string_view value) {
+  const uint64_t hash = hash_bytes(std::as_bytes(std::span(value)));
+  return {reinterpret_cast<const char*>(&hash), sizeof(hash)};
+}
+
+std::string remove_checksum(std::string_view key, const std::string& entry) {
+  if (entry.size() < kChecksumPrefixBytes) return entry;
+  std::string value = entry.substr(kChecksumPrefixBytes);
+  const bool has_checksum = std::string_view(entry).substr(kChecksumMagic.size()).starts_with(encode_checksum(value));
+  // A valid checksum also reveals a corrupt magic.
+  if (has_checksum != entry.starts_with(kChecksumMagic)) throw CorruptEtcdValue(key);
+  return has_checksum ? value : entry;
+}
+
 /// Returns what the key of `value` holds.
 std::string make_entry(std::string_view value) {
-  if (!needs_chunks(value)) return std::string(value);
+  if (value.empty()) return {};
+  if (!needs_chunks(value)) return std::string(kChecksumMagic).append(encode_checksum(value)).append(value);
   return fmt::format("{}{} {}", kChunkedMagic, format_content_hash(value), count_chunks(value));
 }
 
@@ -47,7 +64,7 @@ nlohmann::json EtcdKeyspace::post_request(const std::string& path, const nlohman
 }
 
 nlohmann::json EtcdKeyspace::make_put(std::string_view key, std::string_view value) const {
-  return {{"request_put", {{"key", encode_key(key)}, {"value", encode_base64(value)}}}};
+  return {{"request_put", {{"key", encode_key(key)}, {"value", encode_base64(make_entry(value))}}}};
 }
 
 nlohmann::json EtcdKeyspace::make_deletion(std::string_view first, std::string_view end) const {
@@ -62,13 +79,12 @@ nlohmann::json EtcdKeyspace::make_comparison(std::string_view key, std::string_v
 
 nlohmann::json EtcdKeyspace::post_transaction(nlohmann::json transaction) {
   if (!generation_token_) return post_request("/v3/kv/txn", transaction);
-  transaction["compare"].push_back(make_comparison(kEtcdGenerationKey, *generation_token_));
+  transaction["compare"].push_back(make_comparison(kEtcdGenerationKey, make_entry(*generation_token_)));
   transaction["failure"].push_back({{"request_range", {{"key", encode_key(kEtcdGenerationKey)}}}});
   nlohmann::json response = post_request("/v3/kv/txn", transaction);
-  if (!response.value("succeeded", false) &&
-      get_range_value(response.at("responses").back().at("response_range")) != *generation_token_) {
-    throw GenerationMismatch();
-  }
+  if (response.value("succeeded", false)) return response;
+  const std::string entry = get_range_value(response.at("responses").back().at("response_range"));
+  if (remove_checksum(kEtcdGenerationKey, entry) != *generation_token_) throw GenerationMismatch();
   return response;
 }
 
@@ -78,6 +94,15 @@ std::string EtcdKeyspace::read_value(std::string_view key) {
   const nlohmann::json response = post_transaction(std::move(transaction));
   const std::string entry = get_range_value(response.at("responses").at(0).at("response_range"));
   return resolve_entry(key, entry, response.at("header").at("revision"));
+}
+
+void EtcdKeyspace::verify_values() {
+  nlohmann::json listing =
+      post_request("/v3/kv/range", {{"key", encode_key("")}, {"range_end", encode_key("\xff")}, {"keys_only", true}});
+  for (const nlohmann::json& entry : listing["kvs"]) {
+    const std::string key = decode_base64(entry.at("key").get<std::string>()).substr(key_prefix_.size());
+    if (!key.starts_with("chunks/")) read_value(key);
+  }
 }
 
 EtcdKeyspace::SwapResult EtcdKeyspace::compare_and_swap(std::string_view key, std::string_view expected_value,
@@ -92,13 +117,13 @@ EtcdKeyspace::SwapResult EtcdKeyspace::compare_and_swap(std::string_view key, st
     if (result.has_swapped) return result;
     entry = get_range_value(response.at("responses").at(0).at("response_range"));
     result.current_value = resolve_entry(key, entry, result.revision);
-    // The values are equal if another swap has deleted the new chunks, or if chainps 0.1.0 stored a large value whole.
+    // The values are equal if another swap has deleted the new chunks, or if an earlier release stored the value.
     if (result.current_value != expected_value) return result;
   }
 }
 
 std::string EtcdKeyspace::resolve_entry(std::string_view key, const std::string& entry, const std::string& revision) {
-  if (!entry.starts_with(kChunkedMagic)) return entry;
+  if (!entry.starts_with(kChunkedMagic)) return remove_checksum(key, entry);
   std::string hash;
   size_t chunk_count = 0;
   std::istringstream(entry.substr(kChunkedMagic.size())) >> hash >> chunk_count;
@@ -108,14 +133,14 @@ std::string EtcdKeyspace::resolve_entry(std::string_view key, const std::string&
     value += get_range_value(post_request("/v3/kv/range", request));
   }
   if (make_entry(value) == entry) return value;
-  throw_error(StatusCode::kUnavailable, "the chunks of etcd record '{}' are missing or corrupt", key);
+  throw CorruptEtcdValue(key);
 }
 
 nlohmann::json EtcdKeyspace::prepare_swap(std::string_view key, std::string_view expected_entry,
                                           std::string_view value) {
   nlohmann::json transaction;
   transaction["compare"][0] = make_comparison(key, expected_entry);
-  transaction["success"][0] = make_put(key, make_entry(value));
+  transaction["success"][0] = make_put(key, value);
   transaction["failure"][0]["request_range"]["key"] = encode_key(key);
 
   // Invariant: a key refers only to chunks that exist. The swap checks its own, and deletes all others of the key.

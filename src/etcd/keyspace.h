@@ -16,10 +16,16 @@ struct GenerationMismatch : Error {
   GenerationMismatch() : Error(StatusCode::kUnavailable, "the cluster in etcd has been replaced") {}
 };
 
+struct CorruptEtcdValue : Error {
+  explicit CorruptEtcdValue(std::string_view key)
+      : Error(StatusCode::kUnavailable, fmt::format("etcd record '{}' is corrupt on this member", key)) {}
+};
+
 /// Values of any size under one key prefix, accessed through one etcd member. Methods throw kUnavailable.
 ///
 /// etcd refuses a request of over 1.5 MiB by default. A large value is therefore stored as the chunks
-/// "chunks/KEY/HASH/INDEX", and its key holds only the text "CHNK HASH CHUNK_COUNT".
+/// "chunks/KEY/HASH/INDEX", and its key holds only the text "CHNK HASH CHUNK_COUNT". Another value is preceded by
+/// "XXH3" and its 64-bit hash, unless 0.2.0 or earlier stored it, because etcd does not notice a corrupt database.
 class EtcdKeyspace {
  public:
   struct SwapResult {
@@ -37,6 +43,8 @@ class EtcdKeyspace {
   /// If it swaps, it performs the etcd `operations` in the same transaction.
   SwapResult compare_and_swap(std::string_view key, std::string_view expected_value, std::string_view new_value,
                               const std::vector<nlohmann::json>& operations = {});
+  /// Reads every value, and so throws CorruptEtcdValue if one is corrupt.
+  void verify_values();
   /// Later reads and swaps throw GenerationMismatch, and change nothing, unless kEtcdGenerationKey has `token`.
   void require_generation(std::string token) { generation_token_ = std::move(token); }
 

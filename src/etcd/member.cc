@@ -24,13 +24,6 @@ constexpr Duration kExitPollInterval = 100ms;
 /// An etcd that has run for this long has opened its data.
 constexpr Duration kSuccessfulStartDuration = 2s;
 
-bool has_caught_up(const ClusterFile& cluster, size_t member_index) try {
-  EtcdMembership(cluster, member_index).list_members();
-  return true;
-} catch (const Error&) {
-  return false;
-}
-
 class MemberStarter {
  public:
   MemberStarter(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory)
@@ -116,7 +109,7 @@ class MemberStarter {
     for (const EtcdMembership::Member& other : membership.list_members()) {
       if (other.index == member_index_) continue;
       // A joining etcd exits if it asks a member that has not applied the addition. It cannot ask an unreachable one.
-      if (!has_caught_up(cluster_, other.index) && reports[other.index].is_running()) {
+      if (!has_etcd_quorum(cluster_, other.index) && reports[other.index].is_running()) {
         throw_error(StatusCode::kUnavailable, "member {} has not caught up", other.index);
       }
       other_members[other.index] = other.peer_url;
@@ -154,7 +147,7 @@ bool try_promote_member(const ClusterFile& cluster, size_t member_index) {
 void complete_start(const ClusterFile& cluster, size_t member_index, const EtcdDirectory& directory,
                     ProcessId etcd_process) {
   const TimePoint start_time = TimePoint::clock::now();
-  while (!try_promote_member(cluster, member_index) || !has_caught_up(cluster, member_index)) {
+  while (!try_promote_member(cluster, member_index) || !has_etcd_quorum(cluster, member_index)) {
     if (!is_running(etcd_process)) return;
     if (TimePoint::clock::now() - start_time >= kSuccessfulStartDuration) directory.set_failed_start_count(0);
     std::this_thread::sleep_for(kJoinRetryInterval);
@@ -199,14 +192,6 @@ void run_etcd_member(const ClusterFile& cluster, size_t member_index, const std:
     while (proxy.is_needed() && is_running(process)) std::this_thread::sleep_for(kExitPollInterval);
   });
   replace_current_process(make_etcd_command(cluster, {member_index, data_directory, other_members}));
-}
-
-bool must_restart_etcd_member(const ClusterFile& cluster, size_t member_index) {
-  if (has_caught_up(cluster, member_index)) return false;
-  const EtcdMemberReports reports = survey_etcd_members(cluster, member_index, std::nullopt);
-  if (!reports[member_index].is_running() || !must_restart_running_members(reports)) return false;
-  write_warning("etcd member {} restarts, because the other members' directories are empty or restored", member_index);
-  return true;
 }
 
 void recover_etcd_member(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory) {

@@ -15,9 +15,6 @@ namespace chainps {
 [[noreturn]] void run_etcd_member(const ClusterFile& cluster, size_t member_index,
                                   const std::filesystem::path& data_directory);
 
-/// Whether the running member `member_index` has no quorum, and the others wait to compare their data with its own.
-bool must_restart_etcd_member(const ClusterFile& cluster, size_t member_index);
-
 /// Lets the stopped member `member_index` start without the unreachable ones, at the cost of the writes that only they
 /// hold. Throws kConflict if another member runs, or waits with more advanced data.
 void recover_etcd_member(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory);

@@ -61,4 +61,11 @@ void EtcdMembership::remove_member(const Member& member) {
   connection_.post_request("/v3/cluster/member/remove", {{"ID", member.id}}, kMembershipTimeout);
 }
 
+bool has_etcd_quorum(const ClusterFile& cluster, size_t member_index) try {
+  EtcdMembership(cluster, member_index).list_members();
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace chainps

@@ -44,4 +44,7 @@ class EtcdMembership {
   EtcdConnection connection_;
 };
 
+/// Whether the member answers a linearizable read, for which it must vote and have caught up with a quorum.
+bool has_etcd_quorum(const ClusterFile& cluster, size_t member_index);
+
 }  // namespace chainps

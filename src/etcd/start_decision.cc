@@ -29,6 +29,10 @@ std::vector<size_t> list_members_in_phase(const EtcdMemberReports& reports, Etcd
   return indexes;
 }
 
+bool is_deadlocked(const EtcdMemberReports& reports) {
+  return std::ranges::any_of(reports, &EtcdDirectoryState::is_deadlocked, &EtcdMemberReport::directory);
+}
+
 /// Whether so many directories are empty, restored or unusable that a committed write may be in none of the others, or
 /// another etcd cluster may have succeeded this one.
 bool may_have_lost_writes(const EtcdMemberReports& reports) {
@@ -47,7 +51,13 @@ bool may_have_lost_writes(const EtcdMemberReports& reports) {
           std::ranges::any_of(reports, has_other_cluster, &EtcdMemberReport::directory));
 }
 
+/// Unlike a resumed cluster, a new one does not depend on the old membership, and makes the managers confirm the map.
+bool needs_new_cluster(const EtcdMemberReports& reports) {
+  return is_deadlocked(reports) || may_have_lost_writes(reports);
+}
+
 bool have_enough_running_voters(const EtcdMemberReports& reports) {
+  if (is_deadlocked(reports)) return false;
   const size_t running_voter_count = list_members_in_phase(reports, EtcdMemberPhase::kVoter).size();
   return std::ranges::any_of(reports, [&](const EtcdMemberReport& report) {
     return report.is_running() && 2 * running_voter_count > report.voter_count;
@@ -59,7 +69,7 @@ bool have_enough_running_voters(const EtcdMemberReports& reports) {
 bool must_restart_running_members(const EtcdMemberReports& reports) {
   return list_members_in_phase(reports, EtcdMemberPhase::kUnreachable).empty() &&
          std::ranges::any_of(reports, &EtcdMemberReport::is_running) && !have_enough_running_voters(reports) &&
-         may_have_lost_writes(reports);
+         needs_new_cluster(reports);
 }
 
 std::vector<size_t> rank_waiting_members(const EtcdMemberReports& reports) {
@@ -90,8 +100,10 @@ EtcdStartDecision decide_etcd_start(const EtcdMemberReports& reports, size_t mem
     return {kCreate, "creates a new etcd cluster, because no member has data"};
   }
 
+  const std::string_view cause =
+      is_deadlocked(reports) ? "the members have formed no quorum" : "most directories are empty or restored";
   if (must_restart_running_members(reports)) {
-    return wait_for("a restart of the members that still run, because most directories are empty or restored");
+    return wait_for(fmt::format("a restart of the members that still run, because {}", cause));
   }
   const size_t running_voter_count = list_members_in_phase(reports, EtcdMemberPhase::kVoter).size();
   const std::vector<size_t> ranking = rank_waiting_members(reports);
@@ -100,7 +112,7 @@ EtcdStartDecision decide_etcd_start(const EtcdMemberReports& reports, size_t mem
       have_enough_running_voters(reports)) {
     return wait_for("the other members to form a quorum");
   }
-  if (!may_have_lost_writes(reports)) {
+  if (!needs_new_cluster(reports)) {
     const EtcdLogPosition& position = reports[member_index].directory.log.last_position;
     return {kResume, fmt::format("resumes from its data at term {} and index {}, after comparing it with all members",
                                  position.term, position.index)};
@@ -109,7 +121,7 @@ EtcdStartDecision decide_etcd_start(const EtcdMemberReports& reports, size_t mem
     return {kSetDataAside, "moves its data to the subdirectory 'replaced', because etcd can open no member's data"};
   }
   if (rank > 0) return wait_for(fmt::format("member {} to create a new etcd cluster", ranking.front()));
-  return {kRecreate, "creates a new etcd cluster from its data, because most directories are empty or restored"};
+  return {kRecreate, fmt::format("creates a new etcd cluster from its data, because {}", cause)};
 }
 
 }  // namespace chainps

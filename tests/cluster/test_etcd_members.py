@@ -1,6 +1,7 @@
 """Starts of the etcd members that managers run, with old, empty and missing directories."""
 
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -178,18 +179,63 @@ def test_stale_servers_that_return_first_serve_nothing_after_etcd_lost_records(n
     assert run_trainer(cluster) == 10
 
 
-def test_restart_of_etcd_makes_all_servers_but_one_confirm_the_map(namespace_cluster):
+def test_restart_of_etcd_makes_every_server_confirm_the_map(namespace_cluster):
     """Old block-level images of the managers' disks would look the same."""
     cluster = namespace_cluster
     cluster.start("--durability", "disk", servers=5, ranges=5)
     run_trainer(cluster, 5)
     cluster.kill_nodes(*cluster.managers, *cluster.servers)
-    cluster.start_nodes(*cluster.managers, *cluster.servers[:3])
-    cluster.wait_for_status(lambda status: all(name in (status["etcd_error"] or "") for name in cluster.servers[3:]))
+    cluster.start_nodes(*cluster.managers, *cluster.servers[:4])
+    cluster.wait_for_status(lambda status: "servers [server-4]" in (status["etcd_error"] or ""))
     with pytest.raises(chainps.TimeoutError):
         run_trainer(cluster, timeout=3)
-    cluster.start_nodes(cluster.servers[3])
+    cluster.run_command("remove", "server-4", "--accept-data-loss")
     assert run_trainer(cluster, 5) == 10
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_etcd_regains_a_quorum_after_a_voter_fails_while_the_third_member_joins(
+    namespace_cluster, tmp_path, is_emptied
+):
+    cluster = namespace_cluster
+    cluster.start()
+    run_trainer(cluster, 5)
+    cluster.kill_nodes("manager-2")
+    wipe_directories(cluster, "manager-2")
+    release_file = tmp_path / "release"
+    (tmp_path / "etcd").write_text(
+        f'#!/bin/sh\nuntil [ "$1" = --version ] || [ -e "{release_file}" ]; do sleep 0.05; done\n'
+        f'exec "{shutil.which("etcd")}" "$@"\n'
+    )
+    (tmp_path / "etcd").chmod(0o755)
+    log_offset = len(cluster.read_log("manager-2"))
+    cluster.start_nodes("manager-2", env=os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    wait_until(lambda: "joins as a learner" in cluster.read_log("manager-2")[log_offset:])
+    cluster.kill_nodes("manager-1")
+    wait_until(lambda: not call_etcd(cluster.source_file, 0, "/v3/kv/range", MARKER))
+    release_file.touch()  # The learner receives no log entry, and so takes itself for a voter.
+    wait_until(lambda: (cluster.get_data_directory("manager-2") / "member/wal").exists())
+    if is_emptied:
+        wipe_directories(cluster, "manager-1")
+    cluster.start_nodes("manager-1")
+    assert run_trainer(cluster, 5, timeout=90) == 10
+
+
+def test_member_with_a_corrupt_record_is_skipped_and_replaced(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk")
+    run_trainer(cluster, 5)
+    database = cluster.get_data_directory("manager-0") / "member/snap/db"
+    wait_until(lambda: b"server-0:7110" in database.read_bytes())
+    cluster.pause_nodes("manager-0")
+    with database.open("r+b") as file:  # The member sees the change in its memory map.
+        for match in re.finditer(b"server-0:7110", file.read()):
+            os.pwrite(file.fileno(), b"server-0:711x", match.start())
+    cluster.resume_nodes("manager-0")
+    wait_for_log(cluster, "manager-0", "restarts without its data")
+    cluster.wait_until_ready()
+    assert run_trainer(cluster, 5) == 10
+    assert b"server-0:711x" not in database.read_bytes()
 
 
 def test_elections_in_etcd_start_no_recovery(namespace_cluster):

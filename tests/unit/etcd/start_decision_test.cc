@@ -82,6 +82,16 @@ TEST(EtcdStartDecision, ARunningMemberRestartsOnlyIfNoOtherCanGiveItAQuorum) {
   EXPECT_FALSE(must_restart_running_members({copy, make_waiting_member({2, 9}), make_running_member()}));
 }
 
+TEST(EtcdStartDecision, MembersThatHaveFormedNoQuorumAreRecreatedFromTheMostAdvanced) {
+  EtcdMemberReport deadlocked = make_waiting_member({2, 8});
+  deadlocked.directory.is_deadlocked = true;
+  const EtcdMemberReport member = make_waiting_member({2, 9});
+  EXPECT_TRUE(must_restart_running_members({deadlocked, make_running_member(), make_running_member()}));
+  EXPECT_EQ(decide_actions({deadlocked, member, make_running_member()}), (Actions{kWait, kWait}));
+  EXPECT_EQ(decide_actions({deadlocked, member, kUnreachableMember}), (Actions{kWait, kWait}));
+  EXPECT_EQ(decide_actions({deadlocked, member, kEmptyMember}), (Actions{kWait, kRecreate, kWait}));
+}
+
 TEST(EtcdStartDecision, DataIsSetAsideOnlyIfNoDirectoryIsUsable) {
   EtcdMemberReport unusable = make_waiting_member({2, 9});
   unusable.directory.failed_start_count = 3;
