@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import socket
 import subprocess
 import time
 
@@ -236,6 +237,13 @@ def test_member_with_a_corrupt_record_is_skipped_and_replaced(namespace_cluster)
     cluster.wait_until_ready()
     assert run_trainer(cluster, 5) == 10
     assert b"server-0:711x" not in database.read_bytes()
+
+
+@pytest.mark.xfail(reason="older releases of etcd have no timeout for a TLS handshake")
+def test_etcd_closes_a_connection_that_starts_no_handshake(namespace_cluster):
+    namespace_cluster.start()
+    with socket.create_connection(("manager-0", 7102), timeout=12) as connection:
+        assert connection.recv(1) == b""
 
 
 def test_elections_in_etcd_start_no_recovery(namespace_cluster):

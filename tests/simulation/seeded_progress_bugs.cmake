@@ -15,6 +15,8 @@ chainps_require_failure(membership_test AdaptiveTimeoutTest.*
   own_jitter_is_ignored median_jitter_is_ignored jitter_never_decays no_timeout_backoff backoff_never_decays
   sole_member_gets_short_timeout costly_eviction_gets_short_timeout evicted_server_stays_heard
   silent_server_is_quarantined one_eviction_per_map)
+chainps_require_failure(simulation_test Rollback.ALostMapThatArrives* no_map_fence)
+chainps_require_failure(simulation_test MemoryLimit.ConcurrentPushes* no_row_reservation)
 chainps_require_failure(simulation_test Suspicion.* silence_is_reported_late)
 chainps_require_failure(membership_test FormerMemberReturnTest.*
   tokens_never_return tokens_return_after_copy long_replay_log_wins)

@@ -41,12 +41,10 @@ void remove_dead_witnesses(Simulation& simulation) {
   for (const ServerRecord& record : stored.map.servers) {
     const SimulatedServer& server = cluster.get_server(record.info.id);
     if (!is_gone(cluster, server)) continue;
-    // The checkers accept no loss, so this operator finds a backup of a map that has died with a server.
-    const auto has_newer_map = [&](const ServerNode& node) { return node.get_map().version > stored.map.version; };
-    // No witness has the maps that followed an earlier removal of all of them, so a second removal would fork those.
+    // The checkers accept no loss, so this operator finds a backup if a lost epoch has served. No witness has the maps
+    // that followed an earlier removal of all of them, so a second removal would fork those.
     const bool has_lost_recovery = cluster.get_map().version >= stored.map.version + kRecoveryVersionGap;
-    if (has_lost_recovery || std::ranges::any_of(server.nodes, has_newer_map) ||
-        (has_left_files(server) && cluster.get_map().version > stored.map.version)) {
+    if (has_lost_recovery || has_later_epoch_served(cluster, stored.map)) {
       records[kMapKey] = encode_record(cluster.get_map());
       return restore_store(simulation, records);
     }
@@ -105,6 +103,23 @@ void erase_abandoned_servers(Cluster& cluster) {
 }
 
 }  // namespace
+
+bool has_later_epoch_served(Cluster& cluster, const ClusterMap& old_map) {
+  for (const auto& entry : cluster.get_map_history().get_maps()) {
+    const ClusterMap& map = entry.second;
+    for (const RangeConfig& range : map.ranges) {
+      const auto has_adopted_map = [&](ServerId participant) {
+        const SimulatedServer& server = cluster.get_server(participant);
+        return server.nodes[range.get_thread_index(server.info)].get_map().version >= map.version;
+      };
+      if (range.epoch > old_map.ranges[old_map.find_range_index(range.arc.first)].epoch && !range.members.empty() &&
+          std::ranges::all_of(range.list_participants(), has_adopted_map)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
 
 void request_server_action(Simulation& simulation, ServerAction action, const SimulatedServer& server) {
   write_trace("request action {} for {}", to_underlying(action), server.info.name);

@@ -23,6 +23,9 @@ bool try_split_range(Simulation& simulation, RingPosition position);
 /// Stores `map`, a changed copy of the latest map, as the next version, and sends it to the managers.
 void publish_successor_map(Simulation& simulation, ClusterMap map);
 
+/// Whether all participants of an epoch after those of `old_map` have adopted it, so that it could answer requests.
+bool has_later_epoch_served(Cluster& cluster, const ClusterMap& old_map);
+
 /// Sends `chainps remove --accept-data-loss` once.
 void accept_loss_of_server(Simulation& simulation, const SimulatedServer& server);
 

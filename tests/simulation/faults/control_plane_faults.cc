@@ -55,10 +55,9 @@ void roll_back_store(FaultContext& context) {
   store.is_available = true;
 }
 
-/// Strikes whatever else has failed, and whoever has missed the latest map.
+/// Restores or wipes the map. Strikes whatever else has failed, and whoever has missed the latest map.
 void restore_old_map(FaultContext& context) {
   VirtualStore::Records backup = context.random.draw_element(context.store_snapshots);
-  if (backup[kMapKey].empty()) return;
   context.restore_map(backup[kMapKey]);
   if (context.random.draw_boolean()) {
     restart_all_managers(context.cluster);

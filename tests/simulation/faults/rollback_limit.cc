@@ -1,28 +1,11 @@
 #include "faults/rollback_limit.h"
 
 #include "base/test_hooks.h"
+#include "cluster/operator_actions.h"
 #include "runtime/trace.h"
 
 namespace chainps::simulation {
 namespace {
-
-/// Whether all participants of an epoch after those of `old_map` have adopted it, so that it could answer requests.
-bool has_later_epoch_served(Cluster& cluster, const ClusterMap& old_map) {
-  for (const auto& entry : cluster.get_map_history().get_maps()) {
-    const ClusterMap& map = entry.second;
-    for (const RangeConfig& range : map.ranges) {
-      const auto has_adopted_map = [&](ServerId participant) {
-        const SimulatedServer& server = cluster.get_server(participant);
-        return server.nodes[range.get_thread_index(server.info)].get_map().version >= map.version;
-      };
-      if (range.epoch > old_map.ranges[old_map.find_range_index(range.arc.first)].epoch && !range.members.empty() &&
-          std::ranges::all_of(range.list_participants(), has_adopted_map)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
 
 /// Returns what `server` reports to the managers or, if it is dead, what the next process on its disk will report.
 std::pair<ServerInfo, MapVersion> get_machine_state(const SimulatedServer& server) {
