@@ -350,17 +350,21 @@ def _close_abandoned_client(native: _native.Client) -> None:
         logging.getLogger("chainps").warning("closing a chainps client failed: %s", error)
 
 
-def _close_clients_at_child_exit(has_failed: bool) -> None:
-    """Does what the handlers of `atexit` do in other processes."""
+def _flush_clients_at_child_exit(has_failed: bool) -> None:
+    """Leaves the clients open, because some start methods run the handlers of `atexit` afterwards."""
     for client in list(_live_clients):
         if client._deferred_writes and not has_failed:
             client._run_deferred_writes_at_exit()
     for client in list(_live_clients):
-        client._end_deferred_writes()
-        _close_abandoned_client(client._native)
+        try:
+            client._native.flush(_FINALIZER_TIMEOUT_S)
+        except ClosedError:
+            pass  # It is closed already, or belongs to the parent.
+        except Error as error:
+            logging.getLogger("chainps").warning("flushing a chainps client at exit failed: %s", error)
 
 
-register_child_exit_handler(_close_clients_at_child_exit)
+register_child_exit_handler(_flush_clients_at_child_exit)
 
 
 def _convert_rules(optimizer: Optimizer, initializer: Initializer) -> tuple[_native.Optimizer, _native.Initializer]:

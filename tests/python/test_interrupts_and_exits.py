@@ -10,7 +10,7 @@ from numpy.testing import assert_array_equal
 import chainps
 
 WORKER_SCRIPT = """
-import multiprocessing, sys, threading
+import atexit, multiprocessing, sys, threading
 
 if sys.argv[4] == "global_import":
     import chainps
@@ -30,6 +30,8 @@ def run_worker():
     table = chainps.connect(sys.argv[1], sys.argv[2]).get_table(sys.argv[2])
     if sys.argv[4] == "thread":
         threading.Thread(target=push_after_main_thread).start()
+    elif sys.argv[4] == "atexit":
+        atexit.register(push_rows)
     else:
         push_rows()
 
@@ -52,6 +54,14 @@ def test_multiprocessing_child_flushes_at_exit(cluster, table, name, tmp_path, m
     with cluster.connect(name) as successor:
         assert successor.last_step == 200
         assert (successor.get_table(name).pull(range(2000)) == -200).all()
+
+
+def test_spawned_child_pushes_from_an_exit_handler(cluster, table, name, tmp_path):
+    script = tmp_path / "worker.py"
+    script.write_text(WORKER_SCRIPT)
+    subprocess.run([sys.executable, script, cluster.cluster_file, name, "spawn", "atexit"], check=True, timeout=120)
+    with cluster.connect(name) as successor:
+        assert successor.last_step == 200
 
 
 class InterruptingProxy:
