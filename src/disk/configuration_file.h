@@ -36,6 +36,7 @@ class ConfigurationFile {
   /// replaced cluster are useless without it.
   void archive_configuration(StoredConfiguration replaced) { replaced_ = std::move(replaced); }
   [[nodiscard]] const MapPromise& get_stored_promise() const { return stored_version_.promise; }
+  [[nodiscard]] const RegistryVersion& get_stored_registry() const { return stored_version_.registry; }
 
  private:
   struct Version {

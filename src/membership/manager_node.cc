@@ -62,6 +62,7 @@ void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
 }
 
 void ManagerNode::handle_close(ConnectionId connection, CloseReason /*reason*/) {
+  catalog_.cancel_changes(connection);
   channels_.remove_connection(connection);
   foreign_servers_.remove_connection(connection);
   early_heartbeats_.erase(connection);
@@ -119,6 +120,7 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   }
   if (detector_.record_heartbeat(std::move(heartbeat), connection, transport_.get_time()))
     decision_timer_.fire_within(0ms);
+  catalog_replies_.send_stored_responses();
 }
 
 void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
@@ -171,13 +173,15 @@ void ManagerNode::handle_message(ConnectionId connection, const OpenSessionReque
 void ManagerNode::handle_message(ConnectionId connection, TableRequest& request) {
   const auto answer = [this, connection](const TableResponse& response) {
     channels_.broadcast_registry();
-    transport_.send_frame(connection, encode_message(response));
+    catalog_replies_.send_response(connection, response);
   };
-  if (const Status status = check_readiness(); status.is_ok()) {
-    catalog_.handle_request(std::move(request), answer);
-  } else {
-    answer({request.call_id, status});
+  Status status = check_readiness();
+  if (status.is_ok() && request.cluster_id != ClusterId{} && request.cluster_id != get_map().cluster_id) {
+    status = make_status(StatusCode::kWrongCluster, "the cluster id has changed from {:016x} to {:016x}",
+                         to_underlying(request.cluster_id), to_underlying(get_map().cluster_id));
   }
+  if (!status.is_ok()) return transport_.send_frame(connection, encode_message(TableResponse{request.call_id, status}));
+  catalog_.handle_request(std::move(request), answer, connection);
 }
 
 Status ManagerNode::get_store_status() const {
@@ -251,6 +255,7 @@ void ManagerNode::handle_tick() {
   peers_.send_suspects(detector_.list_suspects(transport_.get_time()), detector_.get_crash_votes());
   update_probes();
   recoveries_.handle_tick();
+  catalog_replies_.send_stored_responses();
   channels_.set_prefault_hints(compute_prefault_hints(get_map(), detector_.get_servers()));
   reconfigure_cluster();
 }

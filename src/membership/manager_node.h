@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "membership/catalog_replies.h"
 #include "membership/config_store.h"
 #include "membership/drop_completer.h"
 #include "membership/failure_detector.h"
@@ -99,6 +100,7 @@ class ManagerNode : public ConnectionHandler {
   std::map<ConnectionId, std::pair<TimePoint, ServerHeartbeat>> early_heartbeats_;  // Until the store has been read.
   ManagerPeers peers_;
   RecoveryScheduler recoveries_;
+  CatalogReplies catalog_replies_{transport_, registry_, get_map(), detector_.get_servers()};
   DropCompleter drop_completer_{transport_, registry_, get_map()};
   std::map<ServerId, LivenessProbe> probes_;
   std::optional<Observations> settled_observations_;  // These need no change to the current map.

@@ -50,13 +50,19 @@ Status validate_table_request(const TableRequest& request) {
 
 }  // namespace
 
-void TableCatalog::handle_request(TableRequest request, Callback callback) {
+void TableCatalog::handle_request(TableRequest request, Callback callback, ConnectionId connection) {
   if (const Status status = validate_table_request(request); !status.is_ok()) {
     callback({request.call_id, status});
     return;
   }
-  calls_.push_back({std::move(request), std::move(callback)});
+  calls_.push_back({std::move(request), std::move(callback), connection});
   if (calls_.size() == 1) start_batch();
+}
+
+void TableCatalog::cancel_changes(ConnectionId connection) {
+  for (Call& call : calls_) {
+    if (call.connection == connection) call.request.action = TableAction::kGet;
+  }
 }
 
 void TableCatalog::start_batch() {

@@ -10,6 +10,7 @@
 #include "membership/config_store.h"
 #include "wire/manager_messages.h"
 #include "wire/registry.h"
+#include "wire/transport.h"
 
 namespace chainps {
 
@@ -23,12 +24,16 @@ class TableCatalog {
 
   TableCatalog(ConfigStore& store, Registry& registry) : store_(store), registry_(registry) {}
 
-  void handle_request(TableRequest request, Callback callback);
+  void handle_request(TableRequest request, Callback callback, ConnectionId connection = {});
+  /// Turns the waiting requests of a closed connection into reads. Their callers have died or timed out, perhaps long
+  /// ago, and someone may have read the table since.
+  void cancel_changes(ConnectionId connection);
 
  private:
   struct Call {
     TableRequest request;
     Callback callback;
+    ConnectionId connection{};
   };
 
   void start_batch();

@@ -157,8 +157,11 @@ void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& fra
   } else if (const auto hint = decode_message<PrefaultHint>(frame)) {
     context_.memory.set_prefault_hint(hint->total_bytes);
   } else if (const auto update = decode_message<RegistryUpdate>(frame)) {
+    const size_t change_count = registry_.get_changes().size();
     if (update->cluster_id == map_.cluster_id && !history_guard_.get_abandoning_recovery())
       registry_.apply_update(*update);
+    // A client waits until the change is stored and reported.
+    if (registry_.get_changes().size() > change_count) tick_timer_.fire_within(0s);
   } else if (const auto suspension = decode_message<ServiceSuspension>(frame)) {
     suspend_service(*suspension);
   } else if (const auto query = decode_message<RegistryRequest>(frame)) {
@@ -328,7 +331,9 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .repair_traffic = context_.repair_traffic,
           .load = load_meter_.get_load(),
           .origin = map_.origin,
-          .abandoning_recovery = history_guard_.get_abandoning_recovery()};
+          .abandoning_recovery = history_guard_.get_abandoning_recovery(),
+          .stored_registry =
+              context_.is_durable() ? std::optional(configuration_file_.get_stored_registry()) : std::nullopt};
 }
 
 }  // namespace chainps

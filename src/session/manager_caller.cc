@@ -60,6 +60,13 @@ void ManagerCaller::close_connections() {
   }
 }
 
+void ManagerCaller::replace_connections() {
+  close_connections();
+  for (auto& [call_id, call] : calls_) {
+    if (call.manager != nullptr) schedule_retry(call, "connection closed");
+  }
+}
+
 std::string ManagerCaller::describe_last_failure() const {
   if (calls_.empty() || calls_.begin()->second.last_failure.empty()) return {};
   return fmt::format(" ({})", calls_.begin()->second.last_failure);

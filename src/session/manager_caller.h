@@ -31,11 +31,14 @@ class ManagerCaller final : private ConnectionHandler {
     send_call(calls_[request.call_id] = {encode_message(request), complete});
     return request.call_id;
   }
-  void cancel_call(uint64_t call_id) { calls_.erase(call_id); }
+  /// Returns false if the call has ended already.
+  bool cancel_call(uint64_t call_id) { return calls_.erase(call_id) > 0; }
 
   /// Asks a random manager, once, for a map that is newer than `known_map` or of another cluster.
   void request_map(const ClusterMap& known_map);
   void close_connections();
+  /// Closes the connections, and repeats the pending calls on new ones.
+  void replace_connections();
 
   /// Returns a suffix for timeout messages that names the last failed attempt of a pending call, if there is one.
   [[nodiscard]] std::string describe_last_failure() const;

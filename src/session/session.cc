@@ -23,25 +23,22 @@ CallId Session::request_tables(TableAction action, const TableSpec& spec, Tables
   const auto complete = [tables, completion = std::move(completion)](const Status& status) {
     completion(status, *tables);
   };
-  const auto read_catalog = [this, action, spec, tables](CallId call) {
+  return start_call(complete, [&](CallId call) {
+    // The repeat of a cancelled drop must not take a later table of that name.
+    const auto drop = unfinished_drops_.find(spec.name);
+    if (action == TableAction::kDrop && drop != unfinished_drops_.end())
+      return drop_table(call, TableRecord(drop->second));
+
     const TableRequest request{.action = action == TableAction::kList ? action : TableAction::kGet, .spec = spec};
-    call_manager<TableResponse>(call, request, [this, call, action, spec, tables](const TableResponse& response) {
+    call_catalog(call, request, [this, call, action, spec, tables](const TableResponse& response) {
       const bool exists = !response.tables.empty();
-      if (action == TableAction::kDrop && exists) return drop_table(call, response.tables.front(), {});
+      if (action == TableAction::kDrop && exists) return drop_table(call, response.tables.front());
       const bool is_known = exists || response.status.code == StatusCode::kNotFound;
       if (action != TableAction::kCreate || !is_known || (exists && response.tables.front().spec == spec))
         return return_tables(call, response, *tables);
-      const TableRequest creation{.action = action, .spec = spec, .drop_count = response.drop_count};
-      call_manager<TableResponse>(
-          call, creation, [this, call, tables](const TableResponse& result) { return_tables(call, result, *tables); });
+      call_catalog(call, {.action = action, .spec = spec, .drop_count = response.drop_count},
+                   [this, call, tables](const TableResponse& result) { return_tables(call, result, *tables); });
     });
-  };
-  return start_call(complete, [&](CallId call) {
-    // A repeated drop must not take a later table of that name, nor a creation return one that is about to be dropped.
-    const auto drop = unfinished_drops_.find(spec.name);
-    const bool is_change = action == TableAction::kCreate || action == TableAction::kDrop;
-    if (drop == unfinished_drops_.end() || !is_change) return read_catalog(call);
-    drop_table(call, TableRecord(drop->second), action == TableAction::kCreate ? read_catalog : Continuation{});
   });
 }
 
@@ -118,7 +115,10 @@ void Session::finish_call(CallId call, const Status& status) {
   const auto position = calls_.find(call);
   if (position == calls_.end()) return;
   const Completion completion = std::move(position->second.completion);
-  managers_.cancel_call(position->second.manager_call_id);
+  // A manager that is paused must not make the change much later, and it makes none for a closed connection.
+  if (managers_.cancel_call(position->second.manager_call_id) && position->second.changes_catalog) {
+    managers_.replace_connections();
+  }
   if (const auto& requests = position->second.range_call; requests && requests->has_pending_requests()) {
     router_->probe_overdue_members(*requests);
   }
@@ -213,37 +213,35 @@ void Session::compact_records(CallId call) {
   call_ranges<BatchCall>(call, delete_other_records, std::vector{encode_frame(confirmation, FenceRequest{})});
 }
 
+void Session::call_catalog(CallId call, TableRequest request, std::function<void(TableResponse)> handler) {
+  request.cluster_id = get_cluster_id();
+  calls_.at(call).changes_catalog = request.action == TableAction::kCreate || request.action == TableAction::kDrop;
+  call_manager<TableResponse>(call, request, std::move(handler));
+}
+
 void Session::return_tables(CallId call, const TableResponse& response, std::vector<TableRecord>& tables) {
   tables = response.tables;
   for (const TableRecord& table : tables) {
     add_table(table);
-    // The caller now knows the name's next table, so its next drop is about that one.
-    const auto drop = unfinished_drops_.find(table.spec.name);
-    if (drop != unfinished_drops_.end() && drop->second.id != table.id) unfinished_drops_.erase(drop);
+    unfinished_drops_.erase(table.spec.name);  // The caller's next drop is about a table that it has seen since.
   }
   finish_call(call, response.status);
 }
 
 // Invariant: no range drops a table that the catalog still lists, or a creation could return that table. If this
 // process dies after the catalog has recorded the drop, the managers send it to the ranges.
-void Session::drop_table(CallId call, const TableRecord& table, const Continuation& next) {
+void Session::drop_table(CallId call, const TableRecord& table) {
   add_table(table);
   unfinished_drops_[table.spec.name] = table;
-  const auto forget_drop = [this, table] {
-    std::erase_if(unfinished_drops_, [&](const auto& entry) { return entry.second.id == table.id; });
-  };
-  const auto finish_drop = [this, forget_drop, next](CallId call) {
-    forget_drop();
-    continue_call(call, next)({});
+  const auto finish_drop = [this, id = table.id](CallId call, const Status& status) {
+    std::erase_if(unfinished_drops_, [&](const auto& entry) { return entry.second.id == id; });
+    finish_call(call, status);
   };
   const TableRequest request{.action = TableAction::kDrop, .spec = table.spec, .table = table.id};
-  call_manager<TableResponse>(call, request, [=, this](const TableResponse& response) {
-    if (!response.status.is_ok()) {
-      forget_drop();
-      return finish_call(call, response.status);
-    }
-    const Buffer range_request = encode_frame(RequestHeader{.operation = Operation::kDropTable}, table.id);
-    call_ranges<BatchCall>(call, finish_drop, std::vector{range_request});
+  call_catalog(call, request, [this, call, finish_drop, id = table.id](const TableResponse& response) {
+    if (!response.status.is_ok()) return finish_drop(call, response.status);
+    const Buffer range_request = encode_frame(RequestHeader{.operation = Operation::kDropTable}, id);
+    call_ranges<BatchCall>(call, [finish_drop](CallId call) { finish_drop(call, {}); }, std::vector{range_request});
   });
 }
 

@@ -86,6 +86,7 @@ class Session {
     Completion completion;
     std::unique_ptr<RangeCall> range_call;
     uint64_t manager_call_id = 0;
+    bool changes_catalog = false;  // Whether that manager call does.
   };
   using Continuation = std::function<void(CallId)>;
 
@@ -95,8 +96,9 @@ class Session {
   void flush_pushes(CallId call, const Continuation& next);
   void delete_records(CallId call, const Continuation& next);
   void compact_records(CallId call);
+  void call_catalog(CallId call, TableRequest request, std::function<void(TableResponse)> handler);
   void return_tables(CallId call, const TableResponse& response, std::vector<TableRecord>& tables);
-  void drop_table(CallId call, const TableRecord& table, const Continuation& next);
+  void drop_table(CallId call, const TableRecord& table);
 
   CallId start_call(Completion completion, const Continuation& first_step);
   /// Returns the completion of one step of `call`. It runs `next`, or finishes the call on an error or without `next`.

@@ -36,6 +36,7 @@ struct TableRequest {
   /// For kCreate, from an earlier kGet. If the name has had more drops by now, nothing is created, and the response is
   /// about the last table of that name.
   uint64_t drop_count = 0;
+  ClusterId cluster_id{};  // Unless it is 0, another cluster refuses the request. A restore keeps the table ids.
 };
 
 struct TableResponse {

@@ -54,6 +54,16 @@ def test_manager_that_was_paused_during_a_restore_writes_nothing_back(namespace_
     assert [read_row_through_manager(cluster, name) for name in reversed(cluster.managers)] == [10, 10, 10]
 
 
+def test_worker_that_outlives_a_restore_changes_no_table(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    with pytest.raises(chainps.WrongClusterError), chainps.connect(cluster.file) as survivor:
+        cluster.kill_nodes(*cluster.servers)
+        restore_checkpoint(cluster, checkpoint, cluster.servers)
+        survivor.drop_table("table")
+    assert run_trainer(cluster, 5) == 10
+
+
 def test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/power.h"
 #include "scenarios/scenario.h"
 
 namespace chainps::simulation {
@@ -79,6 +80,37 @@ TEST(Catalog, ARepeatOfACancelledDropKeepsTheNextTable) {
     const TableId next_table = request_item_table(scenario, other_worker, TableAction::kCreate);
     request_item_table(scenario, worker, TableAction::kDrop);
     EXPECT_EQ(request_item_table(scenario, worker, TableAction::kGet), next_table);
+  });
+}
+
+TEST(Catalog, ADropThatTimedOutInAPausedManagerNeverHappens) {
+  run_scenario(kCatalogOptions, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("writer");
+    const TableId table = request_item_table(scenario, worker, TableAction::kCreate);
+    const auto ignore_result = [](const Status& /*status*/, const std::vector<TableRecord>& /*tables*/) {};
+    const CallId drop = worker.get_session().request_tables(TableAction::kDrop, {.name = "item"}, ignore_result);
+    const auto delivery = scenario.wait_for_frame(match_frames(FrameType::kTableResponse), 1s);
+    VirtualProcess& manager = *delivery.value().source->process;
+    manager.pause();
+    scenario.scheduler.run_for(100ms);
+    worker.get_session().finish_call(drop, {StatusCode::kTimeout});
+
+    EXPECT_EQ(request_item_table(scenario, worker, TableAction::kCreate), table);
+    manager.resume();
+    scenario.scheduler.run_for(2s);
+    EXPECT_EQ(request_item_table(scenario, worker, TableAction::kGet), table);
+  });
+}
+
+TEST(Catalog, AnAnsweredCreationSurvivesAPowerLossThatWipesTheStore) {
+  SimulationOptions options = kCatalogOptions;
+  options.cluster.durability = Durability::kDisk;
+  run_scenario(options, [](Scenario& scenario) {
+    const TableId table = request_item_table(scenario, scenario.open_worker("writer"), TableAction::kCreate);
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    scenario.cluster.get_store().restore_snapshot({});
+    restore_power(scenario.cluster);
+    EXPECT_EQ(request_item_table(scenario, scenario.open_worker("reader"), TableAction::kGet), table);
   });
 }
 

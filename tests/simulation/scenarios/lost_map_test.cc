@@ -3,6 +3,7 @@
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
 #include "membership/map_recovery.h"
+#include "scenarios/catalog_steps.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
 #include "workload/row_encoding.h"
@@ -125,13 +126,15 @@ TEST(LostMap, AServerWithAnInheritedMapStoresNewTables) {
     Worker& worker = scenario.open_worker("creator");
     const VirtualStore::Records backup = cluster.get_store().records;
     for (SimulatedServer* server : cluster.list_live_servers()) cut_power(*server, random);
-    scenario.wait_for_success(scenario.workload.create_table(worker, make_tracked_table_spec("late")));
+    create_unanswered_table(scenario, worker, "late");
     cluster.get_store().is_available = false;
     restore_power(cluster);
     scenario.scheduler.run_for(4 * kHeartbeatInterval);
 
     cut_power(cluster, random);
     restore_store(scenario, backup);
+    scenario.end_faults();
+    expect_table(scenario, worker, "late");
   });
 }
 

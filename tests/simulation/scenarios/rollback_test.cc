@@ -1,6 +1,7 @@
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "membership/map_record.h"
+#include "scenarios/catalog_steps.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
 #include "workload/row_encoding.h"
@@ -38,14 +39,6 @@ ClusterMap decode_stored_map(const VirtualStore::Records& records) {
   MapRecord record;
   throw_if_error(decode_map_record({}, records.at(kMapKey), record));
   return record.map;
-}
-
-void create_table(Scenario& scenario, Worker& worker, const std::string& name) {
-  scenario.wait_for_success(scenario.workload.create_table(worker, make_tracked_table_spec(name)));
-}
-
-void expect_table(Scenario& scenario, Worker& worker, const std::string& name) {
-  scenario.wait_for_success(worker.request_tables(TableAction::kGet, {name}, [](const TableRecord& /*table*/) {}));
 }
 
 TEST(Rollback, TheDisksRestoreTheMapAndTheRegistryAfterAPowerLoss) {
@@ -205,7 +198,7 @@ TEST(Rollback, AnEarlierPowerLossCostsNoOwnerNumberOrTable) {
     VirtualStore& store = scenario.cluster.get_store();
     const VirtualStore::Records snapshot = store.records;
     const RuleId rule = scenario.hold_frames(match_frames(FrameType::kRegistryUpdate));
-    create_table(scenario, scenario.open_worker("writer"), "new");
+    create_unanswered_table(scenario, scenario.open_worker("writer"), "new");
     cut_power(scenario.cluster, scenario.scheduler.get_random());
     scenario.network.remove_rule(rule);
     restore_power(scenario.cluster);
@@ -242,10 +235,12 @@ TEST(Rollback, TheCatalogMergesTheTablesFromBeforeAndAfterIt) {
     // Each worker prefers a random manager, so in most seeds the second manager does not know the first table.
     Worker& first = scenario.open_worker("first");
     Worker& second = scenario.open_worker("second");
-    create_table(scenario, first, "before");
+    create_unanswered_table(scenario, first, "before");
     store.restore_snapshot(snapshot);
-    create_table(scenario, second, "after");
+    const Call& creation = scenario.workload.create_table(second, make_tracked_table_spec("after"));
+    scenario.scheduler.run_for(20ms);
     scenario.network.remove_rule(rule);
+    scenario.wait_for_success(creation);
     scenario.train_for(1s);
     expect_table(scenario, first, "after");
     expect_table(scenario, second, "before");

@@ -1,0 +1,41 @@
+#include "membership/catalog_replies.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "wire/codec.h"
+
+namespace chainps {
+
+void CatalogReplies::send_response(ConnectionId connection, const TableResponse& response) {
+  if (response.status.code == StatusCode::kUnavailable)
+    return transport_.send_frame(connection, encode_message(response));
+  responses_.push_back({connection, encode_message(response), registry_.get_changes().size()});
+  send_stored_responses();
+}
+
+void CatalogReplies::send_stored_responses() {
+  if (responses_.empty()) return;
+  if (stored_count_ < responses_.back().change_count) stored_count_ = std::max(stored_count_, count_stored_changes());
+  for (; !responses_.empty() && responses_.front().change_count <= stored_count_; responses_.pop_front()) {
+    transport_.send_frame(responses_.front().connection, std::move(responses_.front().frame));
+  }
+}
+
+uint64_t CatalogReplies::count_stored_changes() const {
+  // No data is left to protect.
+  if (std::ranges::all_of(map_.ranges, &RangeConfig::is_lost)) return registry_.get_changes().size();
+  std::vector<uint64_t> counts;
+  for (const auto& [id, server] : servers_) {
+    if (!server.is_available()) continue;
+    const ServerHeartbeat& heartbeat = server.threads.front().heartbeat;
+    const RegistryVersion version = heartbeat.stored_registry.value_or(heartbeat.registry);
+    counts.push_back(heartbeat.cluster_id == map_.cluster_id && registry_.has_prefix(version) ? version.change_count
+                                                                                              : 0);
+  }
+  if (counts.empty()) return 0;
+  std::ranges::sort(counts, std::greater());
+  return counts[std::min<size_t>(map_.replica_count, counts.size()) - 1];
+}
+
+}  // namespace chainps

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+
+#include "membership/server_view.h"
+#include "wire/manager_messages.h"
+#include "wire/transport.h"
+
+namespace chainps {
+
+/// Delays each TableResponse until the servers have stored the changes that it reflects.
+///
+/// Invariant: no client learns of a change that only etcd holds. A loss of etcd would undo it under acknowledged
+/// pushes.
+class CatalogReplies {
+ public:
+  /// The arguments outlive this object.
+  CatalogReplies(Transport& transport, const Registry& registry, const ClusterMap& map, const ServerViews& servers)
+      : transport_(transport), registry_(registry), map_(map), servers_(servers) {}
+
+  void send_response(ConnectionId connection, const TableResponse& response);
+  /// Call it after the map or a heartbeat has changed.
+  void send_stored_responses();
+
+ private:
+  struct PendingResponse {
+    ConnectionId connection{};
+    Buffer frame;
+    uint64_t change_count = 0;  // The length of the registry's prefix that it reflects.
+  };
+
+  /// Returns the length of the registry's prefix that as many servers have stored as a range has replicas.
+  [[nodiscard]] uint64_t count_stored_changes() const;
+
+  Transport& transport_;
+  const Registry& registry_;
+  const ClusterMap& map_;
+  const ServerViews& servers_;
+  uint64_t stored_count_ = 0;
+  std::deque<PendingResponse> responses_;
+};
+
+}  // namespace chainps
