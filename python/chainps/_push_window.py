@@ -4,6 +4,8 @@ import dataclasses
 from collections.abc import Callable
 from typing import NamedTuple
 
+import numpy as np
+
 from chainps import _native
 from chainps._arguments import convert_timeout
 from chainps.errors import ResourceExhaustedError
@@ -68,29 +70,43 @@ class PushWindow:
 
     recorder: ProgressRecorder
     base_step: int
-    is_open: Callable[[], bool]  # Whether the program is still in the loop that has received the batch.
+    job_name: str
+    is_in_loop: Callable[[], bool] | None  # Tests whether the `for` loop that has received the batch is still running.
+    outer_window: "PushWindow | None"  # Of another job, in whose batch this job runs.
     is_padding: bool
     applied_offset: int  # The servers already have the pushes and writes up to this one.
     # Rank 0 pushes some tables for all ranks, so for those the servers may have more pushes of the batch.
     applied_offsets_by_table: dict[str, int]
     offset: int = 0  # Of the last push or write.
+    _previous_offset: int = 0
+    _is_new_push: bool = False  # Whether the last admitted push has advanced `offset`.
 
     def is_next_push_skipped(self) -> bool:
         return self._get_next_push_offset() <= self.applied_offset
 
     def admit_push(self, pushes: list["_native.Push"], step: int | None, timeout: float | None, is_write: bool) -> bool:
         """Returns whether to send `pushes`, after it has removed their applied parts and added their job step."""
+        self._is_new_push = False
+        if not all(np.isfinite(push[2]).all() for push in pushes):
+            return True  # The client refuses it, also in a repeated batch, so it has no job step.
         if (job_step := self.recorder.find_retried_job_step(step)) is None:
             failed_push = self.recorder.await_last_push(timeout)
             # A retry keeps its job step, because a restarted process may need no retry.
-            if failed_push is None or not self._is_retry(failed_push, pushes, is_write):
-                self._advance_offset(is_write)
+            if failed_push is not None and self._is_retry(failed_push, pushes):
+                self.offset = self._previous_offset
+            self._advance_offset(is_write)
+            self._is_new_push = True
             if self.offset <= self.applied_offset:
                 return False
             job_step = self.base_step + self.offset
         pushes[:] = self._select_unapplied_parts(pushes)
         self.recorder.add_assignment(pushes, job_step, step)
         return True
+
+    def release_refused_push(self) -> None:
+        """Returns the job step of a push that was not submitted. A repeated batch would not make it."""
+        if self._is_new_push:
+            self.offset = self._previous_offset
 
     def _get_next_push_offset(self) -> int:
         return (self.offset // STEPS_PER_PUSH + 1) * STEPS_PER_PUSH
@@ -102,14 +118,11 @@ class PushWindow:
                 f"one batch of a job may make at most {STEPS_PER_BATCH // STEPS_PER_PUSH - 1} pushes, and "
                 f"{STEPS_PER_PUSH - 1} writes to parameters after each"
             )
-        self.offset = offset
+        self._previous_offset, self.offset = self.offset, offset
 
-    def _is_retry(self, failed_push: _SentPush, pushes: list["_native.Push"], is_write: bool) -> bool:
-        return (
-            failed_push.job_step == self.base_step + self.offset
-            and is_write == (self.offset % STEPS_PER_PUSH > 0)
-            and failed_push.table_ids == _list_table_ids(self._select_unapplied_parts(pushes))
-        )
+    def _is_retry(self, failed_push: _SentPush, pushes: list["_native.Push"]) -> bool:
+        has_equal_tables = failed_push.table_ids == _list_table_ids(self._select_unapplied_parts(pushes))
+        return has_equal_tables and failed_push.job_step == self.base_step + self.offset
 
     def _select_unapplied_parts(self, pushes: list["_native.Push"]) -> list["_native.Push"]:
         if not (applied_offsets := self.applied_offsets_by_table):

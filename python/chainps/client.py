@@ -92,6 +92,8 @@ class Client:
         # By worker hash, the last steps of the DistributedDataParallel ranks at their latest common backward pass.
         self._rank_steps: dict[int, int] = {}
         self._is_bfloat16 = False
+        self._sync_count = 0
+        self._write_step_count = 0  # The steps that writes to parameters have taken in the batches of jobs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
@@ -193,14 +195,16 @@ class Client:
         """
         pushes = _make_pushes(updates, "gradients", lr)
         if self._admit_push(pushes, step, timeout):
-            run_push(lambda receipt: self._native.push(pushes, convert_step(step), convert_timeout(timeout), receipt))
+            self._run_push(
+                lambda receipt: self._native.push(pushes, convert_step(step), convert_timeout(timeout), receipt)
+            )
 
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         pushes = _make_pushes(updates, "gradients", lr)
         if not self._admit_push(pushes, step, None):
             return Future(self._native.pull_async([]), None, self)  # Completes at once.
-        return run_push(
+        return self._run_push(
             lambda receipt: Future(self._native.push_async(pushes, convert_step(step), receipt), None, self)
         )
 
@@ -222,7 +226,7 @@ class Client:
         pulls, rows = _make_pulls(ids)  # A deferred write that this publishes precedes the push.
         if not self._admit_push(pushes, step, timeout):
             return self.pull(ids, timeout=timeout)
-        run_push(
+        self._run_push(
             lambda receipt: self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout), receipt)
         )
         return rows
@@ -231,7 +235,9 @@ class Client:
         """A push of `(ids, values)` that overwrites rows and resets their optimizer state."""
         pushes = _make_pushes(updates, "values", None)
         if self._admit_push(pushes, step, timeout):
-            run_push(lambda receipt: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt))
+            self._run_push(
+                lambda receipt: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt)
+            )
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all workers see this one's pushes. Raises the error of a failed push that nobody awaited."""
@@ -240,6 +246,7 @@ class Client:
 
     def sync(self, timeout: float | None = None) -> None:
         """Flushes, then waits until this worker sees every push that was acknowledged to any worker before the call."""
+        self._sync_count += 1
         self._run_deferred_writes()
         self._native.sync(convert_timeout(timeout))
 
@@ -324,7 +331,13 @@ class Client:
 
     def _get_push_window(self) -> PushWindow | None:
         window = self._push_window
-        return window if window is not None and window.is_open() else None
+        while window is not None and window.is_in_loop is not None and not window.is_in_loop():
+            window = window.outer_window
+        return window
+
+    def _get_push_position(self) -> int:
+        """Returns a number that changes with each acknowledged push, except writes to parameters."""
+        return self._native.get_last_step() - self._write_step_count
 
     def _admit_push(
         self, pushes: list["_native.Push"], step: int | None, timeout: float | None, *, is_write: bool = False
@@ -335,10 +348,21 @@ class Client:
         window = self._get_push_window()
         return window is None or window.admit_push(pushes, convert_step(step), timeout, is_write)
 
+    def _run_push(self, send: Callable[[_native.PushReceipt], Value]) -> Value:
+        """Sends a push that `_admit_push` has admitted."""
+        try:
+            return run_push(send)
+        except ConflictError:
+            if window := self._get_push_window():
+                window.release_refused_push()
+            raise
+
     def _send_write(self, send: Callable[..., None], push: "_native.Push") -> None:
         """Sends a write to a parameter of chainps.torch with a method of `_native`. Returns when all workers see it."""
         if self._admit_push(pushes := [push], None, None, is_write=True):
-            run_push(lambda receipt: send(pushes, None, None, receipt))
+            last_step = self._native.get_last_step()
+            self._run_push(lambda receipt: send(pushes, None, None, receipt))
+            self._write_step_count += self._native.get_last_step() - last_step
             self._native.flush(None)
 
 

@@ -8,7 +8,6 @@ from numpy.typing import ArrayLike, NDArray
 
 from chainps import _native
 from chainps._arguments import convert_float, convert_ids, convert_step, convert_timeout, convert_values
-from chainps._interrupts import run_push
 from chainps.errors import ArgumentTypeError
 from chainps.future import Future
 
@@ -105,7 +104,9 @@ class Table:
         self.client._run_deferred_write(self.name)
         if self.client._admit_push(pushes := [push], step, timeout):
             assign_state = self.client._native.assign_optimizer_state
-            run_push(lambda receipt: assign_state(pushes, convert_step(step), convert_timeout(timeout), receipt))
+            self.client._run_push(
+                lambda receipt: assign_state(pushes, convert_step(step), convert_timeout(timeout), receipt)
+            )
 
     def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:
         """Returns the converted ids and the shape of their values."""

@@ -270,3 +270,120 @@ def test_retry_of_a_refused_push_does_not_count_as_the_next_push(cluster, name):
                     table.push([1], [[-1]])
                 break
     assert read_counts(cluster, name, 2) == [1, 1]
+
+
+def test_dense_write_before_break_is_applied_once(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            layer = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+            model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+            for _ in resume(client, {}).iterate_batches(BATCHES):
+                model(torch.tensor([0])).neg().sum().backward()
+                Optimizer(model).step()
+                layer.weight.data.mul_(3)
+                break
+    assert read_counts(cluster, f"{name}.weight", 1) == [3]
+
+
+def test_skipping_an_invalid_push_does_not_repeat_the_next(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            table = create_counters(client, name)
+            for _ in resume(client, {}).iterate_batches(BATCHES):
+                for gradient in (np.nan, -1):
+                    with contextlib.suppress(chainps.InvalidArgumentError):
+                        table.push([0], [[gradient]])
+                break
+    assert read_counts(cluster, name, 1) == [1]
+
+
+def test_retry_that_the_client_refuses_takes_no_job_step(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client:
+            tables = [create_counters(client, f"{name} {index}") for index in range(3)]
+            client.push({})
+            for _ in resume(client, {}).iterate_batches(BATCHES):
+                if is_restart:
+                    for table in tables:
+                        table.push([0], [[-1]])
+                    break
+                for table in tables[:2]:
+                    table.push([0], [[-1]])
+                    with pytest.raises(chainps.ConflictError, match="older"):
+                        table.push([0], [[-1]], step=1)
+                break
+    assert [read_counts(cluster, f"{name} {index}", 1) for index in range(3)] == [[1]] * 3
+
+
+def test_job_inside_a_batch_of_another_leaves_that_batch_open(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            table = create_counters(client, name)
+            for _ in resume(client, {}).iterate_batches(BATCHES):
+                count_batches(client, f"{name} inner", 2)
+                table.push([0], [[-1]])
+                break
+    assert read_counts(cluster, name, 1) + read_counts(cluster, f"{name} inner", 4) == [1] * 5
+
+
+def test_push_in_a_handler_around_the_loop_is_sent(cluster, name):
+    with cluster.connect(name) as client:
+        count_batches(client, name, stop_index=3)
+        table, batches = client.get_table(name), resume(client, {}, name=name).iterate_batches(BATCHES)
+        try:
+            for _ in batches:
+                with torch.no_grad():
+                    raise SimulatedCrashError
+        except SimulatedCrashError:
+            table.assign([100], [[9]])
+        assert table.pull([100]).item() == 9
+
+
+def test_batch_that_a_helper_returns_from_its_loop_stays_open(cluster, name):
+    def take_first(batches):
+        for batch in batches:
+            return batch
+        return None
+
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            batches = resume(client, {}).iterate_batches(BATCHES)
+            create_counters(client, name).push([take_first(batches)], [[-1]])
+    assert read_counts(cluster, name, 1) == [1]
+
+
+def test_batch_may_write_to_several_entries_of_a_state(cluster, name):
+    with cluster.connect(name) as client, chainps.torch.overwrite_server_rows():
+        model = torch.nn.ModuleList(Embedding(1, 1, client=client, name=f"{name} {index}") for index in range(2))
+        for _ in resume(client, {}).iterate_batches(range(1)):
+            client.push({})
+            for entry in model.state_dict().values():
+                entry.fill_(7)
+        assert [module([0]).item() for module in model] == [7, 7]
+
+
+@pytest.mark.xfail(strict=True, reason="a write before a process's first forward pass is an initialization")
+def test_write_before_the_forward_pass_is_applied_in_the_first_batch_after_a_restart(cluster, name):
+    for batch_count in (2, 3):
+        with cluster.connect(name) as client:
+            model = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)
+            for _ in resume(client, {}).iterate_batches(range(batch_count)):
+                model.zero_grad()
+                model.weight.data.mul_(2)
+                model([0]).neg().sum().backward()
+                Optimizer(model).step()
+    assert read_counts(cluster, name, 1) == [7]
+
+
+@pytest.mark.xfail(strict=True, reason="the job takes the load for one that the batch has made before")
+def test_load_that_only_the_repetition_of_a_batch_makes_takes_effect(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client, chainps.torch.overwrite_server_rows():
+            model = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)
+            for batch in resume(client, {}).iterate_batches(BATCHES):
+                client.push({})
+                if is_restart:
+                    model.load_state_dict({"weight": torch.ones(1, 1)})
+                if is_restart or batch == 2:
+                    break
+    assert read_counts(cluster, name, 1) == [1]

@@ -428,3 +428,43 @@ def iterate_different_batches(anonymous_client, rank, name, option):
 @pytest.mark.parametrize("option", ["seed", "batch_size", "epoch", "dataset"])
 def test_job_refuses_ranks_with_different_batches(run_ranks, name, option):
     run_ranks(iterate_different_batches, name, option)
+
+
+def read_training_of_other_rank(client, rank, name, is_dense):
+    layer = module = build_counters(client, name)
+    if is_dense:
+        module = Dense(layer := nn.Embedding(1, 1), client=client, name=f"{name} dense", optimizer=chainps.SGD(1))
+    layer.load_state_dict({"weight": torch.ones(1, 1)})
+    distributed.barrier()
+    if rank == 1:
+        Optimizer(module).step(lambda: module(torch.tensor([0])).neg().sum().backward())
+    distributed.barrier()
+    client.sync()
+    values = [layer.weight.item(), *(entry.item() for entry in module.state_dict().values())]
+    distributed.barrier()
+    return values
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_rank_that_has_loaded_a_state_reads_the_training_of_others(run_ranks, name, is_dense):
+    assert run_ranks(read_training_of_other_rank, name, is_dense) == [[2, 2]] * RANK_COUNT
+
+
+def read_dense_after_sync(client, rank, name):
+    layer, ids = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False), torch.tensor([0])
+    wrapper = DistributedDataParallel(model := Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)))
+    Optimizer(model).step(lambda: wrapper(ids).neg().sum().backward())
+    values = []
+    for read_value in (lambda: model.state_dict()["module.weight"], lambda: client.sync() or model(ids)):
+        if rank == 0:
+            layer.weight.table.push(None, [[-1]])
+            client.flush()
+        distributed.barrier()
+        values.append(read_value().item())
+        model.zero_grad()
+        Optimizer(model).step(lambda: wrapper(ids).mul(0).sum().backward())
+    return values
+
+
+def test_every_rank_pulls_a_dense_on_request(run_ranks, name):
+    assert run_ranks(read_dense_after_sync, name) == [[2, 3]] * RANK_COUNT

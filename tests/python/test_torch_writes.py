@@ -418,3 +418,125 @@ def test_optimizer_state_can_be_flattened(client, name):
     model, _ = build_model(client, name, rule=chainps.Adagrad())
     _, state = get_state_dict(model, Optimizer(model), options=StateDictOptions(flatten_optimizer_state_dict=True))
     assert "param_groups.weight.lr" in state
+
+
+@torch.no_grad()
+def add_in_place(weight):
+    weight += 5
+
+
+def add_to_data(weight):
+    weight.data += 5
+
+
+def add_to_element(weight):
+    weight.data[0, 1] += 5
+
+
+@pytest.mark.parametrize(
+    ("edit", "expected"),
+    [
+        (add_in_place, [16, 16]),
+        (add_to_data, [16, 16]),
+        (add_to_element, [11, 16]),
+        (lambda weight: weight.data.mul_(0.5), [5.5, 5.5]),
+        (lambda weight: torch._foreach_mul_([weight.data], 0.5), [5.5, 5.5]),
+        (lambda weight: weight.data.clamp_(max=0.5), [0.5, 0.5]),
+        (lambda weight: weight.data[:, 1].fill_(3), [11, 3]),
+    ],
+)
+def test_dense_edit_of_outdated_values_follows_its_operator(cluster, client, name, edit, expected):
+    model, layer = build_model(client, name, is_dense=True)
+    take_steps(model)
+    model(IDS)
+    with cluster.connect() as other_client:
+        take_steps(build_model(other_client, name, is_dense=True)[0], 10)
+    edit(layer.weight)
+    assert list_values(model(IDS[:1])) == expected
+
+
+def test_dense_assignment_after_a_prefetched_forward_pass_is_exact(client, name):
+    model, layer = build_model(client, name, is_dense=True)
+    model(IDS).neg().sum().backward()
+    model.prefetch()
+    Optimizer(model).step()
+    model(IDS)
+    layer.weight.data.fill_(3)
+    assert list_values(model(IDS)) == [3] * 4
+
+
+def test_dense_edit_that_timed_out_is_not_sent_again(client, name, monkeypatch):
+    model, layer = build_model(client, name, is_dense=True)
+    take_steps(model)
+    send_write = type(client)._send_write
+
+    def send_write_and_time_out(*arguments):
+        monkeypatch.undo()
+        send_write(*arguments)
+        raise chainps.TimeoutError("timed out")
+
+    monkeypatch.setattr(type(client), "_send_write", send_write_and_time_out)
+    with pytest.raises(chainps.TimeoutError):
+        layer.weight.data.add_(5)
+        client.flush()
+    assert list_values(model(IDS)) == [6] * 4
+
+
+def test_data_of_a_trained_dense_parameter_acts_as_a_tensor(client, name, tmp_path):
+    model, layer = build_model(client, name, is_dense=True)
+    take_steps(model)
+    data = layer.weight.data
+    torch.save(data, tmp_path / "data.pt")
+    copies = [torch.load(tmp_path / "data.pt", weights_only=True), copy.deepcopy(data), data.clone(), data + 0]
+    assert {type(tensor) for tensor in copies} == {torch.Tensor}
+    nn.Parameter(data).sum().backward()
+    assert (repr(data), data.numpy().tolist()) == (repr(copies[0]), copies[0].tolist())
+
+
+def test_ftrl_state_does_not_undo_a_load_of_other_weights(empty_cluster):
+    with empty_cluster.connect() as client:
+        model, _ = build_model(client, "item", rule=chainps.Ftrl(lr=1))
+        take_steps(model, 3, optimizer := Optimizer(model))
+        optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+        model.load_state_dict({"weight": torch.full((2, 2), 50.0)})
+        take_steps(model, 1, optimizer)
+        assert model(IDS).min() > 50
+
+
+def test_lerp_keeps_a_push_in_every_element(cluster, client, name):
+    model = Dense(layer := nn.Linear(16, 16, bias=False), client=client, name=name, optimizer=chainps.SGD(1))
+    model(torch.ones(16)).sum().backward()
+    model(torch.ones(16))
+    weight = layer.weight.data
+    client.get_table(f"{name}.weight").push(None, torch.full((16, 16), -100))
+    weight.lerp_(torch.randn(16, 16), 0.9)
+    assert model.state_dict()["module.weight"].min() > 90
+
+
+def test_flush_sends_the_writes_of_each_dense_of_a_name(client, name):
+    model, layer = build_model(client, name, is_dense=True)
+    take_steps(model)
+    build_model(client, name, is_dense=True)
+    layer.weight.detach().fill_(7)
+    client.flush()
+    assert client.get_table(f"{name}.weight").pull().ravel().tolist() == [7] * 4
+
+
+def test_anonymous_trainer_survives_the_deletion_of_its_counts(client, name):
+    model, _ = build_model(client, name)
+    take_steps(model)
+    client.drop_table("chainps.job/.anonymous-steps")
+    take_steps(model, 2)
+    assert list_values(model(IDS)) == [3] * 4
+
+
+def test_state_is_saved_without_managers(empty_cluster, monkeypatch):
+    with empty_cluster.connect("trainer") as client:
+        model, _ = build_model(client, "item")
+        model.state_dict()
+
+        def time_out(*arguments, **options):
+            raise chainps.TimeoutError("no manager has answered")
+
+        monkeypatch.setattr(chainps.Client, "get_table", time_out)
+        assert list_values(model.state_dict()["weight"]) == [0] * 4

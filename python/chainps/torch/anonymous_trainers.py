@@ -3,16 +3,17 @@
 Without these counts, a load could not tell that it is about to erase such a worker's training.
 """
 
+import dataclasses
+import time
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import numpy as np
-from numpy.typing import NDArray
 
-from chainps.client import Client
-from chainps.errors import NotFoundError
+from chainps.client import Client, Updates
+from chainps.errors import NotFoundError, ResourceExhaustedError, TimeoutError
 from chainps.optimizers import SGD
-from chainps.table import Ids, Rows, Table
+from chainps.table import Table
 from chainps.torch.job_store import JOB_PREFIX
 from chainps.torch.sessions import get_auxiliary_client, pull_rows
 
@@ -20,30 +21,71 @@ from chainps.torch.sessions import get_auxiliary_client, pull_rows
 _TABLE_NAME = f"{JOB_PREFIX}.anonymous-steps"
 _WORKER_BITS = 32  # The low bits of a row's id. The others are the table's id.
 _MAX_STEP_COUNT = 1 << 24  # Adding 1 no longer changes a float32.
+# A lookup of the table needs a manager, which a save must not depend on.
+_LOOKUP_TIMEOUT_S = 10.0
+_LOOKUP_RETRY_DELAY_S = 600.0
 
-# The handle of the counts, and the ids of the tables that were trained since it was opened.
-_open_tables: weakref.WeakKeyDictionary[Client, tuple[Table, set[int]]] = weakref.WeakKeyDictionary()
+
+@dataclasses.dataclass
+class _Counts:
+    """What a client knows about the table."""
+
+    table: Table | None = None  # A handle of the auxiliary client.
+    own_ids: set[int] = dataclasses.field(default_factory=set)  # Of the rows that it has created.
+    next_lookup_time: float = 0
 
 
-def make_count_updates(client: Client, tables: Iterable[Table]) -> dict[Table, tuple[Ids, Rows]]:
-    """Returns the part of a push that counts it as a step of `tables`."""
+_counts: weakref.WeakKeyDictionary[Client, _Counts] = weakref.WeakKeyDictionary()
+
+
+def push_counted(client: Client, updates: Updates, push: Callable[[Updates], None]) -> None:
+    """Calls `push` with `updates`, and for an anonymous worker with a part that counts the step for their tables."""
+    if not (count_updates := _make_count_updates(client, updates)):
+        return push(updates)
+    try:
+        push({**updates, **count_updates})
+    except NotFoundError:  # The program may have dropped the counts.
+        del _counts[client]
+        push({**updates, **_make_count_updates(client, updates)})
+
+
+def _make_count_updates(client: Client, tables: Iterable[Table]) -> Updates:
     if client.worker_id is not None or not (ids := [_make_row_id(client, table) for table in tables]):
         return {}
-    counts, known_ids = _open_tables.get(client, (None, set()))
-    if counts is None or not known_ids.issuperset(ids):  # The program may have dropped all tables, and begun again.
-        counts = get_auxiliary_client(client).create_table(_TABLE_NAME, 1, SGD(lr=1))
-        _open_tables[client] = (counts, known_ids.union(ids))
-    return {counts: (np.array(ids, np.int64), np.full((len(ids), 1), -1, np.float32))}
+    counts = _counts.setdefault(client, _Counts())
+    if counts.table is None or not counts.own_ids.issuperset(ids):
+        counts.table = get_auxiliary_client(client).create_table(_TABLE_NAME, 1, SGD(lr=1))
+        try:
+            counts.table.push(ids, np.zeros((len(ids), 1)))
+            counts.table.client.flush()
+        except ResourceExhaustedError:  # A full cluster still trains its existing rows.
+            return {}
+        counts.own_ids.update(ids)
+    return {counts.table: (np.array(ids, np.int64), np.full((len(ids), 1), -1, np.float32))}
 
 
-def read_step_counts(client: Client) -> dict[int, int]:
-    """Returns all counts. The keys are negative, and so differ from the hashes of workers."""
+def read_step_counts(client: Client, *, is_required: bool = False) -> dict[int, int]:
+    """Returns all counts, by negative keys, which differ from the hashes of workers.
+
+    A save without them is safe: its load then takes every counted step for a later one.
+    """
+    counts = _counts.setdefault(client, _Counts())
     try:
-        counts = get_auxiliary_client(client).get_table(_TABLE_NAME)
-        ids: NDArray[np.int64] = counts.list_ids().view(np.int64)
-        values = pull_rows(counts, ids).ravel()
+        if is_required:
+            counts.table = get_auxiliary_client(client).get_table(_TABLE_NAME)
+        elif counts.table is None and time.monotonic() >= counts.next_lookup_time:
+            try:
+                counts.table = get_auxiliary_client(client).get_table(_TABLE_NAME, timeout=_LOOKUP_TIMEOUT_S)
+            except TimeoutError:
+                counts.next_lookup_time = time.monotonic() + _LOOKUP_RETRY_DELAY_S
+        if counts.table is None:
+            return {}
+        ids = counts.table.list_ids().view(np.int64)
+        values = pull_rows(counts.table, ids).ravel()
     except NotFoundError:
-        return {}
+        was_dropped = counts.table is not None
+        del _counts[client]
+        return read_step_counts(client) if was_dropped else {}
     return {~int(row_id): int(value) for row_id, value in zip(ids, values, strict=True)}
 
 
@@ -52,7 +94,7 @@ def count_later_trainers(table: Table, saved_counts: Mapping[int, int]) -> int:
     own_key, table_id = ~_make_row_id(table.client, table), table._native.get_id()
     return sum(
         key != own_key and (count > saved_counts.get(key, 0) or count >= _MAX_STEP_COUNT)
-        for key, count in read_step_counts(table.client).items()
+        for key, count in read_step_counts(table.client, is_required=True).items()
         if ~key >> _WORKER_BITS == table_id
     )
 

@@ -74,6 +74,7 @@ class Dense(ServerModule):
 
     def pull_parameters(self) -> None:
         """Updates the parameters and buffers of `module` from the servers."""
+        self._store.request_pull()
         if self.client._is_bfloat16:
             self._store.pull_parameters()
         else:
@@ -90,9 +91,11 @@ class Dense(ServerModule):
             parameter.is_read = True
         if not self.module.training:
             self._store.pull_buffers()
+        self._store.watch_parameters(False)
 
     @run_eagerly
     def _finish_forward(self) -> None:
+        self._store.watch_parameters(self._store.has_gradients)
         self._store.publish_buffers()
         if (
             self.client._is_bfloat16 and not torch.is_grad_enabled()

@@ -10,14 +10,13 @@ import torch
 from numpy.typing import NDArray
 from torch import distributed
 from torch.nn.modules.module import register_module_parameter_registration_hook
-from torch.utils._pytree import tree_leaves
 
 from chainps.client import FIRST_AUXILIARY_STEP, Client
 from chainps.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
-from chainps.table import Ids, Rows, Table
+from chainps.table import Rows, Table
 from chainps.torch.buffers import decode_buffer, encode_buffer
-from chainps.torch.gradient import GradientRows
-from chainps.torch.load_policy import has_other_ranks
+from chainps.torch.dense_parameter import DenseParameter, StaleParameter, WatchedParameter
+from chainps.torch.load_policy import WorkerSteps, has_other_ranks, read_cluster_steps
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
@@ -26,61 +25,6 @@ from chainps.torch.tables import TableSettings
 from chainps.torch.writes import EditKind, edit_rows, overwrite_rows
 
 _CHECKSUM_MODULUS = 1 << 32
-
-
-class DenseParameter(ServerParameter):
-    """An ordinary tensor that holds the values of the last pull."""
-
-    has_local_values = True
-    store: "DenseStore"
-    key: str  # Its name in the module.
-
-    def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
-        """Returns a local parameter."""
-        return torch.nn.Parameter(self.detach().clone(), self.requires_grad)
-
-    def __reduce_ex__(self, protocol: Any) -> Any:
-        return self.__deepcopy__({}).__reduce_ex__(protocol)
-
-    def enter_phase(self, phase: Phase) -> None:
-        self.store.enter_phase(phase)
-        if phase == Phase.TRAINING:
-            self.store.has_gradients = True
-            self.store.invalidate_parameters([self])  # The forward pass may have used a prefetch, or rounded values.
-
-    def share_writes(self, group: "distributed.ProcessGroup") -> None:
-        self.store.writer_group = group
-
-    def make_zero_gradient(self) -> GradientRows:
-        return GradientRows(None, torch.zeros(self.shape, dtype=self.dtype, device=self.device))
-
-    def prepare_push(self, rows: GradientRows) -> tuple[Ids, torch.Tensor]:
-        self.store.publish_writes([self.key])
-        return self.store.ids[self.table], rows.values
-
-    def finish_push(self) -> None:
-        self.store.finish_push(self.key)
-        self.__class__ = _StaleParameter
-
-
-class _StaleParameter(DenseParameter):
-    """The class of a parameter whose values may be outdated. Any use of them pulls first."""
-
-    _METADATA = frozenset(
-        ["grad", "requires_grad", "requires_grad_", "is_leaf", "shape", "size", "dim", "numel", "dtype", "device"]
-    )
-
-    @classmethod
-    @run_eagerly
-    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        descriptor = function.__self__ if function.__name__ in ("__get__", "__set__") else function
-        if getattr(descriptor, "__name__", None) in cls._METADATA:
-            with torch._C.DisableTorchFunctionSubclass():
-                return function(*args, **(kwargs or {}))
-        for leaf in tree_leaves((args, kwargs)):
-            if type(leaf) is _StaleParameter:
-                leaf.store.pull_parameters()
-        return function(*args, **(kwargs or {}))
 
 
 class DenseStore:
@@ -96,6 +40,11 @@ class DenseStore:
         self._stepped_keys: set[str] = set()  # Of the parameters that were pushed since their last pull.
         self._saved_keys: set[str] = set()  # Of those whose memory a state dictionary may share.
         self._created_values: dict[str, Rows] = {}  # Of the tensors that this module was the first to assign.
+        self._loaded_steps: WorkerSteps | None = None  # If each of several ranks holds the values of a load.
+        self._shared_write_keys: set[str] = (
+            set()
+        )  # Of those that this rank has written since its step, and another sends.
+        self._step_sync_count: int | None = None  # The client's, at the last step.
         self._module = module
         self._name = name
         self._session_name = f"{name}.*"  # An embedding may have the same name, and must not advance the steps.
@@ -119,14 +68,14 @@ class DenseStore:
             self.adopt_parameter(key, parameter)
         self.pull_parameters()
         self.pull_buffers()
-        self._client._defer_write(("dense", name), self._synchronize_parameters)
+        self._client._defer_write(("dense", name), self._synchronize_parameters, self)
         self._hook_handles = [layer.register_forward_pre_hook(_begin_reading) for layer in module.modules()]
 
     def adopt_parameter(self, key: str, parameter: torch.nn.Parameter) -> None:
         """Preserves the identity of `parameter`, which several modules may share."""
         if (previous := self.parameters.get(key)) is not None and previous.shape != parameter.shape:
             raise InvalidArgumentError(f"{key} of {self._name!r} must have {previous.shape}, got {parameter.shape}")
-        if type(previous) is _StaleParameter:
+        if type(previous) is StaleParameter:
             self.pull_parameters()
         parameter.__class__ = DenseParameter
         assert isinstance(parameter, DenseParameter)
@@ -167,14 +116,18 @@ class DenseStore:
 
     def invalidate_parameters(self, parameters: Iterable[DenseParameter]) -> None:
         """Makes their next use pull, unless several ranks must start an equal write from equal values."""
-        if self._phase == Phase.TRAINING and has_other_ranks() and not self.has_gradients:
-            return  # The values are those of a load.
+        if self._loaded_steps is not None and not self.has_gradients:
+            if self._loaded_steps == read_cluster_steps(self._client):
+                return
+            self._loaded_steps = None
         for parameter in parameters:
-            if not self._is_written_by_other_rank(parameter.key):
-                parameter.__class__ = _StaleParameter
+            if not self._is_written_by_other_rank(parameter.key) or not self._keeps_replica(parameter.key):
+                parameter.__class__ = StaleParameter
 
     def finish_push(self, key: str) -> None:
         self._stepped_keys.add(key)
+        self._shared_write_keys.discard(key)
+        self._step_sync_count = self._client._sync_count
         if self._is_written_by_other_rank(key):  # That rank has published the same writes before the step.
             self._known_values[key] = self._read_local(key)
 
@@ -189,10 +142,9 @@ class DenseStore:
     def set_parameters(self, values: Mapping[Table, Rows]) -> None:
         with self._lock:
             for key, parameter in self.parameters.items():
-                # The first rank may be ahead or behind with its writes, so the others pull only after a common step.
-                is_replica = self.has_gradients and type(parameter) is DenseParameter
+                is_replica = self._is_written_by_other_rank(key) and self._keeps_replica(key)
                 parameter.__class__ = DenseParameter
-                if self._is_written_by_other_rank(key) and (is_replica or self._is_modified(key)):
+                if is_replica:
                     continue
                 known = self._known_values[key] = values[parameter.table].reshape(parameter.shape)
                 if self._has_stale_alias(key):
@@ -202,6 +154,22 @@ class DenseStore:
                     parameter.data = torch.from_numpy(known).to(parameter, copy=True)
                     self._saved_keys.discard(key)
                 self._stepped_keys.discard(key)
+            self.watch_parameters(self.has_gradients)
+
+    def _keeps_replica(self, key: str) -> bool:
+        """The first rank may be ahead or behind with its writes, so the others pull only after a step or on request."""
+        if self._is_modified(key):
+            self._shared_write_keys.add(key)
+        is_current = self._step_sync_count == self._client._sync_count and key not in self._stepped_keys
+        return is_current or key in self._shared_write_keys
+
+    def request_pull(self) -> None:
+        self._step_sync_count = None
+
+    def watch_parameters(self, is_watched: bool) -> None:
+        for parameter in self.parameters.values():
+            if type(parameter) is not StaleParameter:
+                parameter.__class__ = WatchedParameter if is_watched else DenseParameter
 
     def record_saved_state(self) -> None:
         """Call it when a state dictionary takes the parameters, which must have been pulled."""
@@ -238,13 +206,16 @@ class DenseStore:
                     self._assign(self._auxiliary_tables, values)
                 self._known_values |= values
 
-    def publish_writes(self, keys: Iterable[str] | None = None) -> None:
-        """Sends the program's writes to the tensors `keys`, by default all, to the servers."""
+    def publish_writes(self, keys: Iterable[str] | None = None, kind: EditKind | None = None) -> None:
+        """Sends the program's writes to the tensors `keys`, by default all, to the servers.
+
+        With the `kind` of an operation, it is sent even if it has changed nothing, so that it always takes a job step.
+        """
         with self._lock:
             keys = [key for key in keys or self.tables if not self._is_written_by_other_rank(key)]
-            if values := {key: self._read_local(key) for key in keys if self._is_modified(key)}:
+            if values := {key: self._read_local(key) for key in keys if kind or self._is_modified(key)}:
                 if self._phase == Phase.TRAINING:
-                    self._edit_tensors(values)
+                    self._edit_tensors(values, kind or EditKind.ASSIGNMENT)
                 else:
                     initialize_once(
                         self._client,
@@ -265,6 +236,7 @@ class DenseStore:
             if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
                 authorize(self.tables[changed_keys[0]])
             self._phase = Phase.TRAINING
+            self._loaded_steps = read_cluster_steps(self._client) if has_other_ranks() else None
             for key in changed_keys:
                 overwrite_rows(self.tables[key], *self._split_blocks(key, values[key]))
             for key in values.keys() & self.parameters.keys():
@@ -320,7 +292,7 @@ class DenseStore:
         for key in self._buffer_keys:
             values.pop(key, None)
 
-    def _edit_tensors(self, values: Mapping[str, Rows]) -> None:
+    def _edit_tensors(self, values: Mapping[str, Rows], kind: EditKind) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
         self._client._native.flush(None)
         for key, new_values in values.items():
@@ -328,11 +300,14 @@ class DenseStore:
             if key in self._buffer_keys:  # The words of an integer change together.
                 overwrite_rows(self.tables[key], ids, rows)
                 continue
-            # The operator is unknown. During training, a difference keeps the pushes that have arrived since the pull.
-            known_values = self._known_values[key]
-            old_values = np.where(new_values == self._round_known_values(key), new_values, known_values)
-            kind = EditKind.ADDITION if self.has_gradients and new_values.any() else EditKind.ASSIGNMENT
-            edit_rows(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind)
+            old_values = np.where(new_values == self._round_known_values(key), new_values, self._known_values[key])
+            self._known_values[key] = new_values  # An edit that times out is still applied, and must not be sent again.
+            try:
+                edit_rows(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind)
+            except BaseException:
+                self.parameters[key].__class__ = StaleParameter
+                self.write_count += 1
+                raise
 
     def _split_blocks(self, key: str, values: Rows) -> tuple[NDArray[np.int64], Rows]:
         """Returns the ids and rows of a tensor. The last row may end with padding."""

@@ -71,7 +71,6 @@ class Job:
         if client.worker_id is None:
             raise InvalidArgumentError('client must have a worker_id, as in connect(file, f"trainer-{rank}"), got None')
         check_replicated_objects(self._objects)
-        client._push_window = None
         client._native.flush(None)  # An earlier attempt with this client may have a push in flight.
         client._native.forget_timed_out_pushes()
         workers = self._ranks.gather_values((client.worker_id, client._initial_step))
@@ -79,6 +78,7 @@ class Job:
         if len(set(self._worker_ids)) < len(workers):
             raise InvalidArgumentError(f"each rank must have its own worker_id, got {self._worker_ids!r:.200}")
         self.name = self._worker_ids[0] if name is None else convert_string("name", name)
+        self._end_abandoned_batches()
 
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
@@ -167,7 +167,7 @@ class Job:
     def _run_epoch(
         self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None, is_first_call: bool
     ) -> Iterator[Any]:
-        self._client._push_window = None  # That of a batch which the program has abandoned.
+        self._end_abandoned_batches()
         self._check_equal_batches(epoch, batches)
         self._begin_epoch(epoch, batches, is_first_call)
         if self._record.next_batch_index >= batches.batch_count:
@@ -184,12 +184,20 @@ class Job:
             self.is_repeat = applied_offset > 0
             if self.is_padding:
                 applied_offset = STEPS_PER_BATCH
-            is_open = track_calling_loop()
-            window = PushWindow(self._recorder, base_step, is_open, self.is_padding, applied_offset, offsets_by_table)
+            window = PushWindow(
+                self._recorder,
+                base_step,
+                self.name,
+                track_calling_loop(),
+                self._client._get_push_window(),
+                self.is_padding,
+                applied_offset,
+                offsets_by_table,
+            )
             with self._open_window(window):
                 yield batch
                 self._check_current_epoch(epoch)
-                window.is_open = lambda: True
+                window.is_in_loop = None
                 self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
             if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self.is_new):
                 _check_first_batch(window)
@@ -208,7 +216,14 @@ class Job:
                 yield
         finally:
             if self._client._push_window is window:  # An abandoned iterator may be finalized during a later epoch.
-                self._client._push_window = None
+                self._client._push_window = window.outer_window
+
+    def _end_abandoned_batches(self) -> None:
+        """Keeps only the batch of another job whose loop encloses this one."""
+        window = self._client._push_window
+        while window and (window.job_name == self.name or window.is_in_loop is None or not window.is_in_loop()):
+            window = window.outer_window
+        self._client._push_window = window
 
     def _is_accumulating(self, window: PushWindow) -> bool:
         """Returns whether a rank has kept its gradients for a later batch's push. A restart would lose them."""
@@ -238,7 +253,8 @@ class Job:
 
     def _save_snapshot(self, boundaries: list[int]) -> Schedule:
         """Saves the state before the batch `boundaries[0]`, and returns the schedule from there on."""
-        self._client.sync()  # A checkpoint that has this save then also has every rank's earlier pushes.
+        self._client._run_deferred_writes()
+        self._client._native.sync(None)  # A checkpoint that has this save then also has every rank's earlier pushes.
         last_steps = self._ranks.gather_values(self._next_base_step)  # Also waits for the other ranks.
         schedule = Schedule(self._worker_ids, last_steps, last_steps[0], boundaries, self._list_gathered_tables())
         self._next_base_step = schedule.get_end_step()

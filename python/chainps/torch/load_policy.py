@@ -74,6 +74,13 @@ def read_worker_steps(client: Client) -> dict[int, int]:
     return steps
 
 
+def read_cluster_steps(client: Client) -> dict[int, int]:
+    """Like `read_worker_steps`, without waiting for other ranks. The result changes with any worker's step."""
+    return read_step_counts(client) | {
+        worker: step for worker, step in _await_last_steps(get_auxiliary_client(client)).items() if step > 0
+    }
+
+
 def _await_last_steps(client: Client) -> dict[int, int]:
     """Omits the sessions that write initial values, states and jobs."""
     deadline, own_hash = time.monotonic() + client._timeout, client._native.get_worker_hash()

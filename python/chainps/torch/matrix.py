@@ -20,6 +20,7 @@ from chainps.torch.load_policy import (
     find_loading_steps,
     has_other_ranks,
     is_keeping_rows,
+    read_cluster_steps,
 )
 from chainps.torch.parameter import Phase, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows
@@ -58,7 +59,7 @@ class TableMatrix:
         self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
         self._published_ids = np.empty(0, np.int64)  # The rows that this module's initialization stores.
         self._draft: Rows | None = None
-        self._loaded_rows: tuple[int, Rows] | None = None  # With the client's last step at the load.
+        self.loaded_copy: tuple[WorkerSteps, Rows] | None = None  # Valid until a lookup, a save or any worker's step.
 
     def initialize_rows(self, weight: torch.Tensor) -> None:
         """Gives the values of `weight` to the rows that the servers do not store."""
@@ -144,7 +145,6 @@ class TableMatrix:
         yield self._draft[ids.start : ids.stop]
 
     def enter_phase(self, phase: Phase) -> None:
-        self._get_loaded_rows()  # Frees an outdated copy.
         if phase > self.phase:
             self.table.client._run_deferred_write(self.table.name)
             self.phase = phase
@@ -164,14 +164,14 @@ class TableMatrix:
         # Ranks may edit the loaded rows before DistributedDataParallel tells which of them writes. Until training, each
         # therefore edits its own copy, as with torch.nn. Equal edits then assign equal values, and so count once.
         if has_other_ranks() and self.is_bounded and np.array_equal(ids, np.arange(min(len(ids) + 1, self.shape[0]))):
-            self._loaded_rows = (self.table.client._native.get_last_step(), rows.copy())
+            self.loaded_copy = (read_cluster_steps(self.table.client), rows.copy())
 
     def _get_loaded_rows(self) -> Rows | None:
-        if self._loaded_rows is not None:
-            last_step, rows = self._loaded_rows
-            if last_step == self.table.client._native.get_last_step() and self.writer_group is None:
+        if self.loaded_copy is not None:
+            steps, rows = self.loaded_copy
+            if self.writer_group is None and steps == read_cluster_steps(self.table.client):
                 return rows
-        self._loaded_rows = None
+        self.loaded_copy = None
         return None
 
     def _publish_draft(self) -> None:
@@ -232,7 +232,7 @@ class TableMatrix:
 
     def overwrite_rows(self, ids: NDArray[np.int64], rows: Rows) -> None:
         self.write_count += 1
-        self._loaded_rows = None
+        self.loaded_copy = None
         overwrite_rows(self.table, ids, rows)
 
     def _compute_default_rows(self, ids: NDArray[np.int64]) -> Rows:

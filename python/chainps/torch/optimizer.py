@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -11,8 +12,8 @@ from torch import distributed
 
 from chainps.errors import ArgumentTypeError, InvalidArgumentError, PushTimeoutError, UnsupportedOperationError
 from chainps.table import Ids, Table
-from chainps.torch.anonymous_trainers import make_count_updates
-from chainps.torch.dense_store import DenseParameter
+from chainps.torch.anonymous_trainers import push_counted
+from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.gradient import GradientRows
 from chainps.torch.load_policy import is_keeping_rows, read_worker_steps
 from chainps.torch.module import get_common_client, run_eagerly
@@ -140,10 +141,10 @@ class Optimizer(torch.optim.Optimizer):
                     updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
                     learning_rates[parameter.table] = group["lr"]
         _check_distinct_tables(parameters)
-        counts = make_count_updates(self.client, updates)
         with self._order_ranks(averaged_parameters), self._refresh_dense_parameters(parameters):
             try:
-                self.client.push({**updates, **counts}, step, lr=learning_rates, timeout=timeout)
+                push = functools.partial(self.client.push, step=step, lr=learning_rates, timeout=timeout)
+                push_counted(self.client, updates, push)
             except PushTimeoutError as error:
                 self._timed_out_step = error.step
                 raise

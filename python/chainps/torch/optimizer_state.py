@@ -3,6 +3,7 @@
 import collections
 import functools
 import weakref
+import zlib
 from collections.abc import Mapping
 from typing import Any
 
@@ -16,6 +17,9 @@ from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_req
 from chainps.torch.stored_rows import StoredRows, convert_to_rows
 from chainps.torch.writes import assign_states, keep_state_after_overwrite
 
+# In `worker_steps`, because torch.distributed.checkpoint could not load an earlier state that lacks a new key.
+_VALUES_CHECKSUM_KEY = -(1 << 62)
+
 
 class OptimizerStateWatcher:
     """Loads one parameter's entry of a saved state if `torch.distributed.checkpoint.load` overwrites it in place.
@@ -25,7 +29,7 @@ class OptimizerStateWatcher:
 
     def __init__(self, table: Table, states: dict[int | str, Any], index: int) -> None:
         self._table, self._index = table, index
-        self._last_step = table.client._native.get_last_step()
+        self._push_position = table.client._get_push_position()
         self._rows = states[index].get("rows")
         # The program may write to these and drop them before the next check. get_state_dict() keeps only the second.
         self._retained_targets: list[Any] = [states, states[index]]
@@ -48,7 +52,7 @@ class OptimizerStateWatcher:
     def _publish_write(self) -> None:
         if (state := self.take_written_state()) is None:
             return
-        if self._last_step != self._table.client._native.get_last_step():
+        if self._push_position != self._table.client._get_push_position():
             raise ConflictError(
                 f"the optimizer state of {self._table.name!r} was modified in a state_dict() that predates the last "
                 "push; pass the state to load_state_dict() to apply it, or modify a copy"
@@ -64,6 +68,8 @@ def save_optimizer_state(table: Table, worker_steps: WorkerSteps) -> dict[str, A
     state["worker_steps"] = tuple(worker_steps.items())
     if spec.get_state_dim() > 0:
         state["rows"] = StoredRows.read_table(table, table.pull_optimizer_state, spec.compute_initial_state())
+    if state["rule"] == "ftrl":
+        state["worker_steps"] += ((_VALUES_CHECKSUM_KEY, _compute_values_checksum(table, state["rows"].ids.numpy())),)
     return state
 
 
@@ -79,8 +85,21 @@ def load_optimizer_state(table: Table, state: Mapping[str, Any]) -> None:
     saved = StoredRows.convert_entry(key, state.get("rows"), state_dim)
     saved_ids, saved_rows = saved.ids.numpy(force=True), convert_to_rows(key, saved.values)
     _assign_saved_states(saved_ids, saved_rows, table, dict(state["worker_steps"]))
-    if spec.optimizer.get_name() == "ftrl":
-        keep_state_after_overwrite(table, functools.partial(_assign_saved_states, saved_ids, saved_rows))
+    if (checksum := dict(state["worker_steps"]).get(_VALUES_CHECKSUM_KEY)) is not None:
+        keep_state_after_overwrite(table, functools.partial(_restore_linear_terms, saved_ids, saved_rows, checksum))
+
+
+def _restore_linear_terms(saved_ids: NDArray[np.int64], saved_rows: Rows, checksum: int, table: Table) -> None:
+    """FTRL computes the values from these terms, so with other values than the saved ones they would undo the load."""
+    if _compute_values_checksum(table, saved_ids) == checksum:
+        _assign_saved_states(saved_ids, saved_rows, table)
+
+
+def _compute_values_checksum(table: Table, ids: NDArray[np.int64]) -> int:
+    exact_table, checksum = rebind_table(table, get_auxiliary_client(table.client)), 0
+    for part in split_requests(len(ids), table.dim):
+        checksum = zlib.crc32((exact_table.pull(ids[part]) + 0).data, checksum)  # The sum turns -0.0 into 0.0.
+    return checksum
 
 
 def _assign_saved_states(

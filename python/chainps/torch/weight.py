@@ -18,7 +18,7 @@ from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors
-from chainps.torch.writes import EditKind
+from chainps.torch.writes import EditKind, get_edit_kind
 
 aten = torch.ops.aten
 
@@ -32,15 +32,6 @@ _FACTORIES = (
 _MAX_ALLOCATED_CONSTANT_ELEMENT_COUNT = 1 << 22
 # Their results outlive the initialization, so they publish it, and read the values that have taken precedence.
 _COPIES = ("aten::clone", "aten::_to_copy", "c10d::broadcast_")
-
-# In-place operators that are linear in their first argument, without the prefix "_foreach_".
-_EDIT_KINDS = {
-    **dict.fromkeys(
-        ["add_", "sub_", "addcmul_", "addcdiv_", "addmm_", "addmv_", "addr_", "index_add_", "scatter_add_", "lerp_"],
-        EditKind.ADDITION,
-    ),
-    **dict.fromkeys(["mul_", "div_", "neg_", "renorm_"], EditKind.SCALING),
-}
 
 
 class WeightView(VirtualTensor):
@@ -189,6 +180,7 @@ class TableWeight(WeightView, ServerParameter):
     ) -> torch.Tensor:
         """Returns the pulled `rows` of distinct `ids`, or those at `indices`. Their gradient flows to this weight."""
         self.matrix.enter_phase(Phase.READING)
+        self.matrix.loaded_copy = None
         self.is_read = True
         return _AttachRows.apply(self, ids, rows, padding_index, indices)  # type: ignore[no-any-return, no-untyped-call]
 
@@ -289,10 +281,10 @@ def _refuse_collective(operator: Operator, outputs: Any) -> None:
 
 
 def _get_edit_kind(operator: Operator, args: tuple[Any, ...]) -> EditKind:
-    name = operator.overloadpacket.__name__.removeprefix("_foreach_")
+    name = operator.overloadpacket.__name__
     if name in ("index_put_", "put_") and len(args) > 3 and args[3]:  # With accumulate=True.
         return EditKind.ADDITION
-    return _EDIT_KINDS.get(name, EditKind.ASSIGNMENT)
+    return get_edit_kind(name)
 
 
 @contextlib.contextmanager

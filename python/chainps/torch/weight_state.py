@@ -23,10 +23,10 @@ _MAX_RECHECKED_BYTES = 1 << 16
 class _SavedEntry:
     """Detects writes to an entry of a state dictionary, without keeping it alive."""
 
-    def __init__(self, destination: dict[str, Any], key: str, worker_steps: WorkerSteps, last_step: int) -> None:
+    def __init__(self, destination: dict[str, Any], key: str, worker_steps: WorkerSteps, push_position: int) -> None:
         self.key = key
         self.worker_steps = worker_steps
-        self.last_step = last_step
+        self.push_position = push_position
         entry = destination[key]
         # torch.distributed.checkpoint.load writes to a tensor in place, and replaces any other entry in its dictionary.
         target = entry if isinstance(entry, torch.Tensor) else destination
@@ -69,6 +69,7 @@ class WeightState:
 
     def save_entry(self, destination: dict[str, Any], prefix: str) -> None:
         matrix, table, key = self.matrix, self.matrix.get_exact_table(), prefix + "weight"
+        matrix.loaded_copy = None
         worker_steps = read_worker_steps(self._client)
         record_worker_steps(worker_steps, destination, prefix)
         if matrix.saved_entry is not None:  # Tied modules share one entry, so that an edit of either takes effect.
@@ -86,9 +87,7 @@ class WeightState:
             saved = destination[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
             record_saved_rows(matrix.table, saved.ids.numpy(), saved.values.numpy())
         if isinstance(destination, collections.OrderedDict):  # As by default. A plain one has no weak references.
-            self._saved_entries.append(
-                _SavedEntry(destination, key, worker_steps, self._client._native.get_last_step())
-            )
+            self._saved_entries.append(_SavedEntry(destination, key, worker_steps, self._client._get_push_position()))
             self._client._defer_write(table.name, self.publish_writes, self)
 
     def load_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
@@ -104,7 +103,7 @@ class WeightState:
     def publish_writes(self) -> None:
         """Loads the saved entries that the program has overwritten in place."""
         for saved, entry in self._take_written_entries():
-            if saved.last_step != self._client._native.get_last_step():
+            if saved.push_position != self._client._get_push_position():
                 raise ConflictError(
                     f"{saved.key} was modified in a state_dict() that predates the last push; pass the state to "
                     "load_state_dict() to apply it, or modify a clone"

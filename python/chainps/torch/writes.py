@@ -22,14 +22,27 @@ class EditKind(enum.Enum):
     SCALING = enum.auto()  # They are scaled like the old value.
 
 
-# By table id. Each assigns the FTRL state that was loaded since the table's last optimizer step.
+# In-place operators that are linear in their first argument.
+_EDIT_KINDS = {
+    **dict.fromkeys(
+        ["add_", "sub_", "addcmul_", "addcdiv_", "addmm_", "addmv_", "addr_", "index_add_", "scatter_add_", "lerp_"],
+        EditKind.ADDITION,
+    ),
+    **dict.fromkeys(["mul_", "div_", "neg_", "renorm_"], EditKind.SCALING),
+}
+
+# By table id. Each assigns the FTRL state that was loaded since the table's last step, if the rows now fit it.
 _state_restorers: weakref.WeakKeyDictionary[Client, dict[int, Callable[[Table], None]]] = weakref.WeakKeyDictionary()
+
+
+def get_edit_kind(operator_name: str) -> EditKind:
+    return _EDIT_KINDS.get(operator_name.removeprefix("_foreach_"), EditKind.ASSIGNMENT)
 
 
 def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows) -> None:
     for part in split_requests(len(ids), table.dim):
         _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part])
-    if restore_state := _state_restorers.get(table.client, {}).pop(table._native.get_id(), None):
+    if restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id()):
         restore_state(table)
 
 
@@ -59,7 +72,7 @@ def forget_loaded_state(table: Table) -> None:
 
 
 def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Rows]:
-    """Returns scales and offsets with which the servers turn `old_rows` into exactly `rows`."""
+    """Returns scales and offsets with which the servers turn `old_rows` into `rows`, rounding aside."""
     is_unchanged = rows == old_rows
     with np.errstate(all="ignore"):
         if kind is EditKind.SCALING:
@@ -67,8 +80,8 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
         else:
             scales = (is_unchanged | (kind is EditKind.ADDITION)).astype(np.float32)
         offsets = rows - scales * old_rows
-        is_exact = np.isfinite(offsets) & (scales * old_rows + offsets == rows)
-    return np.where(is_exact, scales, np.float32(0)), np.where(is_exact, offsets, rows)
+        is_finite = np.isfinite(offsets)
+    return np.where(is_finite, scales, np.float32(0)), np.where(is_finite, offsets, rows)
 
 
 def _send_transform(table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows) -> None:

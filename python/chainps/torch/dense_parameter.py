@@ -1,0 +1,142 @@
+"""The parameters of a `Dense`. They change their class, so that a forward pass reads them at full speed."""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import torch
+from torch import distributed
+from torch.utils._pytree import tree_leaves
+
+from chainps.table import Ids
+from chainps.torch.gradient import GradientRows
+from chainps.torch.module import run_eagerly
+from chainps.torch.parameter import Phase, ServerParameter
+from chainps.torch.writes import EditKind, get_edit_kind
+
+if TYPE_CHECKING:
+    from chainps.torch.dense_store import DenseStore
+
+_METADATA = frozenset(
+    ["grad", "requires_grad", "requires_grad_", "is_leaf", "shape", "size", "dim", "numel", "dtype", "device"]
+)
+_OPERATOR_METHODS = {"__iadd__": "add_", "__isub__": "sub_", "__imul__": "mul_", "__idiv__": "div_"}
+_OPERATOR_METHODS |= {"__itruediv__": "div_", "__setitem__": "copy_", "__set__": "copy_"}
+
+
+class DenseParameter(ServerParameter):
+    """An ordinary tensor that holds the values of the last pull."""
+
+    has_local_values = True
+    store: "DenseStore"
+    key: str  # Its name in the module.
+
+    def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
+        """Returns a local parameter."""
+        return torch.nn.Parameter(self.detach().clone(), self.requires_grad)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return self.__deepcopy__({}).__reduce_ex__(protocol)
+
+    def enter_phase(self, phase: Phase) -> None:
+        self.store.enter_phase(phase)
+        if phase == Phase.TRAINING:
+            self.store.has_gradients = True
+            self.store.invalidate_parameters([self])  # The forward pass may have used a prefetch, or rounded values.
+
+    def share_writes(self, group: "distributed.ProcessGroup") -> None:
+        self.store.writer_group = group
+
+    def make_zero_gradient(self) -> GradientRows:
+        return GradientRows(None, torch.zeros(self.shape, dtype=self.dtype, device=self.device))
+
+    def prepare_push(self, rows: GradientRows) -> tuple[Ids, torch.Tensor]:
+        self.store.publish_writes([self.key])
+        return self.store.ids[self.table], rows.values
+
+    def finish_push(self) -> None:
+        self.store.finish_push(self.key)
+        self.__class__ = StaleParameter
+
+
+class WatchedParameter(DenseParameter):
+    """The class of a parameter in training, outside a forward pass. It sends each in-place operation at once.
+
+    The operator tells how a write combines with other workers' pushes, and its time to which batch it belongs.
+    """
+
+    @classmethod
+    @run_eagerly
+    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        return _call_function(function, args, kwargs or {})
+
+
+class StaleParameter(WatchedParameter):
+    """The class of a parameter whose values may be outdated. Any use of them pulls first."""
+
+
+class _WatchedAlias(torch.Tensor):
+    """The `data` of a `WatchedParameter`, or a view of that."""
+
+    parameter: DenseParameter
+
+    @classmethod
+    @run_eagerly
+    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        return _call_function(function, args, kwargs or {})
+
+    def __repr__(self) -> str:  # type: ignore[override]
+        return repr(self._unwrap())
+
+    def __deepcopy__(self, memo: dict[int, object]) -> torch.Tensor:
+        return self._unwrap().detach().clone().requires_grad_(self.requires_grad)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return self._unwrap().__reduce_ex__(protocol)
+
+    def _unwrap(self) -> torch.Tensor:
+        return self.as_subclass(torch.Tensor)
+
+
+def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
+    descriptor = function.__self__ if function.__name__ in ("__get__", "__set__") else function
+    name = getattr(descriptor, "__name__", None)
+    with torch._C.DisableTorchFunctionSubclass():
+        if name in _METADATA:
+            return function(*args, **kwargs)
+    for leaf in tree_leaves((args, kwargs)):
+        if type(leaf) is StaleParameter:
+            leaf.store.pull_parameters()
+    target = args[0] if args else kwargs.get("tensor")  # The functions of nn.init pass it by keyword.
+    kind = _find_edit_kind(function.__name__)
+    parameters = [] if kind is None else [p for p in map(_find_parameter, tree_leaves(target)) if p is not None]
+    for parameter in parameters:
+        parameter.store.publish_writes([parameter.key])  # An earlier write that bypassed this function.
+    with torch._C.DisableTorchFunctionSubclass():
+        result = function(*args, **kwargs)
+        if kind is None and (type(target) is _WatchedAlias or name in ("data", "__getitem__")):
+            result = _watch_alias(result, target)
+    for parameter in parameters:
+        assert kind is not None
+        parameter.store.publish_writes([parameter.key], kind)
+    return result
+
+
+def _find_edit_kind(function_name: str) -> EditKind | None:
+    """Returns None unless the function modifies its first argument."""
+    name = _OPERATOR_METHODS.get(function_name, function_name)
+    return get_edit_kind(name) if name.endswith("_") and not name.endswith("__") else None
+
+
+def _find_parameter(tensor: object) -> DenseParameter | None:
+    parameter = tensor.parameter if isinstance(tensor, _WatchedAlias) else tensor
+    return parameter if isinstance(parameter, DenseParameter) and parameter.store.has_gradients else None
+
+
+def _watch_alias(result: Any, source: Any) -> Any:
+    parameter = _find_parameter(source)
+    if parameter is None or type(result) is not torch.Tensor or result.requires_grad or result.layout != torch.strided:
+        return result
+    if result.untyped_storage().data_ptr() == source.untyped_storage().data_ptr():
+        result.__class__ = _WatchedAlias
+        result.parameter = parameter  # type: ignore[attr-defined]
+    return result
