@@ -168,7 +168,11 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
   }
   manifest_.active_workers.assign(active_workers.begin(), active_workers.end());
   if (options_.before_publication) options_.before_publication();
-  start_phase(CheckpointPhase::kSeal, [](Peer&) {});
+  std::vector<ServerId> servers;
+  for (const ServerRecord& server : initial_map_.servers) {
+    if (options_.is_final && server.is_available()) servers.push_back(server.info.id);
+  }
+  start_phase(CheckpointPhase::kSeal, [&](Peer& peer) { peer.request.servers = servers; });
 }
 
 void CheckpointCoordinator::publish_manifest() {

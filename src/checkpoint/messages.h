@@ -34,6 +34,7 @@ struct CheckpointRequest {
   std::string directory;
   bool is_final = false;
   std::vector<RangeAssignment> ranges;  // The same ranges in every phase.
+  std::vector<ServerId> servers;        // All that take part. Only for a final checkpoint, from kSeal on.
   // In kPublish requests to a thread that is to write the manifest, which can be larger than a request:
   uint64_t manifest_byte_count = 0;
   std::vector<std::byte> manifest_part;  // The next bytes of the file.

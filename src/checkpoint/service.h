@@ -17,6 +17,7 @@ class CheckpointService final : public NodeService {
 
   bool try_handle_frame(ConnectionId connection, const Buffer& frame) override;
   void handle_close(ConnectionId connection) override;
+  [[nodiscard]] bool accepts_map(const ClusterMap& map) const override;
 
  private:
   struct OpenFile {
@@ -37,7 +38,7 @@ class CheckpointService final : public NodeService {
   /// The open connections that have had a task. A second one would be cut at the barrier of the first.
   std::set<ConnectionId> past_coordinators_;
   Timer silence_timer_;
-  bool has_published_final_ = false;
+  std::vector<ServerId> final_servers_;  // Those of the last final checkpoint that ended after kSeal without an abort.
   std::map<ConnectionId, OpenFile> open_files_;
 };
 

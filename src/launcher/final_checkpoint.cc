@@ -12,17 +12,23 @@
 namespace chainps {
 namespace {
 
-/// For a cluster of which some servers have stopped. A scheduler sends SIGKILL about 30 s after SIGTERM.
-constexpr Duration kPartlyStoppedTimeout = 5s;
+/// Without progress, if a signal has reached the launcher or a server. A scheduler sends SIGKILL about 30 s after
+/// SIGTERM.
+constexpr Duration kSignalledTimeout = 8s;
 
 /// Resumes paused nodes, and restarts the dead ones that a checkpoint may need.
 void restart_required_nodes(const std::filesystem::path& data_directory, ClusterRecord& record, bool is_detached) {
+  // After a restart of etcd, the managers wait for every server, or for a new process under its name.
+  const bool restarts_etcd = std::ranges::any_of(
+      record.nodes, [](const LocalNode& node) { return node.role == NodeRole::kEtcd && !is_running(node.process); });
+  // Invariant: a server that has saved its memory is never restarted here. It would outdate its files, and a scheduler
+  // that is ending the job gives the new process no SIGTERM before its SIGKILL.
+  const bool restarts_servers = record.options.durability == Durability::kDisk ||
+                                (restarts_etcd && count_stop_markers(data_directory, record) == 0);
   for (LocalNode& node : record.nodes) {
-    // Invariant: a server with memory durability is never restarted here. It would outdate the files that it saved, and
-    // a scheduler that is ending the job gives the new process no SIGTERM before its SIGKILL.
     if (is_running(node.process)) {
       send_signal(node.process, SIGCONT);
-    } else if (node.role != NodeRole::kServer || record.options.durability == Durability::kDisk) {
+    } else if (node.role != NodeRole::kServer || restarts_servers) {
       spawn_node(data_directory, record, node, is_detached);
     }
   }
@@ -42,6 +48,7 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
                                                            const std::function<void()>& before_publication) {
   if (!has_running_role(record, NodeRole::kServer)) return std::nullopt;
   const size_t initial_marker_count = count_stop_markers(data_directory, record);
+  const bool is_launcher = record.launcher == get_current_process();
   std::stop_source cancellation;
   try {
     restart_required_nodes(data_directory, record, is_detached);
@@ -57,8 +64,8 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
       // The launcher may have died just before it admitted workers.
       if (record.phase == ClusterPhase::kOpening) finish_restore(cluster, kCheckpointTimeout);
       save_checkpoint(cluster, directory, CheckpointKind::kFinal,
-                      initial_marker_count > 0 ? kPartlyStoppedTimeout : kCheckpointTimeout, cancellation.get_token(),
-                      before_publication);
+                      is_launcher || initial_marker_count > 0 ? kSignalledTimeout : kCheckpointTimeout,
+                      cancellation.get_token(), before_publication);
     };
     if (!record.options.is_temporary) return LocalModel(data_directory).save_model(output_directory, save_to);
     save_to(output_directory);
@@ -68,7 +75,8 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
     const bool is_stalled =
         code == StatusCode::kTimeout || code == StatusCode::kUnavailable || code == StatusCode::kDataLoss;
     const bool is_stopping = cancellation.stop_requested() || !has_running_role(record, NodeRole::kServer) ||
-                             (is_stalled && count_stop_markers(data_directory, record) > 0);
+                             (is_stalled && count_stop_markers(data_directory, record) > 0) ||
+                             (is_launcher && is_stalled && code != StatusCode::kDataLoss);
     if (is_stopping && !record.options.is_temporary) {
       stop_servers(record.nodes);
     } else if (code != StatusCode::kDataLoss) {

@@ -1,5 +1,7 @@
 #include "launcher/local_cluster.h"
 
+#include <fcntl.h>
+
 #include <csignal>
 
 #include "base/containers.h"
@@ -83,11 +85,13 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, const Cluster
 }  // namespace
 
 LocalCluster::LocalCluster(const fs::path& data_directory)
-    : data_directory_(fs::absolute(data_directory)), planner_(std::make_unique<NodePlanner>(data_directory_)) {}
+    : data_directory_(fs::weakly_canonical(fs::absolute(data_directory))),
+      planner_(std::make_unique<NodePlanner>(data_directory_)) {}
 
 LocalCluster::~LocalCluster() {
   if (planner_ == nullptr || !stops_on_destruction_) return;
   try {
+    follow_renamed_directory();
     const FileDescriptor lock = ClusterRecord::lock(data_directory_);
     ClusterRecord record = read_own_record(data_directory_);
     if (record.launcher != get_current_process()) return;  // A forked child, or the directory has been reused.
@@ -108,6 +112,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   LocalCluster cluster(data_directory);
   const fs::path& directory = cluster.data_directory_;
   fs::create_directories(directory);
+  cluster.launched_directory_ = open_file(directory, O_PATH);
   FileDescriptor lock = ClusterRecord::lock(directory);
   std::optional<ClusterRecord> previous = try_read_own_record(directory);
   if (previous && has_unsaved_model(directory, *previous) &&
@@ -158,7 +163,7 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
   if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
   for (const uint16_t port : record.ports) planner_->reserve_port(port);
   record.write(data_directory_);
-  is_launcher_ = stops_on_destruction_ = true;
+  stops_on_destruction_ = true;
   for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, options.is_detached);
 }
 
@@ -170,7 +175,7 @@ void LocalCluster::start_nodes(const LocalClusterOptions& options,
   remove_node_data(data_directory_);
   record.nodes = planner_->plan_cluster(record.options);
   planner_->record_ports(record);
-  is_launcher_ = stops_on_destruction_ = true;
+  stops_on_destruction_ = true;
   for (LocalNode& node : record.nodes) {
     if (node.role == NodeRole::kEtcd) spawn_node(data_directory_, record, node, options.is_detached);
   }
@@ -245,6 +250,12 @@ LocalNode LocalCluster::find_etcd_leader() const {
   throw_error(StatusCode::kUnavailable, "no etcd member reports itself as the leader");
 }
 
+void LocalCluster::follow_renamed_directory() {
+  if (!launched_directory_) return;
+  const fs::path path = fs::read_symlink(fmt::format("/proc/self/fd/{}", launched_directory_.get()));
+  if (path != data_directory_ && fs::exists(path)) data_directory_ = path;
+}
+
 void LocalCluster::signal_node(std::string_view name, int signal_number) const {
   ClusterRecord record = read_own_record(data_directory_);
   check_nodes_visible(data_directory_, record);
@@ -282,10 +293,11 @@ LocalNode LocalCluster::add_server(bool is_spare) {
 }
 
 StopOutcome LocalCluster::stop(const StopOptions& options) {
+  follow_renamed_directory();
   // One lock covers the save and the end of the nodes, so that no other cluster can start in between.
   FileDescriptor lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_own_record(data_directory_);
-  if (is_launcher_ && record.launcher != get_current_process()) {  // Another process has stopped this cluster.
+  if (launched_directory_ && record.launcher != get_current_process()) {  // Another process has stopped this cluster.
     stops_on_destruction_ = false;
     return {};
   }

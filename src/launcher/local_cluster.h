@@ -78,13 +78,15 @@ class LocalCluster {
   /// Removes the nodes' files too, unless the next start needs them.
   void end_nodes(ClusterRecord& record, bool discards_model) const;
 
+  /// Makes the launcher use the current path of its directory, because another may have taken the original one.
+  void follow_renamed_directory();
   void signal_node(std::string_view name, int signal_number) const;
   /// Records that the cluster has the model, and only then lets it admit workers.
   void complete_start(const std::optional<CheckpointDirectory>& checkpoint) const;
 
   std::filesystem::path data_directory_;
   std::unique_ptr<NodePlanner> planner_;  // Null once moved from.
-  bool is_launcher_ = false;
+  FileDescriptor launched_directory_;     // Open only in the launcher.
   bool stops_on_destruction_ = false;
 };
 

@@ -29,10 +29,12 @@ constexpr const char* kModelFileName = "model.json";
 constexpr const char* kReservedFileName = "model.json.reserved";
 constexpr size_t kReservedFileBytes = 16 * kKiB;
 constexpr const char* kAutomaticCheckpointsKey = "automatic_checkpoints";  // Releases up to 0.2.0 lack it.
+constexpr const char* kDataDirectoryKey = "data_directory";
 
-std::string format_model_record(const ModelRecord& record) {
+std::string format_model_record(const ModelRecord& record, const std::filesystem::path& data_directory) {
   nlohmann::json json = record;
   json[kAutomaticCheckpointsKey] = record.automatic_checkpoints;
+  json[kDataDirectoryKey] = canonical(data_directory).native();
   return json.dump(2) + "\n";
 }
 
@@ -75,6 +77,9 @@ LocalModel::LocalModel(std::filesystem::path data_directory) : data_directory_(s
   try {
     const auto json = nlohmann::json::parse(read_file(path));
     record_ = json;
+    // A copy of the directory shares linked checkpoints with the original, which still needs them.
+    if (is_symlink(get_checkpoint_directory()) && json.value(kDataDirectoryKey, "") != canonical(data_directory_))
+      return;
     record_.automatic_checkpoints = json.value(kAutomaticCheckpointsKey, std::set<std::string>());
   } catch (const nlohmann::json::exception& error) {
     throw_error(StatusCode::kDataLoss, "{:?} is not the record of a model: {}", path.native(), error.what());
@@ -83,7 +88,7 @@ LocalModel::LocalModel(std::filesystem::path data_directory) : data_directory_(s
 
 void LocalModel::write_record(ModelRecord record) {
   record_ = std::move(record);
-  write_file_atomically(data_directory_ / kModelFileName, format_model_record(record_));
+  write_file_atomically(data_directory_ / kModelFileName, format_model_record(record_, data_directory_));
 }
 
 void LocalModel::reserve_record_file() const {
@@ -156,7 +161,7 @@ std::filesystem::path LocalModel::save_model(const std::filesystem::path& output
                     .durability = cluster.durability,
                     .automatic_checkpoints = record_.automatic_checkpoints};
   add_periodic_checkpoints(cluster, saved.automatic_checkpoints);
-  const std::string content = format_model_record(saved);
+  const std::string content = format_model_record(saved, data_directory_);
   const std::filesystem::path path = data_directory_ / kReservedFileName;
   const FileDescriptor file = overwrite_file(path, content);
   if (ftruncate(file.get(), std::ssize(content)) != 0) throw_errno("cannot truncate {}", path.native());

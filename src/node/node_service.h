@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ring/cluster_map.h"
 #include "wire/transport.h"
 
 namespace chainps {
@@ -14,6 +15,8 @@ class NodeService {
   virtual bool try_handle_frame(ConnectionId connection, const Buffer& frame) = 0;
   /// Called for every accepted connection, whether or not it has made a call.
   virtual void handle_close(ConnectionId connection) = 0;
+  /// The node ignores a map for as long as this returns false.
+  [[nodiscard]] virtual bool accepts_map(const ClusterMap& map) const = 0;
 };
 
 }  // namespace chainps

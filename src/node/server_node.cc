@@ -227,6 +227,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   const MapVersion min_version =
       std::max(map_.version + 1, is_bug_seeded("no_map_fence") ? kNoMapVersion : fence_.min_version);
   if (!update || (update->map.version < min_version && !replaces_cluster(update->map))) return;
+  if (service_ != nullptr && !service_->accepts_map(update->map)) return;
   if (const Status status = validate_map(update->map); !status.is_ok()) {
     map_error_ = status.message;
     if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {

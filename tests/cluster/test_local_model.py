@@ -135,6 +135,27 @@ def test_down_saves_a_cluster_whose_directory_was_moved(cluster, start_process, 
     assert push_row(cluster) == 2
 
 
+@pytest.mark.parametrize("is_link", [True, False])
+def test_up_saves_into_its_own_directory_after_another_has_taken_the_path(cluster, start_process, tmp_path, is_link):
+    latest = Cluster(tmp_path / "latest")
+    if is_link:
+        cluster.data_directory.mkdir()
+        latest.data_directory.symlink_to(cluster.data_directory)
+    up = start_process("chainps", "up", "--data-dir", latest.data_directory)
+    wait_until(lambda: "serving" in up.log_file.read_text())
+    push_row(latest)
+    latest.data_directory.rename(tmp_path / "old link" if is_link else cluster.data_directory)
+    latest.start()
+    try:
+        up.terminate()
+        assert up.wait(TIMEOUT_S) == 0
+        assert push_row(latest) == 1
+    finally:
+        latest.stop("--discard")
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
 def test_down_writes_the_output_of_a_temporary_cluster(cluster, tmp_path):
     cluster.start("--temporary")
     push_row(cluster)
@@ -162,6 +183,18 @@ def test_up_restarts_no_server_that_has_saved_its_replicas(cluster, start_proces
     assert up.wait(TIMEOUT_S) == 0
     assert read_node_pids(cluster) in ({}, pids)
     assert (cluster.data_directory / "logs/server-0.log").read_text().count("listens on") == 1
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_signalled_up_saves_after_crashes_of_etcd_and_of_a_server(cluster, start_process):
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    wait_until(lambda: "serving" in up.log_file.read_text())
+    push_row(cluster)
+    cluster.control_nodes("kill", "etcd-0", "etcd-1")
+    cluster.control_nodes("kill", "server-0")
+    up.terminate()
+    assert up.wait(TIMEOUT_S) == 0
     cluster.start()
     assert push_row(cluster) == 2
 
@@ -216,6 +249,21 @@ def test_down_removes_only_the_checkpoints_that_the_cluster_wrote(cluster):
         cluster.stop()
     assert [path for path in own_files if not path.exists()] == []
     assert list(first.iterdir()) == [first / "notes.txt"]
+
+
+def test_copy_removes_no_checkpoint_that_it_shares_with_the_original(cluster, tmp_path):
+    original = Cluster(tmp_path / "original")
+    for directory in (original.data_directory, tmp_path / "volume"):
+        directory.mkdir()
+    (original.data_directory / "checkpoints").symlink_to(tmp_path / "volume")
+    original.start()
+    original.stop()
+    (final_checkpoint,) = (tmp_path / "volume").iterdir()
+    shutil.copytree(original.data_directory, cluster.data_directory, symlinks=True)
+    for _ in range(2):
+        cluster.start()
+        cluster.stop()
+    assert (final_checkpoint / "manifest.chainps").exists()
 
 
 def test_periodic_checkpoints_replace_those_of_earlier_starts(cluster):
