@@ -12,6 +12,8 @@
 | A nested job ended the outer job's batch | One window per client | The outer window is restored |
 | A push in an `except` block around the loop was dropped | All later handlers counted as the loop's | Only those that its body reaches |
 | A write to a state's second entry raised in a job | The first had advanced `last_step` | Writes do not count for that check |
+| A write before the backward pass was dropped or refused in the first batch after a restart | It counted as an initialization | A job that has trained ends the initialization of its tables |
+| With bfloat16, a write before the first backward pass started from rounded values | Only a backward pass made a `Dense` pull again | A forward pass does too |
 | `lerp_` erased part of a push | An inexact offset became an assignment | The rounding is accepted |
 | A second `Dense` of one name disabled the first one's flush | They shared one entry | Each has its own |
 | Anonymous trainers stopped if the table of counts was full or dropped, and saves needed a manager | Each push and save required it | It is optional, and created again |

@@ -362,17 +362,24 @@ def test_batch_may_write_to_several_entries_of_a_state(cluster, name):
         assert [module([0]).item() for module in model] == [7, 7]
 
 
-@pytest.mark.xfail(strict=True, reason="a write before a process's first forward pass is an initialization")
-def test_write_before_the_forward_pass_is_applied_in_the_first_batch_after_a_restart(cluster, name):
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_write_before_the_backward_pass_is_applied_in_the_first_batch_after_a_restart(cluster, name, is_dense):
     for batch_count in (2, 3):
         with cluster.connect(name) as client:
-            model = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)
+            if is_dense:
+                layer = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+                model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+            else:
+                model = layer = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)
             for _ in resume(client, {}).iterate_batches(range(batch_count)):
                 model.zero_grad()
-                model.weight.data.mul_(2)
-                model([0]).neg().sum().backward()
+                layer.weight.data.mul_(2)
+                loss = model(torch.tensor([0])).neg().sum()
+                layer.weight.data.add_(10)
+                loss.backward()
                 Optimizer(model).step()
-    assert read_counts(cluster, name, 1) == [7]
+            value = layer.weight.item()
+    assert value == 77
 
 
 @pytest.mark.xfail(strict=True, reason="the job takes the load for one that the batch has made before")

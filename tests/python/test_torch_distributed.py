@@ -468,3 +468,20 @@ def read_dense_after_sync(client, rank, name):
 
 def test_every_rank_pulls_a_dense_on_request(run_ranks, name):
     assert run_ranks(read_dense_after_sync, name) == [[2, 3]] * RANK_COUNT
+
+
+def decay_before_each_batch(anonymous_client, rank, name):
+    for batch_count in (2, 4):
+        with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+            wrapper = DistributedDataParallel(embedding := build_counters(client, name, initial_value=8))
+            for _ in resume(client, {}).iterate_batches(range(batch_count)):
+                wrapper.zero_grad()
+                embedding.weight.data.mul_(0.5)
+                wrapper(torch.tensor([0])).neg().sum().backward()
+                Optimizer(embedding).step()
+            values = read_rows_of_all_ranks(embedding.table, [0])
+    return values
+
+
+def test_write_of_all_ranks_is_applied_once_in_the_first_batch_after_a_restart(run_ranks, name):
+    assert run_ranks(decay_before_each_batch, name) == [[3.5]] * RANK_COUNT

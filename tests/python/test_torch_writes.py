@@ -540,3 +540,12 @@ def test_state_is_saved_without_managers(empty_cluster, monkeypatch):
 
         monkeypatch.setattr(chainps.Client, "get_table", time_out)
         assert list_values(model.state_dict()["weight"]) == [0] * 4
+
+
+def test_dense_write_before_the_first_backward_pass_is_exact_with_bfloat16(cluster, name):
+    with cluster.connect(bfloat16=True) as client:
+        model, layer = build_model(client, name, is_dense=True)
+        nn.init.constant_(layer.weight, 1 + 2**-12)
+        model(IDS)
+        layer.weight.data.mul_(2)
+        assert list_values(model.state_dict()["module.weight"]) == [2 + 2**-11] * 4

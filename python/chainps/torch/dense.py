@@ -97,9 +97,7 @@ class Dense(ServerModule):
     def _finish_forward(self) -> None:
         self._store.watch_parameters(self._store.has_gradients)
         self._store.publish_buffers()
-        if (
-            self.client._is_bfloat16 and not torch.is_grad_enabled()
-        ):  # No backward pass will replace the rounded values.
+        if self.client._is_bfloat16:  # A write must not start from the rounded values.
             self._store.invalidate_parameters(self._store.parameters.values())
 
     def _fetch_parameters(self) -> None:

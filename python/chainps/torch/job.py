@@ -18,8 +18,8 @@ from chainps.torch.job_state import check_replicated_objects, decode_state, enco
 from chainps.torch.job_store import JOB_PREFIX, JobStore, make_progress_assignment
 from chainps.torch.load_policy import keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
-from chainps.torch.padding import mask_gradients
-from chainps.torch.parameter import ServerParameter, list_live_parameters
+from chainps.torch.padding import find_wrapper_group, mask_gradients
+from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters
 
 _Value = TypeVar("_Value")
 
@@ -92,6 +92,8 @@ class Job:
         self.is_new = record is None
         self.epoch = self._first_epoch = self._record.epoch
         self._has_finished_batch = False
+        has_trained = record is not None and (record.epoch > 0 or record.next_batch_index > 0)
+        self._trained_table_names = set(self._record.table_names if has_trained else [])
         self.batch_index = self._record.next_batch_index
         self.is_repeat = self.is_padding = False
         if self.is_new:
@@ -174,6 +176,7 @@ class Job:
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
+        self._continue_training()
         base_step, is_save_due = schedule.base_step, False
         loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
         if prefetch is not None:
@@ -207,6 +210,15 @@ class Job:
             if group.stop == batches.batch_count or (is_save_due and not self._is_accumulating(window)):
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
+
+    def _continue_training(self) -> None:
+        """In a job that has trained, a batch's write is no initialization, even before this process's backward pass."""
+        table_names, self._trained_table_names = self._trained_table_names, set()
+        for parameter in self._list_parameters():
+            if parameter.requires_grad and parameter.table.name in table_names:
+                parameter.enter_phase(Phase.TRAINING)
+                if (group := parameter.process_group or find_wrapper_group()) is not None:
+                    parameter.share_writes(group)
 
     @contextlib.contextmanager
     def _open_window(self, window: PushWindow) -> Iterator[None]:

@@ -4,8 +4,10 @@ import contextlib
 import functools
 import weakref
 from collections.abc import Iterator
+from typing import Any
 
 import torch
+from torch import distributed
 from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
 
@@ -38,6 +40,12 @@ def _mask_gradient(client: Client, parameter: torch.Tensor, gradient: torch.Tens
     if isinstance(parameter, ServerParameter) and isinstance(gradient, ServerGradient):
         return ServerGradient(parameter.make_zero_gradient(), gradient.shape)  # A row of zeros would still take a step.
     return torch.zeros_like(gradient)
+
+
+def find_wrapper_group() -> "distributed.ProcessGroup | None":
+    """Returns the ranks of this process's DistributedDataParallel wrappers, if it has any and they agree."""
+    groups: set[Any] = {wrapper.process_group for wrapper in _wrappers}
+    return groups.pop() if len(groups) == 1 else None
 
 
 def _register_wrapper(wrapper: torch.nn.Module, name: str, module: torch.nn.Module) -> None:
