@@ -54,6 +54,13 @@ void Replica::handle_tick() {
     if (log != nullptr && !is_replay_log_useful(*log)) log->set_replay_log(nullptr);
   }
   if (role_) role_->handle_tick();
+  // Each restart before the end of a repair would add a copy. With disk durability, a promotion needs a durable
+  // replica.
+  const bool has_durable_replica = server_.is_durable() || synced_snapshot_.epoch != kNoEpoch;
+  if (!config_.former_members.empty() && config_.members.size() > 1 && config_.has_member(server_.id) &&
+      has_durable_replica && server_.stored_map_version == server_.map.version && !is_bug_seeded("keep_old_files")) {
+    server_.directory.remove_superseded_files(config_.arc);
+  }
 }
 
 void Replica::start_replay_log(Epoch first_epoch) {

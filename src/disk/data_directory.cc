@@ -189,6 +189,15 @@ void DataDirectory::remove_obsolete_inherited_files() {
   update_stop_markers();
 }
 
+void DataDirectory::remove_superseded_files(const Arc& arc) {
+  std::erase_if(inherited_files_, [&](const DataFileName& name) {
+    const bool is_superseded = name.cluster == map_.cluster_id && name.arc == arc &&
+                               (map_.durability == Durability::kDisk || name.kind == DataFileKind::kSnapshot);
+    if (is_superseded) file_system_.remove_file(get_path(name));
+    return is_superseded;
+  });
+}
+
 void DataDirectory::record_write_error(const Status& status) {
   if (get_write_error().empty()) write_error("{}", status.message);
   write_error_ = status.message;

@@ -97,6 +97,10 @@ class DataDirectory {
   /// Removes the inherited files of the servers that their ranges no longer name. Another cluster's files stay.
   void remove_obsolete_inherited_files();
 
+  /// Call it once this process has a durable replica of `arc`. Removes the inherited snapshots of just that arc and,
+  /// with durability = "disk", the logs. Otherwise a stop marker may list a log, which must then be readable.
+  void remove_superseded_files(const Arc& arc);
+
   void record_write_error(const Status& status);
   /// Returns an empty string unless a write has failed recently.
   [[nodiscard]] std::string get_write_error() const;

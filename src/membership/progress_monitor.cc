@@ -112,10 +112,25 @@ std::string ProgressMonitor::describe_disk_fault(const ServerProgress& progress)
   return fmt::format("an operation on its data directory takes {} ms", delay / 1ms);
 }
 
+// A rebuild could not tell their files apart. An earlier process on the same directory is soon no longer heard.
+const ServerView* ProgressMonitor::find_server_with_same_disk(const ServerView& server) const {
+  if (server.is_available() || server.info.disk_id == DiskId{} || is_bug_seeded("shared_disk_id")) return nullptr;
+  for (const auto& [id, progress] : heard_servers_) {
+    const auto other = servers_.find(id);
+    if (other == servers_.end() || id == server.info.id || other->second.is_presumed_dead()) continue;
+    if (other->second.info.disk_id == server.info.disk_id) return &other->second;
+  }
+  return nullptr;
+}
+
 std::string ProgressMonitor::describe_fault(const ServerView& server) const {
   const auto progress = heard_servers_.find(server.info.id);
   if (progress == heard_servers_.end()) return {};
   if (std::string reason = slow_servers_.describe_exclusion(server.info.id); !reason.empty()) return reason;
+  if (const ServerView* other = find_server_with_same_disk(server)) {
+    return fmt::format("its data directory has the same disk-id as that of {}; start one of them on an empty directory",
+                       other->info.name);
+  }
   const std::string map_fault = describe_map_fault(server, progress->second);
   return map_fault.empty() ? describe_disk_fault(progress->second) : map_fault;
 }

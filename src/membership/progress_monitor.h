@@ -61,6 +61,8 @@ class ProgressMonitor {
   [[nodiscard]] Duration get_progress_timeout() const;
   [[nodiscard]] std::string describe_map_fault(const ServerView& server, const ServerProgress& progress) const;
   [[nodiscard]] std::string describe_disk_fault(const ServerProgress& progress) const;
+  /// Returns another live server with the disk id of `server`, unless that is admitted already. May return null.
+  [[nodiscard]] const ServerView* find_server_with_same_disk(const ServerView& server) const;
   [[nodiscard]] std::optional<ServerFailure> find_unexplained_failure() const;
 
   const ClusterMap& map_;

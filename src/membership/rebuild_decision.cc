@@ -88,7 +88,9 @@ class RebuildPlanner {
     std::vector<Copy> replicas = list_replicas(kNoEpoch);
     // After more crashes than a range tolerates, it is reported lost until a snapshot has in fact returned.
     if (range_.crash_count + count_listed_crashes(map_, range_) < map_.replica_count) assume_returns(replicas);
-    if (has_state(replicas, CopyState::kUnread)) return {.is_reading_files = true};
+    // Files that are being read neither cause nor withdraw the report of a loss.
+    const bool ignores_unread_files = range_.is_lost && returns_ == AssumedReturns::kServersAndDirectories;
+    if (has_state(replicas, CopyState::kUnread) && !ignores_unread_files) return {.is_reading_files = true};
     const Copy* base = select_base(replicas);
     if (base == nullptr) return {};
 
@@ -112,6 +114,10 @@ class RebuildPlanner {
       if (!has_quorum(copies) && !is_waived) return wait_for_quorum(copies);
       has_absent_copy = has_absent_copy || has_state(copies, CopyState::kAbsent);
     }
+    if (is_durable() && base->state == CopyState::kInFiles && !is_bug_seeded("two_old_disks_decide")) {
+      const std::vector<Copy> copies = list_copies(first_epoch);
+      if (may_all_be_old(copies, *base, rebuild)) return wait_for_quorum(copies);
+    }
     return {.rebuild = std::move(rebuild), .skips_absent_disk = has_absent_copy && base->state == CopyState::kInFiles};
   }
 
@@ -121,8 +127,33 @@ class RebuildPlanner {
   void assume_returns(std::vector<Copy>& copies) const {
     if (returns_ != AssumedReturns::kServersAndDirectories) return;
     for (Copy& copy : copies) {
-      if (copy.state == CopyState::kAbsent || copy.state == CopyState::kErased) copy.state = CopyState::kCurrent;
+      if (!copy.is_readable() && copy.state != CopyState::kGone) copy.state = CopyState::kCurrent;
     }
+  }
+
+  /// Returns the replicas and joiner logs of `first_epoch` and later ones, with durability = "disk".
+  [[nodiscard]] std::vector<Copy> list_copies(Epoch first_epoch) const {
+    std::vector<Copy> copies = list_replicas(first_epoch);
+    for (const EpochJoiners& entry : range_.joiner_history) {
+      if (entry.epoch < first_epoch) continue;
+      for (const ServerId joiner : entry.joiners) copies.push_back(find_copy(joiner, std::nullopt, /*is_synced=*/true));
+    }
+    return copies;
+  }
+
+  /// Two disks can both be old, or damaged at their ends. They decide without the third only if they reach the index
+  /// that this manager last heard from the servers, and never if they are known to lack applied entries.
+  [[nodiscard]] bool may_all_be_old(const std::vector<Copy>& copies, const Copy& base, const Rebuild& rebuild) const {
+    if (is_loss_accepted(map_, range_)) return false;
+    std::optional<LogIndex> applied_index;
+    for (const Copy& copy : copies) {
+      const auto report = stored_replicas_.find({range_.id, copy.writer, copy.writer});
+      if (report == stored_replicas_.end() || !report->second) continue;
+      applied_index = std::max(applied_index.value_or(kNoLogIndex), report->second->last_index);
+    }
+    const bool is_behind = base.position.last_index < applied_index;
+    // Joiner logs may supply the rest.
+    return has_state(copies, CopyState::kAbsent) ? is_behind || !applied_index : is_behind && rebuild.sources.empty();
   }
 
   /// Returns the most advanced of the readable replicas, or null.
@@ -173,7 +204,7 @@ class RebuildPlanner {
     replica.position = {former_member.eviction_epoch - 1, kMaxLogIndex};
     if (replica.state != CopyState::kInFiles) return replica;
     const auto report = stored_replicas_.find({range_.id, replica.writer, replica.holder});
-    if (report == stored_replicas_.end()) return {replica.writer, CopyState::kUnread};
+    if (report == stored_replicas_.end()) return {replica.writer, CopyState::kUnread, {}, replica.position};
     const std::optional<LogPosition>& position = report->second;
     if (!position) return {replica.writer, CopyState::kGone};
     replica.position = {position->epoch != kNoEpoch ? position->epoch : replica.position.epoch, position->last_index};
@@ -259,7 +290,7 @@ bool may_be_recovered(const ClusterMap& map, RangeConfig range, const StoredRepl
   }
   const RebuildPlan plan =
       RebuildPlanner(map, range, stored_replicas, AssumedReturns::kServersAndDirectories).make_plan();
-  return plan.is_reading_files ? !range.is_lost : plan.rebuild.has_value();
+  return plan.is_reading_files || plan.rebuild;
 }
 
 }  // namespace chainps

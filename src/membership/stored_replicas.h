@@ -16,7 +16,8 @@ struct StoredReplicaKey {
   auto operator<=>(const StoredReplicaKey&) const = default;
 };
 
-/// The position is nullopt if the files are missing or unreadable.
+/// The position is nullopt if the files are missing or unreadable. If `holder` is `writer`, it is the applied index in
+/// the last heartbeat of that server, which current files must reach.
 using StoredReplicas = std::map<StoredReplicaKey, std::optional<LogPosition>>;
 
 inline StoredReplicas collect_stored_replicas(const ServerViews& servers) {
@@ -25,6 +26,10 @@ inline StoredReplicas collect_stored_replicas(const ServerViews& servers) {
     for (const ThreadView& thread : server.threads) {
       for (const StoredReplicaReport& report : thread.heartbeat.stored_replicas) {
         replicas[{report.range, report.writer, id}] = report.position;
+      }
+      if (server.is_available() || server.info.disk_id == DiskId{}) continue;
+      for (const ReplicaReport& report : thread.heartbeat.replicas) {
+        replicas[{report.range, id, id}] = LogPosition{report.epoch, report.applied_index};
       }
     }
   }

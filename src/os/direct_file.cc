@@ -54,10 +54,16 @@ void DirectFile::sync_file() {
 }
 
 void DirectFile::write_bytes(std::span<const std::byte> bytes) {
-  const bool is_direct = bytes.size() >= kMinDirectBytes;
-  // A file system that refuses O_DIRECT gets the same writes, buffered.
+  const bool is_direct = bytes.size() >= kMinDirectBytes && !has_direct_write_failed_;
+  // A file system without O_DIRECT gets the same writes, buffered. Most refuse the flag, but overlayfs the write.
   if (std::exchange(is_direct_, is_direct) != is_direct) fcntl(file_.get(), F_SETFL, is_direct ? O_DIRECT : 0);
-  write_file_range(file_, path_, offset_, bytes);
+  try {
+    write_file_range(file_, path_, offset_, bytes);
+  } catch (const Error&) {
+    if (!is_direct) throw;
+    has_direct_write_failed_ = true;
+    write_bytes(bytes);
+  }
 }
 
 // Any ancestor may be new, and the thread or process that created it may not have synced it yet.

@@ -30,6 +30,7 @@ class DirectFile {
   uint64_t offset_ = 0;                   // Of `partial_block_`.
   std::vector<std::byte> partial_block_;  // The end of the content.
   bool is_direct_ = false;
+  bool has_direct_write_failed_ = false;
   bool is_name_durable_ = false;
 };
 

@@ -14,9 +14,9 @@ namespace chainps {
 inline constexpr const char* kStoppingReason = "it is stopping";
 
 /// A server that has stopped serving exits once the map lists it as stopped, or else after this long.
-inline constexpr Duration kUnconfirmedStopDuration = 3s;
+inline constexpr Duration kUnconfirmedStopDuration = 5s;
 /// So a server that ends within this time of a heartbeat has not stopped unheard.
-inline constexpr Duration kCrashWitnessTimeout = 2s;
+inline constexpr Duration kCrashWitnessTimeout = 4s;
 
 /// A process passes through the phases in this order, and never returns to an earlier one.
 enum class StopPhase : uint32_t {

@@ -32,3 +32,4 @@ chainps_require_failure(chain_test CopyWindow.* copy_never_drains copy_has_no_mi
 chainps_require_failure(session_test RangeGroups.* sole_member_keeps_groups)
 chainps_require_failure(simulation_test SyncedEpoch.APauseAndTwoCrashes* no_member_log)
 chainps_require_failure(simulation_test UnheardStop.* unheard_stop_is_crash)
+chainps_require_failure(simulation_test OldDisk.* two_old_disks_decide keep_old_files shared_disk_id)

@@ -37,6 +37,20 @@ void restart_synced_participants(Cluster& cluster, const RangeConfig& range) {
   }
 }
 
+bool has_map_with_lost_range(const Buffer& frame) {
+  const auto update = decode_message<MapUpdate>(frame);
+  const auto response = decode_message<OpenSessionResponse>(frame);
+  return (update || response) &&
+         std::ranges::any_of((update ? update->map : response->map).ranges, &RangeConfig::is_lost);
+}
+
+bool is_idle(Cluster& cluster, const RangeConfig& range) {
+  return cluster.is_repaired(range) && std::ranges::all_of(range.members, [&](ServerId member) {
+           const RangeLog& log = *cluster.get_server(member).find_role(range)->get_log();
+           return log.get_retained_bytes() == 0 && !log.get_state().tables.is_shared();
+         });
+}
+
 }  // namespace
 
 Simulation::Simulation(const SimulationOptions& options, uint64_t seed, bool is_traced)
@@ -90,10 +104,10 @@ void Simulation::finish() {
     if (checkpointer.has_succeeded()) check_checkpoint(history, checkpointer, cluster.checkpoint_disk);
   }
   if (checks_latency_) check_latency(history);
-  if (history.has_lost_range) return;
+  if (history.has_lost_range) return check_available_ranges();
   wait_until("every server has the latest map", [this] { return cluster.is_map_distributed(); });
   wait_for_idle_replicas();
-  check_identical_replicas(cluster);
+  for (const RangeConfig& range : cluster.get_map().ranges) check_identical_replicas(cluster, range);
   if (cluster.is_map_distributed()) check_memory_reservations(cluster);
 }
 
@@ -139,6 +153,8 @@ void Simulation::observe_frame(const Host& source, const Host& destination, cons
     write_trace("<- {}: {}", source.address, describe_frame(frame));
   event_hash_ = mix_bits(event_hash_ + scheduler.get_time().time_since_epoch().count()) + get_header<uint64_t>(frame);
   frame_monitor_.check_frame(frame);
+  if (cluster.has_reported_loss() && has_map_with_lost_range(frame))
+    workload.get_history().loss_notice_events.try_emplace(destination.address, workload.get_history().last_event);
   if (awaited_frame_filter_ && awaited_frame_filter_(frame)) awaited_delivery_ = {&source, &destination};
 }
 
@@ -185,11 +201,20 @@ void Simulation::wait_for_repair() {
 }
 
 void Simulation::wait_for_idle_replicas() {
-  wait_for_ranges("idle replicas", [this](const RangeConfig& range) {
-    return cluster.is_repaired(range) && std::ranges::all_of(range.members, [&](ServerId member) {
-             return cluster.get_server(member).find_role(range)->get_log()->get_retained_bytes() == 0;
-           });
-  });
+  wait_for_ranges("idle replicas", std::bind_front(is_idle, std::ref(cluster)));
+}
+
+void Simulation::check_available_ranges() {
+  for (Worker* worker : workload.list_live_workers()) worker->crash();  // Their calls may be repeated forever.
+  scheduler.run_for(kDrainDuration);
+  wait_for_ranges("idle replicas",
+                  [this](const RangeConfig& range) { return is_idle(cluster, range) || may_stay_unavailable(range); });
+  for (const RangeConfig& range : cluster.get_map().ranges) {
+    if (!is_idle(cluster, range)) continue;
+    record_probe("range_checked_beside_unavailable_one");
+    check_identical_replicas(cluster, range);
+    check_stored_pushes(workload.get_history(), cluster, range);
+  }
 }
 
 void Simulation::wait_for_ranges(std::string_view description,

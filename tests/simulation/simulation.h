@@ -74,6 +74,8 @@ class Simulation {
   void wait_for_idle_replicas();
   void wait_for_ranges(std::string_view description, const std::function<bool(const RangeConfig&)>& condition);
   void wait_for_loss_errors();
+  /// The final checks of a run in which some range stays unavailable.
+  void check_available_ranges();
   void read_final_state();
   void check_catalog(Worker& auditor);
 

@@ -13,6 +13,12 @@ bool may_be_superseded(const History& history, const Call& call) {
   });
 }
 
+bool was_notified_of_loss(const History& history, const Call& call) {
+  if (call.kind == CallKind::kTableRequest) return true;  // A manager answers it from its own map.
+  const auto notice = history.loss_notice_events.find(call.worker->address);
+  return notice != history.loss_notice_events.end() && notice->second < call.end_event;
+}
+
 bool is_status_justified(const History& history, const Call& call, bool was_loss_reported) {
   if (call.fused_push != nullptr && call.fused_push->has_status(call.status->code)) return true;
   switch (call.status->code) {
@@ -24,7 +30,7 @@ bool is_status_justified(const History& history, const Call& call, bool was_loss
     case StatusCode::kResourceExhausted:
       return call.kind == CallKind::kPush && history.had_full_server;
     case StatusCode::kDataLoss:
-      return was_loss_reported;
+      return was_loss_reported && was_notified_of_loss(history, call);
     case StatusCode::kNotFound:
       return call.uses_scratch_table;
     case StatusCode::kConflict:

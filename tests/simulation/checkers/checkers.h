@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ring/cluster_map.h"
 #include "workload/history.h"
 
 // One checker per guarantee. Each throws a Violation, and shares no logic with the servers or the session.
@@ -26,8 +27,11 @@ void check_checkpoint(const History& history, const Checkpointer& checkpointer, 
 
 /// A call fails only for a reason that the injected faults justify.
 void check_errors(const History& history, bool was_loss_reported);
-/// The members of each range have the same rows and session records. The cluster must be repaired and idle.
-void check_identical_replicas(Cluster& cluster);
+/// The members of `range` have the same rows and session records. It must be repaired and idle.
+void check_identical_replicas(Cluster& cluster, const RangeConfig& range);
+/// Stands in for the final pull if another range is unavailable, so that staged pushes cannot be decided: `range` has
+/// applied or staged each acknowledged push. It applies the head's staged fragments, so the simulation must end.
+void check_stored_pushes(const History& history, Cluster& cluster, const RangeConfig& range);
 /// Memory is reserved only for pending pushes. The cluster must be repaired and idle.
 void check_memory_reservations(Cluster& cluster);
 

@@ -2,7 +2,9 @@
 
 #include "base/containers.h"
 #include "checkers/checkers.h"
+#include "cluster/cluster.h"
 #include "runtime/trace.h"
+#include "workload/row_encoding.h"
 
 // decode_row() has already established that no read contains a push twice.
 namespace chainps::simulation {
@@ -44,6 +46,17 @@ void check_exactly_once(const History& history) {
     if (row.table->spec.optimizer.kind != OptimizerKind::kSgd) check_single_order(row, longest_read);
     check_step_order(row, longest_read.pushes);
     if (history.final_pull != nullptr) check_no_loss(row, row.reads.back().pushes);
+  }
+}
+
+void check_stored_pushes(const History& history, Cluster& cluster, const RangeConfig& range) {
+  RangeState& state = cluster.get_server(range.members.front()).find_role(range)->get_log()->get_state();
+  for (const Buffer& fragment : state.sessions.list_fragments()) state.tables.apply_fragment(fragment);
+  for (const TrackedRow& row : history.rows) {
+    if (!range.arc.contains(get_ring_position(row.table->id, row.id))) continue;
+    std::array<float, kTrackedDim> values{};
+    if (const RowTable* table = state.tables.find_table(row.table->id)) table->read_rows({&row.id, 1}, values.data());
+    check_no_loss(row, decode_row(row, values));
   }
 }
 

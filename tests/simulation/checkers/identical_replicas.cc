@@ -22,14 +22,12 @@ std::vector<std::byte> serialize_replica(const SimulatedServer& server, const Ra
 
 }  // namespace
 
-void check_identical_replicas(Cluster& cluster) {
-  for (const RangeConfig& range : cluster.get_map().ranges) {
-    const std::vector<std::byte> expected_bytes = serialize_replica(cluster.get_server(range.members.front()), range);
-    for (const ServerId member : range.members) {
-      if (serialize_replica(cluster.get_server(member), range) == expected_bytes) continue;
-      throw Violation("identical replicas: {} differs from the head of {}", cluster.get_server(member).info.name,
-                      describe_range(cluster.get_map(), range));
-    }
+void check_identical_replicas(Cluster& cluster, const RangeConfig& range) {
+  const std::vector<std::byte> expected_bytes = serialize_replica(cluster.get_server(range.members.front()), range);
+  for (const ServerId member : range.members) {
+    if (serialize_replica(cluster.get_server(member), range) == expected_bytes) continue;
+    throw Violation("identical replicas: {} differs from the head of {}", cluster.get_server(member).info.name,
+                    describe_range(cluster.get_map(), range));
   }
 }
 

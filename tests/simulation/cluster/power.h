@@ -12,17 +12,17 @@ inline void cut_power(SimulatedServer& server, Random& random) {
   server.data_disk.lose_power(random);
 }
 
-/// Applies to every server and manager.
-inline void cut_power_except_store(Cluster& cluster, Random& random) {
+/// The managers and the store keep running.
+inline void cut_power_of_servers(Cluster& cluster, Random& random) {
   for (SimulatedServer* server : cluster.list_live_servers()) server->crash(CrashKind::kPowerLoss);
   for (SimulatedServer* server : cluster.list_stopped_servers()) cut_power(*server, random);
-  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index)
-    cluster.get_manager(index).crash(CrashKind::kPowerLoss);
 }
 
 inline void cut_power(Cluster& cluster, Random& random) {
   cluster.get_store().restart_members();
-  cut_power_except_store(cluster, random);
+  cut_power_of_servers(cluster, random);
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index)
+    cluster.get_manager(index).crash(CrashKind::kPowerLoss);
 }
 
 /// Restarts every stopped server and manager, with free space on its disk.

@@ -64,6 +64,17 @@ void force_rebuild(FaultContext& context) {
     scheduler.run_until([&] { return context.get_focus_range().members.empty(); }, timeout);
 }
 
+/// Crashes the members that sync a range's entries in the absence of a third server, often before their snapshots.
+void crash_synced_members(FaultContext& context) {
+  if (context.get_focus_range().members.empty()) return;
+  context.schedule_undo(evict_member(context));
+  if (!context.get_focus_range().is_synced()) return;
+  for (const ServerId id : context.get_focus_range().members) {
+    SimulatedServer& member = context.cluster.get_server(id);
+    if (context.try_crash_server(member)) context.schedule_undo([&] { context.cluster.restart_server(member); });
+  }
+}
+
 /// Lets a member return soon after its eviction, so that the next fault may strike during its catch-up.
 void force_catch_up(FaultContext& context) {
   Simulation& simulation = context.simulation;
@@ -109,6 +120,7 @@ std::vector<Fault> list_server_faults() {
           {"exhaust_memory", 5, exhaust_memory},
           {"exhaust_all_memory", 2, exhaust_all_memory},
           {"force_rebuild", 8, force_rebuild},
+          {"crash_synced_members", 8, crash_synced_members},
           {"force_catch_up", 8, force_catch_up},
           {"force_slow_server_eviction", 2, force_slow_server_eviction},
           {"overlap_epochs", 6, overlap_epochs}};

@@ -95,11 +95,10 @@ TEST(DiskDurability, SurvivesASecondPowerLossInEachEpochOfTheRecovery) {
 
 TEST(DiskDurability, RecoversWithoutAMachineThatDoesNotReturn) {
   run_scenario(make_durable_options(), [](Scenario& scenario) {
-    cut_power_except_store(scenario.cluster, scenario.scheduler.get_random());
+    cut_power_of_servers(scenario.cluster, scenario.scheduler.get_random());
     for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
       if (server != &scenario.get_member(kTail)) scenario.cluster.restart_server(*server);
     }
-    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
     scenario.wait_for_repair();
   });
 }

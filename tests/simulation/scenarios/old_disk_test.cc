@@ -16,12 +16,12 @@ void push_one_row(Scenario& scenario) {
   scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
 }
 
-/// Cuts the power after a push that the disk of `server` then lacks. The store keeps running, because after its restart
-/// the managers would wait for every disk, and so hide the rules of a rebuild.
+/// Cuts the power after a push that the disk of `server` then lacks. The store and the managers keep running,
+/// because after a restart those would wait for every disk, and so hide the rules of a rebuild.
 void cut_power_with_old_disk(Scenario& scenario, SimulatedServer& server) {
   const VirtualDisk::Image image = server.data_disk.take_image();
   push_one_row(scenario);
-  cut_power_except_store(scenario.cluster, scenario.scheduler.get_random());
+  cut_power_of_servers(scenario.cluster, scenario.scheduler.get_random());
   server.data_disk.restore_image(image);
 }
 
@@ -29,7 +29,9 @@ void restore_power_except(Scenario& scenario, const std::vector<const SimulatedS
   for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
     if (!contains_value(absent_servers, server)) scenario.cluster.restart_server(*server);
   }
-  scenario.cluster.restart_managers();
+  for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
+    if (!scenario.cluster.get_manager(index).is_alive()) scenario.cluster.restart_manager(index);
+  }
 }
 
 /// Expects that range 0 stays out of service, and returns the reason that status gives.
@@ -74,6 +76,67 @@ TEST(OldDisk, TwoOfThemLoseNothingIfTheThirdStartsAtTheSameTime) {
     scenario.wait_until("the verdict", [&] { return scenario.cluster.get_map().has_crashed(middle.info.id); });
     scenario.scheduler.run_for(600ms);
   });
+}
+
+TEST(OldDisk, TwoOfThemWaitForTheThirdWhetherOrNotTheManagersRestart) {
+  for (const bool restarts_managers : {false, true}) {
+    run_scenario(make_old_disk_options(3), [&](Scenario& scenario) {
+      const std::array old_servers = {&scenario.get_member(kMiddle), &scenario.get_member(kTail)};
+      const std::array images = {old_servers[0]->data_disk.take_image(), old_servers[1]->data_disk.take_image()};
+      push_one_row(scenario);
+      scenario.train_for(200ms);
+      scenario.crash_members();
+      if (restarts_managers) scenario.cluster.restart_managers();
+      for (const size_t index : {0, 1}) {
+        old_servers[index]->data_disk.restore_image(images[index]);
+        scenario.cluster.restart_server(*old_servers[index]);
+      }
+      const std::string head_id = fmt::format("{:016x}", to_underlying(scenario.get_member(kHead).info.id));
+      EXPECT_NE(wait_for_stall_reason(scenario).find(head_id), std::string::npos);
+    });
+  }
+}
+
+TEST(OldDisk, AServerWithTheDiskIdOfAnotherIsNotAdmitted) {
+  run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
+    SimulatedServer& first = scenario.cluster.add_server();
+    first.crash();
+    first.data_disk.restore_image({.id = scenario.get_member(kHead).data_disk.id});
+    SimulatedServer& clone = scenario.cluster.restart_server(first);
+    scenario.train_for(3s);
+    EXPECT_EQ(scenario.cluster.get_map().find_server(clone.info.id), nullptr);
+    EXPECT_NE(scenario.cluster.get_manager(0).node.get_status().servers.back().fault.find("disk-id"),
+              std::string::npos);
+    clone.crash();
+    clone.data_disk.restore_image({});
+  });
+}
+
+TEST(OldDisk, RestartsOfTwoServersKeepOneCopyOfTheirFiles) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    SimulationOptions options = make_old_disk_options(3);
+    options.cluster.durability = durability;
+    options.cluster.limits.compaction_slack_bytes = kGiB;
+    const auto script = [](Scenario& scenario) {
+      SimulatedServer& absent_server = scenario.get_member(kTail);
+      absent_server.pause();
+      scenario.wait_for_eviction(absent_server);
+      for (int count = 0; count < 4; ++count) {
+        scenario.train_for(1s);
+        for (const ServerId member : scenario.get_range().members) {
+          SimulatedServer& server = scenario.cluster.get_server(member);
+          EXPECT_EQ(list_data_directory(server.data_disk).list_writers(DataFileKind::kSnapshot), std::vector{member});
+          scenario.cluster.restart_server(server);
+        }
+        scenario.wait_until("two new members", [&] {
+          return std::ranges::count_if(scenario.get_range().members, [&](ServerId member) {
+                   return scenario.cluster.get_server(member).is_alive();
+                 }) == 2;
+        });
+      }
+    };
+    run_scenario(options, script, 3);
+  }
 }
 
 TEST(OldDisk, WaitsForASecondDiskEvenIfTheThirdIsEmpty) {
@@ -186,7 +249,7 @@ TEST(EmptyDisk, OneDiskSufficesOnceAnOperatorHasRemovedTheOthers) {
   run_scenario(make_old_disk_options(6), [](Scenario& scenario) {
     const std::vector<const SimulatedServer*> absent_servers = {&scenario.get_member(kHead),
                                                                 &scenario.get_member(kTail)};
-    cut_power_except_store(scenario.cluster, scenario.scheduler.get_random());
+    cut_power_of_servers(scenario.cluster, scenario.scheduler.get_random());
     restore_power_except(scenario, absent_servers);
     for (const bool accepts_data_loss : {false, true}) {
       for (const SimulatedServer* server : absent_servers) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -79,6 +80,8 @@ struct History {
   bool had_expired_session = false;
   bool had_full_server = false;
   bool has_lost_range = false;
+  /// By the address of a process: the last event before it first received a map with a lost range.
+  std::map<std::string, EventNumber> loss_notice_events;
   /// Reads every row after all other calls have ended, so it is each row's last read. Null if a range is unavailable.
   const Call* final_pull = nullptr;
 };

@@ -13,6 +13,13 @@ class RebuildFromFiles : public testing::Test {
       add_process(id, id, ServerState::kCrashed);
       range_.former_members.push_back({ServerId{id}, Epoch{6}});
     }
+    set_last_heard_index(LogIndex{10});
+  }
+
+  void set_last_heard_index(std::optional<LogIndex> index) {
+    const StoredReplicaKey key{range_.id, ServerId{1}, ServerId{1}};
+    stored_replicas_.erase(key);
+    if (index) stored_replicas_[key] = LogPosition{Epoch{5}, *index};
   }
 
   void add_process(uint64_t id, uint64_t disk_id, ServerState state) {
@@ -47,6 +54,18 @@ TEST_F(RebuildFromFiles, WaitsForAThirdDiskThatIsBeingRead) {
   add_process(13, 3, ServerState::kServing);
   EXPECT_TRUE(make_plan().is_reading_files);
   EXPECT_EQ(make_plan().rebuild, std::nullopt);
+}
+
+TEST_F(RebuildFromFiles, TwoDisksDecideOnlyIfTheyReachTheLastIndexThatTheManagerHeard) {
+  return_disk(1, {Epoch{5}, LogIndex{10}});
+  return_disk(2, {Epoch{5}, LogIndex{10}});
+  EXPECT_TRUE(make_plan().rebuild);
+  for (const std::optional<LogIndex> index : {std::optional<LogIndex>(), std::optional(LogIndex{11})}) {
+    set_last_heard_index(index);
+    EXPECT_EQ(make_plan().missing_servers, std::vector{ServerId{3}});
+  }
+  return_disk(3, {Epoch{5}, LogIndex{10}});
+  EXPECT_EQ(make_plan().missing_servers.size(), 3);
 }
 
 TEST_F(RebuildFromFiles, ComparesFilesWithoutAnEpochByTheirLastIndex) {

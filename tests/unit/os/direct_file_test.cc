@@ -1,9 +1,12 @@
 #include "os/direct_file.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include <algorithm>
 #include <random>
+#include <thread>
 
 #include "os/temporary_directory.h"
 
@@ -25,6 +28,28 @@ TEST(DirectFile, HoldsExactlyTheBufferedAndDirectAppendsAfterEachSync) {
     file.sync_file();
     ASSERT_TRUE(read_file(path) == expected_content) << "after append " << append_index;
   }
+}
+
+TEST(DirectFile, WritesToAnOverlayWhoseUpperLayerLacksDirectIo) {
+  const TemporaryDirectory directory("chainps-direct-file");
+  const std::string root = directory.get_path();
+  // The mounts end with the thread, which has a mount namespace of its own.
+  std::jthread([&] {
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("none", root.c_str(), "ramfs", 0, nullptr) != 0) {
+      GTEST_SKIP() << "mounting needs root";
+    }
+    for (const char* name : {"/lower", "/upper", "/work", "/merged"}) std::filesystem::create_directory(root + name);
+    const std::string options = fmt::format("lowerdir={0}/lower,upperdir={0}/upper,workdir={0}/work", root);
+    if (mount("none", (root + "/merged").c_str(), "overlay", 0, options.c_str()) != 0) GTEST_SKIP() << "no overlayfs";
+    const std::string content(3 * kMiB + 1, 'x');
+    EXPECT_NO_THROW({
+      DirectFile file(root + "/merged/file");
+      file.append_buffers(std::array{Buffer::copy_from(std::as_bytes(std::span(content)))});
+      file.sync_file();
+      EXPECT_TRUE(read_file(root + "/merged/file") == content);
+    });
+  }).join();
 }
 
 }  // namespace
