@@ -56,9 +56,15 @@ class PushReceipt {
   std::optional<Future> future_;
 };
 
+/// In C++, empty ids select a whole tensor. In Python that takes None, which comes with values.
+bool selects_no_block(const Table& table, const Array<uint64_t>& ids, const Array<float>& values) {
+  return !table.get_spec().tensor_shape.empty() && ids.size() == 0 && values.size() == 0;
+}
+
 std::vector<TablePull> convert_pulls(Pulls& pulls) {
   std::vector<TablePull> result;
   for (auto& [table, ids, output] : pulls) {
+    if (selects_no_block(table, ids, output)) continue;
     result.push_back({table, std::span(ids.data(), ids.size()), std::span(output.mutable_data(), output.size())});
   }
   return result;
@@ -80,6 +86,7 @@ std::unique_ptr<OwningFuture> call_pull_async(Client& client, Pulls pulls) {
 std::vector<TablePush> convert_pushes(const Pushes& pushes) {
   std::vector<TablePush> result;
   for (const auto& [table, ids, values, setting] : pushes) {
+    if (selects_no_block(table, ids, values)) continue;
     result.push_back({table, std::span(ids.data(), ids.size()), std::span(values.data(), values.size())});
     if (const auto* learning_rate = std::get_if<float>(&setting)) result.back().learning_rate = *learning_rate;
     if (const auto* kind = std::get_if<WriteKind>(&setting)) result.back().kind = *kind;

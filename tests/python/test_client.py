@@ -208,3 +208,11 @@ def test_bfloat16_rounds_gradients_as_pytorch_does(cluster, table):
 def test_empty_worker_id_is_not_anonymous(cluster):
     with pytest.raises(chainps.InvalidArgumentError, match="worker_id"):
         cluster.connect("")
+
+
+def test_empty_ids_select_no_block_of_a_tensor(client, name):
+    tensor = client.create_tensor(name, 300, chainps.SGD(lr=1.0))
+    assert tensor.pull([]).shape == (0, tensor.dim)
+    tensor.push([], np.empty((0, tensor.dim)))
+    assert client.last_step == 1
+    assert not tensor.pull().any()
