@@ -1,4 +1,4 @@
-# A worker that was cut off from one server could not finish a slow push
+# A worker that was cut off from one server could not finish a slow push, or connect
 
 - **Found by** an independent, model-run check of the core.
 - **Symptom.** The managers aborted every push of over a second, forever.
@@ -6,4 +6,9 @@
   relay heartbeats either.
 - **Fix.** Relayed requests count as activity. While a push is stalled, the worker sends a commit to each silent head every second.
 - **Cost.** If such a worker dies, that head reports its fragments after 5 s instead of at once.
-- **Test.** `Gateway.NoManagerRecoversAWorkerWhoseSlowPushReachesAHeadThroughAGateway`.
+- **Connecting.** An anonymous worker needs a new owner number if a higher one closes before its own has reached every range. Each
+  attempt took half a second to find the cut again, so five closes a second starved it. An attempt now inherits the silent peers.
+  A worker whose round trips alone outlast the interval between closes can still starve. Remembering closed numbers singly would
+  end that, but changes the range's stored state and the replay of earlier logs.
+- **Tests.** `Gateway.NoManagerRecoversAWorkerWhoseSlowPushReachesAHeadThroughAGateway`,
+  `Gateway.AnAnonymousWorkerConnectsThroughItWhileOthersConnectAndClose`.

@@ -135,6 +135,13 @@ size_t RouteTable::probe_members(const Route& route, Duration timeout) {
   return probe_count;
 }
 
+void RouteTable::copy_silent_peers(const RouteTable& other) {
+  for (auto& [key, peer] : peers_) {
+    const auto known = other.peers_.find(key);
+    if (known != other.peers_.end() && is_silent(known->second)) peer.silence_deadline = transport_.get_time();
+  }
+}
+
 size_t RouteTable::count_pending_probes() const {
   return std::ranges::count_if(
       peers_, [this](const auto& entry) { return entry.second.silence_deadline && !is_silent(entry.second); });

@@ -114,6 +114,8 @@ class RouteTable {
   [[nodiscard]] std::vector<ConnectionId> list_peer_connections() const;
   void send_to_all_peers(const Buffer& frame);
 
+  /// Avoids the peers that `other` has found silent, until they send a frame.
+  void copy_silent_peers(const RouteTable& other);
   [[nodiscard]] bool has_silent_head(const Route& route) const {
     return !route.members.empty() && is_silent(*route.members.front());
   }

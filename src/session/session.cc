@@ -150,6 +150,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
   calls_.at(call).range_call.reset();
   pipeline_.reset();
   reporter_.reset();
+  const std::unique_ptr<Router> previous_router = std::move(router_);
   router_ = std::make_unique<Router>(transport_, response.map,
                                      RouterOptions{.client = ClientId{response.owner},
                                                    .worker = worker_,
@@ -160,6 +161,8 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                                    .shared_client_count = options_.shared_client_count,
                                                    .managers = &managers_,
                                                    .handle_failure = [this](const Status& status) { stop(status); }});
+  // A new owner number must reach every range before a higher one closes, which leaves no time to find a cut again.
+  if (previous_router) router_->get_routes().copy_silent_peers(previous_router->get_routes());
   if (options_.sends_reports) reporter_.emplace(*router_, options_.worker_name);
   pipeline_ =
       std::make_unique<PushPipeline>(*router_, worker_, response.owner, options_.atomicity,

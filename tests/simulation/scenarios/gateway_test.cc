@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/test_hooks.h"
 #include "scenarios/scenario.h"
 
@@ -41,6 +43,32 @@ TEST(Gateway, NoManagerRecoversAWorkerWhoseSlowPushReachesAHeadThroughAGateway) 
     EXPECT_FALSE(scenario.wait_for_frame(match_frames(Operation::kFence), 2 * kOwnerSilenceTimeout));
     scenario.network.remove_all_rules();
     scenario.wait_for_success(push);
+  });
+}
+
+/// Other anonymous workers connect and close ten times a second, for 3 s.
+bool opens_during_churn(Scenario& scenario, const Worker& worker) {
+  for (int count = 0; count < 30 && !worker.is_open(); ++count) {
+    scenario.scheduler.run_for(100ms);
+    scenario.wait_for_success(scenario.open_worker("").close());
+  }
+  return worker.is_open();
+}
+
+TEST(Gateway, AnAnonymousWorkerConnectsThroughItWhileOthersConnectAndClose) {
+  run_scenario({.cluster = {.range_count = 1}, .workload = {.worker_count = 0}}, [](Scenario& scenario) {
+    Worker& worker = scenario.workload.start_worker("");
+    scenario.hold_frames(worker, scenario.get_member(kHead));
+    EXPECT_TRUE(opens_during_churn(scenario, worker));
+  });
+}
+
+// Expected to fail: each close raises the range's owner floor before the distant worker's number has arrived.
+TEST(KnownIssue, ADistantAnonymousWorkerConnectsWhileOthersConnectAndClose) {
+  run_scenario({.cluster = {.range_count = 1}, .workload = {.worker_count = 0}}, [](Scenario& scenario) {
+    Worker& worker = scenario.workload.start_worker("");
+    scenario.network.add_rule({.sources = {&worker.get_host()}, .effect = RuleEffect::kDelay, .delay = 120ms});
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens_during_churn(scenario, worker)), "opens_during_churn");
   });
 }
 
