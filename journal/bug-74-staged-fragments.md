@@ -13,7 +13,10 @@ fragments, which bounds what the reader retains. The parts of a split share the 
 In six runs of the reproduction, on a machine with a load of 70 to 120 on 32 cores, the longest small push took 0.9 to 2.2 s. Three
 runs evicted one live server, and none a second. The survivors peaked at 1.2 to 3.0 GiB.
 
-**Cost.** Rows are copied only after the fragments. Until it commits a shared fragment, each part of a split reserves memory for
-all its rows. An epoch change still copies a range's retained entries, at most 64 MiB, and `verify` hashes all fragments at once.
+At first each part of a split reserved memory for all rows of a shared fragment, and an independent, model-run check had nearly empty
+servers refuse pushes. A part now reserves only its own.
 
-**Tests.** `StagedFragmentsTest`, `RangeWriter.WritesStagedFragmentsInSteps` and `SplitRange.SharesTheStagedFragmentsAndAppliesEachRowOnce`.
+**Cost.** Rows are copied only after the fragments.
+An epoch change still copies a range's retained entries, at most 64 MiB, and `verify` hashes all fragments at once.
+
+**Tests.** `StagedFragmentsTest`, `RangeWriter.WritesStagedFragmentsInSteps` and `SplitRange`.

@@ -46,21 +46,28 @@ bool RowReservations::is_memory_ample(const Buffer& fragment) const {
          !assigns_optimizer_state(fragment);
 }
 
-RowReservation RowReservations::reserve_rows(const Buffer& entry) {
+RowReservation RowReservations::reserve_rows(const Buffer& entry, const std::optional<Arc>& part) {
   Reservation reservation;
   if (get_header<RequestHeader>(entry).operation != Operation::kStage || is_bug_seeded("no_row_reservation")) {
     return reservation;
   }
   reservation.parent_ = this;
   if (!is_memory_ample(entry)) reservation.missing_ids_ = find_missing_ids(entry);
+  const Arc& entry_arc = get_header<RequestHeader>(entry).arc;
+  const Arc arc = part.value_or(entry_arc);
   if (!reservation.missing_ids_) {
-    reservation.estimated_bytes_ = estimate_growth_bytes(entry);
+    const double fraction = part ? arc.get_share() / entry_arc.get_share() : 1;
+    reservation.estimated_bytes_ = static_cast<size_t>(fraction * static_cast<double>(estimate_growth_bytes(entry)));
     memory_.resize_reservation(0, reservation.estimated_bytes_);
     return reservation;
   }
-  const auto max_tracked_count =
-      static_cast<size_t>(kMaxTrackedIdCount * get_header<RequestHeader>(entry).arc.get_share());
-  for (auto& [table, rows] : *reservation.missing_ids_) reserve_ids(table, rows, max_tracked_count);
+  const auto max_tracked_count = static_cast<size_t>(kMaxTrackedIdCount * arc.get_share());
+  for (auto& [table, rows] : *reservation.missing_ids_) {
+    if (part)
+      std::erase_if(rows.ids,
+                    [&arc, table = table](uint64_t id) { return !arc.contains(get_ring_position(table, id)); });
+    reserve_ids(table, rows, max_tracked_count);
+  }
   return reservation;
 }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "range/table_set.h"
@@ -56,8 +57,9 @@ class RowReservations {
   RowReservations(const RowReservations&) = delete;
   RowReservations& operator=(const RowReservations&) = delete;
 
-  /// Reserves nothing unless `entry` is a fragment. The result must not outlive this object.
-  [[nodiscard]] Reservation reserve_rows(const Buffer& entry);
+  /// Reserves nothing unless `entry` is a fragment, and with `part` only its rows in that arc. The result must not
+  /// outlive this object.
+  [[nodiscard]] Reservation reserve_rows(const Buffer& entry, const std::optional<Arc>& part = {});
   /// Whether reserve_rows(fragment) would reserve the estimate.
   [[nodiscard]] bool is_memory_ample(const Buffer& fragment) const;
   /// Returns the memory for the rows of `fragment` that neither exist nor are reserved.

@@ -281,7 +281,7 @@ void SessionTable::restore_fragment(Buffer fragment) {
   if (is_bug_seeded("copy_without_sessions") || is_bug_seeded("copy_without_fragments")) return;
   Session* session = find_session(get_header<RequestHeader>(fragment).worker);
   CHAINPS_CHECK(session != nullptr);
-  RowReservation reservation = reservations_.reserve_rows(fragment);
+  RowReservation reservation = reservations_.reserve_rows(fragment, filter_.arc);
   insert_fragment(*session, std::move(fragment), std::move(reservation));
 }
 

@@ -49,6 +49,21 @@ TEST(RowSeparation, EndsWithTheRowsOfARangeThatWasNeverShared) {
   EXPECT_EQ(left.get_state_bytes(), expected.get_state_bytes());
 }
 
+TEST(SplitRange, ThePartsTogetherReserveAboutAsMuchAsTheWhole) {
+  for (const size_t limit_bytes : {SIZE_MAX, 64 * kMiB}) {
+    HeapMemory memory(limit_bytes);
+    RangeLog whole(memory, kNoLogIndex);
+    for (const Buffer& entry : build_large_push_entries({})) {
+      whole.try_append(entry);
+      whole.apply_entries(whole.get_last_index());
+    }
+    const size_t whole_bytes = memory.get_reserved_bytes();
+    const RangeLog first(whole, RangeId{1}, {0, UINT64_MAX / 2});
+    const RangeLog second(whole, RangeId{2}, {UINT64_MAX / 2 + 1, UINT64_MAX});
+    EXPECT_LE(memory.get_reserved_bytes() - whole_bytes, whole_bytes + whole_bytes / 8);
+  }
+}
+
 TEST(SplitRange, SharesTheStagedFragmentsAndAppliesEachRowOnce) {
   HeapMemory memory;
   RangeLog whole(memory, kNoLogIndex);
