@@ -1,5 +1,7 @@
 #include "server/server_metrics.h"
 
+#include <map>
+
 #include "metrics/metric_writer.h"
 
 namespace chainps {
@@ -7,6 +9,7 @@ namespace {
 
 /// Bounds the series of one page. A worker reports to only one server, so a cluster of 64 lists 64,000 workers.
 constexpr size_t kMaxListedWorkerCount = 1000;
+constexpr size_t kMaxTableCountPerIteration = 16384;
 
 template <class Value>
 Value sum_threads(const std::vector<ServerThreadSample>& threads, Value ServerThreadSample::* field) {
@@ -19,7 +22,7 @@ void add_table_metric(MetricWriter& writer, const std::vector<ServerThreadSample
                       std::string_view help, uint64_t TableSample::* field) {
   std::map<std::string, uint64_t> totals;
   for (const ServerThreadSample& thread : threads) {
-    for (const auto& [table_name, table] : thread.tables) totals[make_label_value(table_name)] += table.*field;
+    for (const auto& [id, table] : thread.tables) totals[make_label_value(table.name)] += table.*field;
   }
   writer.start_metric(name, help);
   for (const auto& [table_name, total] : totals) writer.add_sample({{"table", table_name}}, total);
@@ -67,16 +70,20 @@ void add_worker_steps(MetricWriter& writer, const std::vector<ServerThreadSample
 
 }  // namespace
 
-ServerThreadSample sample_server_thread(const ServerNode& node) {
-  ServerThreadSample sample{.heartbeat = node.build_heartbeat(),
-                            .clients = node.get_clients().get_counters(),
-                            .call_latencies = node.get_clients().get_reported_latencies(),
-                            .workers = node.get_clients().list_worker_progress(),
-                            .loop_delays = node.get_loop_delays(),
-                            .disk_latencies = node.get_disk_latencies()};
-  boost::unordered_flat_map<TableId, TableSample*> tables_by_id;  // Saves a search by name for each range.
-  for (const ReplicaReport& report : sample.heartbeat.replicas) {
-    const Role* role = node.get_replicas().find_replica(report.range)->get_role();
+ServerThreadSample start_thread_sample(const ServerNode& node) {
+  return {.heartbeat = node.build_heartbeat(),
+          .clients = node.get_clients().get_counters(),
+          .call_latencies = node.get_clients().get_reported_latencies(),
+          .workers = node.get_clients().list_worker_progress(),
+          .loop_delays = node.get_loop_delays(),
+          .disk_latencies = node.get_disk_latencies()};
+}
+
+void extend_thread_sample(const ServerNode& node, ServerThreadSample& sample) {
+  for (size_t table_count = 0; table_count < kMaxTableCountPerIteration && !sample.is_complete();) {
+    const RangeId range = sample.heartbeat.replicas[sample.sampled_replica_count++].range;
+    const Replica* replica = node.get_replicas().find_replica(range);  // A new map may have dropped it.
+    const Role* role = replica != nullptr ? replica->get_role() : nullptr;
     const RangeLog* log = role != nullptr ? role->get_log() : nullptr;
     if (log == nullptr) continue;
     const RangeState& state = log->get_state();
@@ -84,13 +91,13 @@ ServerThreadSample sample_server_thread(const ServerNode& node) {
     sample.staged_bytes += state.sessions.get_staged_bytes();
     sample.session_record_count += state.sessions.get_record_count();
     for (const auto& [id, rows] : state.tables.get_own_rows().get_tables()) {
-      TableSample*& table = tables_by_id[id];
-      if (table == nullptr) table = &sample.tables[rows->get_spec().name];
-      table->row_count += rows->get_row_count();
-      table->allocated_bytes += rows->compute_allocated_bytes(rows->get_row_count());
+      ++table_count;
+      TableSample& table = sample.tables[id];
+      if (table.name.empty()) table.name = rows->get_spec().name;
+      table.row_count += rows->get_row_count();
+      table.allocated_bytes += rows->compute_allocated_bytes(rows->get_row_count());
     }
   }
-  return sample;
 }
 
 std::string format_server_metrics(const std::vector<ServerThreadSample>& threads) {

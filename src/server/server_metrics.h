@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <string>
 #include <vector>
 
@@ -9,6 +10,7 @@
 namespace chainps {
 
 struct TableSample {
+  std::string name;
   uint64_t row_count = 0;
   uint64_t allocated_bytes = 0;
 };
@@ -23,11 +25,16 @@ struct ServerThreadSample {
   uint64_t retained_bytes = 0;
   uint64_t staged_bytes = 0;
   uint64_t session_record_count = 0;
-  std::map<std::string, TableSample> tables;  // By name.
+  boost::unordered_flat_map<TableId, TableSample> tables;
+  size_t sampled_replica_count = 0;  // The replicas of `heartbeat` that the totals include.
+
+  [[nodiscard]] bool is_complete() const { return sampled_replica_count == heartbeat.replicas.size(); }
 };
 
-/// Call it on the thread of `node`.
-ServerThreadSample sample_server_thread(const ServerNode& node);
+// Call these on the thread of `node`, the second in further loop iterations until the sample is complete. Visiting
+// every table of every range at once could take longer than the failure timeout.
+ServerThreadSample start_thread_sample(const ServerNode& node);
+void extend_thread_sample(const ServerNode& node, ServerThreadSample& sample);
 
 /// Returns a server's /metrics page. `threads` is not empty.
 std::string format_server_metrics(const std::vector<ServerThreadSample>& threads);

@@ -167,7 +167,15 @@ class ServerProcess::State {
     std::vector<ServerThreadSample> samples;
     samples.reserve(threads_.size());
     for (ServerThread& thread : threads_) {
-      samples.push_back(query_loop(thread.loop, [&node = thread.node] { return sample_server_thread(node); }));
+      ServerThreadSample& sample =
+          samples.emplace_back(query_loop(thread.loop, [&node = thread.node] { return start_thread_sample(node); }));
+      while (!sample.is_complete()) {
+        // The task owns the sample, because it may still run after a timeout.
+        sample = query_loop(thread.loop, [&node = thread.node, sample = std::move(sample)]() mutable {
+          extend_thread_sample(node, sample);
+          return std::move(sample);
+        });
+      }
     }
     return format_server_metrics(samples);
   }
