@@ -8,7 +8,10 @@ rebuilds and received another share as copies. Full servers then held each other
 
 **Fix.**
 - A server first takes the position of the process whose directory or name it has.
-- A spare leaves alone a position whose ranges still wait for that server's files, unless the ring is too small without it.
+- A spare leaves alone a position whose ranges still wait for that server's files, unless the ring is too small without it. The
+  first version waited without bound, and an independent, model-run check stalled a cluster whose other servers returned under new names.
+  A rebuild now takes a spare once no server has registered for 2 s.
+- A rebuild from stop files takes no joiner that lacks the memory, while stopped members have yet to return.
 - A replica outside a server's own share must leave room for that share, and a rebuild counts like a copy.
 - A new server's memory is known before it is admitted, so it no longer seems larger than a full one.
 

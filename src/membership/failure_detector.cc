@@ -18,6 +18,8 @@ constexpr Duration kMaxQuarantine = 10min;
 constexpr Duration kMaxDegradedQuarantine = 30s;
 /// An eviction this soon after the end of a quarantine doubles it.
 constexpr Duration kQuarantineResetPeriod = 15s;
+/// After this many evictions in a row, each that soon after an admission, silence is no longer taken for a pause.
+constexpr int kMaxRelapseCount = 2;
 /// How long a silent server that the map does not list is remembered.
 constexpr Duration kViewRetention = 60s;
 /// A stream that breaks in every epoch gets a new epoch at most this often.
@@ -198,7 +200,10 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
 }
 
 void FailureDetector::start_quarantine(ServerView& server, TimePoint now) const {
-  if (!server.is_heard_within(report_lifetime_, now) || suspicion_.was_recently_silent(server, now)) return;
+  const bool is_steady = server.is_heard_within(report_lifetime_, now) && !suspicion_.was_recently_silent(server, now);
+  server.relapse_count = now < server.admission_time + kQuarantineResetPeriod ? server.relapse_count + 1 : 0;
+  // A server that was merely paused returns at once, because it then needs no copy.
+  if (!is_steady && server.relapse_count < kMaxRelapseCount) return;
   const bool is_repeated = now < server.quarantine_start + server.quarantine + kQuarantineResetPeriod;
   server.quarantine = is_repeated ? std::clamp(2 * server.quarantine, kMinQuarantine, kMaxQuarantine) : kMinQuarantine;
   server.quarantine_start = now;
@@ -276,6 +281,11 @@ std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerVi
 
 bool FailureDetector::is_candidate(const ClusterMap& map, const ServerView& server, TimePoint now) const {
   const Duration quarantine = std::min(server.quarantine, quarantine_limit_);
+  // While the ranges do without it, a server that keeps falling silent must first be heard steadily for that long.
+  if (server.relapse_count >= kMaxRelapseCount && quarantine_limit_ == kMaxQuarantine && server.long_gap_time &&
+      now < *server.long_gap_time + quarantine) {
+    return false;
+  }
   return !server.is_available() && server.is_heard_within(report_lifetime_, now) &&
          server.probe_state == ProbeState::kOpen && now >= server.quarantine_start + quarantine &&
          count_suspecting_peers(server.info.id, now) < 2 &&
@@ -297,6 +307,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_,
       .stored_replicas = collect_stored_replicas(servers_),
       .catch_up_candidates = find_catch_up_candidates(map, servers_),
+      .isolated_ranges = find_isolated_ranges(map, servers_, failure_timeout_, now),
       .snapshot_epochs = collect_snapshot_epochs(map, servers_)};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);

@@ -55,11 +55,11 @@ std::vector<Link> list_links(const ServerViews& servers, Duration period, Durati
 }
 
 /// Of the two ends of a faulty link, the one with the higher rank is evicted.
-auto get_eviction_rank(const ClusterMap& map, const std::vector<const ServerView*>& working_servers,
+auto get_eviction_rank(const ClusterMap& map, const std::vector<const ServerView*>& witnesses,
                        const ServerView& server) {
   const size_t cut_count = std::ranges::count_if(
-      working_servers, [&](const ServerView* other) { return get_reachability(server, *other) == Reachability::kCut; });
-  const bool is_in_minority = 2 * cut_count > working_servers.size();
+      witnesses, [&](const ServerView* other) { return get_reachability(server, *other) == Reachability::kCut; });
+  const bool is_in_minority = 2 * cut_count > witnesses.size();
   bool is_replaceable = true;
   int64_t member_count = 0;
   for (const RangeConfig& range : map.ranges) {
@@ -152,7 +152,10 @@ std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const Serve
   const Duration link_timeout = 2 * failure_timeout;
   const std::vector<Link> links = list_links(servers, link_timeout, failure_timeout, now);
   const std::vector<const ServerView*> working_servers = list_working_servers(servers, failure_timeout, now);
-  const auto get_rank = [&](const ServerView* server) { return get_eviction_rank(map, working_servers, *server); };
+  // Two servers cannot tell which of them is isolated, so those that wait for admission count too.
+  const std::vector<const ServerView*> witnesses =
+      working_servers.size() > 2 ? working_servers : list_heard_servers(servers, failure_timeout, now);
+  const auto get_rank = [&](const ServerView* server) { return get_eviction_rank(map, witnesses, *server); };
 
   // If only one direction is cut, the sending end still receives frames but gets no answer to its ping.
   const auto is_silent = [&](const LinkHealth& health) { return health.silence >= link_timeout; };

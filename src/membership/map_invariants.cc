@@ -66,10 +66,13 @@ void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) 
 
 /// A push is acknowledged by replica_count servers, or by at least two that sync it to their disks. The exception needs
 /// crash verdicts on all others, and memory durability.
-void assert_enough_participants(const ClusterMap& map, const RangeConfig& next) {
+void assert_enough_participants(const ClusterMap& map, const RangeConfig& previous, const RangeConfig& next) {
   const std::vector<ServerId> participants = next.list_participants();
   CHAINPS_CHECK(!next.members.empty() && !next.is_lost);
-  CHAINPS_CHECK(std::ranges::all_of(participants, std::bind_front(&ClusterMap::is_available, &map)));
+  const bool only_drops_joiners = participants == previous.members && !previous.joiners.empty();
+  CHAINPS_CHECK(std::ranges::all_of(participants, [&](ServerId server) {
+    return map.is_available(server) || (only_drops_joiners && participants.size() > 1);
+  }));
   CHAINPS_CHECK(participants.size() >= map.replica_count || map.durability == Durability::kDisk || next.is_synced() ||
                 is_bug_seeded("no_synced_epoch"));
   CHAINPS_CHECK(participants.size() >= std::min(2U, map.replica_count) ||
@@ -105,7 +108,7 @@ void assert_map_invariants(const ClusterMap& current, const ClusterMap& next, co
       assert_rebuild_is_complete(next, range);
     } else {
       assert_serving_epoch_is_recorded(range);
-      assert_enough_participants(next, range);
+      assert_enough_participants(next, previous, range);
     }
   }
 }

@@ -49,6 +49,7 @@ struct Observations {
   StoredReplicas stored_replicas;
   CatchUpCandidates catch_up_candidates;
   std::set<ServerId> witnessed_crashes;      // They ended too soon after a heartbeat for an orderly stop.
+  std::set<RangeId> isolated_ranges;         // Their members are evicted, but connected with each other.
   std::map<RangeId, Epoch> snapshot_epochs;  // Every member has a snapshot of this synced epoch or a later one.
 
   bool operator==(const Observations&) const = default;

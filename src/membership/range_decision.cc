@@ -31,7 +31,9 @@ class RangePlanner {
 
   [[nodiscard]] RangeDecision make_decision() const {
     RangeConfig survivors = select_survivors();
-    const auto change = survivors.members.empty() ? plan_rebuild_epoch() : plan_serving_epoch(std::move(survivors));
+    const bool has_members = !survivors.members.empty();
+    auto change = has_members ? plan_serving_epoch(std::move(survivors)) : plan_rebuild_epoch();
+    if (!has_members && !change) change = plan_isolated_epoch();
     RangeDecision decision = change.value_or(RangeDecision{current_});
     if (change) ++decision.range.epoch;
     if (change && !decision.range.members.empty()) map_.record_serving_epoch(decision.range);
@@ -78,6 +80,15 @@ class RangePlanner {
     if (!cause) return std::nullopt;
     record_former_members(next);
     return RangeDecision{std::move(next), cause};
+  }
+
+  /// Members on the evicted side of a cut keep serving, but not with a joiner on the other side.
+  [[nodiscard]] std::optional<RangeDecision> plan_isolated_epoch() const {
+    if (!observations_.isolated_ranges.contains(current_.id)) return std::nullopt;
+    record_probe("isolated_chain_drops_joiner");
+    RangeConfig next = current_;
+    next.joiners.clear();
+    return RangeDecision{std::move(next), EpochCause::kJoinerCutOff};
   }
 
   [[nodiscard]] bool has_enough_participants(const RangeConfig& next) const {
@@ -168,6 +179,12 @@ class RangePlanner {
       if (!joiner || awaits_snapshots(*joiner)) break;
       next.joiners.push_back(*joiner);
     }
+    // The stopped members of a range that returns from its files are about to start too. Another server would pass its
+    // memory limit, and refuse the workers that have waited for the restart.
+    const auto is_expected = [&](const FormerMember& former_member) {
+      return map_.is_stopped(former_member.server) && contains_value(map_.ring, former_member.server);
+    };
+    if (current_.rebuild && std::ranges::any_of(current_.former_members, is_expected)) return;
     for (const ServerId server : target_) {
       if (next.list_participants().size() >= std::min(2U, map_.replica_count)) break;
       if (is_independent_of_participants(map_, next, server)) next.joiners.push_back(server);
@@ -316,6 +333,8 @@ std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previ
       return "a copy stream broke";
     case EpochCause::kJoinerOutOfMemory:
       return "a joiner ran out of memory";
+    case EpochCause::kJoinerCutOff:
+      return fmt::format("the members cannot reach {}", map.format_names(previous.joiners));
     case EpochCause::kServerAvailable:
       return "a server became available";
     case EpochCause::kFormerMemberReturned:

@@ -16,6 +16,7 @@ enum class EpochCause : uint8_t {
   kParticipantFailed,
   kStreamBroken,
   kJoinerOutOfMemory,
+  kJoinerCutOff,
   kServerAvailable,
   kFormerMemberReturned,
   // Steps towards the target chain, which wait for the copies to end.

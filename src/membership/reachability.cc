@@ -41,18 +41,49 @@ bool holds_replicas(const ServerView& server) {
                              [](const ThreadView& thread) { return !thread.heartbeat.replicas.empty(); });
 }
 
+/// Whether the members of `range` are alive and hear each other, whatever their states in the map.
+bool is_chain_connected(const RangeConfig& range, const ServerViews& servers, Duration failure_timeout, TimePoint now) {
+  return !range.members.empty() && std::ranges::all_of(range.members, [&](ServerId member) {
+    const ServerView& server = servers.at(member);
+    const auto is_silent_member = [&](const auto& link) {
+      return range.has_member(link.first) && link.second.silence >= failure_timeout;
+    };
+    return server.is_heard_within(failure_timeout, now) && std::ranges::none_of(server.links, is_silent_member);
+  });
+}
+
+/// With only two servers to compare, the managers may have evicted the wrong end of a link. Once more servers are kept
+/// out than are working, admitting one lets the next eviction compare all.
+bool may_have_kept_minority(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
+                            TimePoint now) {
+  const auto is_stalled = [&](const RangeConfig& range) {
+    const auto available_count =
+        std::ranges::count_if(range.list_participants(), std::bind_front(&ClusterMap::is_available, &map));
+    return available_count == 1 && range.list_participants().size() > 1;
+  };
+  return list_heard_servers(servers, failure_timeout, now).size() >
+             2 * list_working_servers(servers, failure_timeout, now).size() &&
+         std::ranges::any_of(map.ranges, is_stalled);
+}
+
 }  // namespace
 
 Reachability get_reachability(const ServerView& first, const ServerView& second) {
   return std::min(get_survey_result(first, second.info.id), get_survey_result(second, first.info.id));
 }
 
+std::vector<const ServerView*> list_heard_servers(const ServerViews& servers, Duration failure_timeout, TimePoint now) {
+  std::vector<const ServerView*> heard_servers;
+  for (const auto& [id, server] : servers) {
+    if (server.is_heard_within(failure_timeout / 2, now)) heard_servers.push_back(&server);
+  }
+  return heard_servers;
+}
+
 std::vector<const ServerView*> list_working_servers(const ServerViews& servers, Duration failure_timeout,
                                                     TimePoint now) {
-  std::vector<const ServerView*> working_servers;
-  for (const auto& [id, server] : servers) {
-    if (is_working(server, failure_timeout, now)) working_servers.push_back(&server);
-  }
+  std::vector<const ServerView*> working_servers = list_heard_servers(servers, failure_timeout, now);
+  std::erase_if(working_servers, [](const ServerView* server) { return !server->is_available(); });
   return working_servers;
 }
 
@@ -80,16 +111,31 @@ std::vector<ServerId> list_admission_obstacles(const ClusterMap& map, const Serv
     }
   }
   const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
-  const auto is_heard = [&](ServerId server) { return servers.at(server).is_heard_within(failure_timeout, now); };
   const auto needs_candidate = [&](const RangeConfig& range) {
     // A chain that lies entirely on the evicted side of a cut keeps its epoch, and keeps serving.
-    const bool is_intact =
-        !range.members.empty() && range.joiners.empty() && std::ranges::all_of(range.members, is_heard);
+    const bool is_intact = range.joiners.empty() && is_chain_connected(range, servers, failure_timeout, now);
     return !is_intact && std::ranges::none_of(range.members, is_available) &&
            contains_value(range.list_referenced_servers(), candidate.info.id);
   };
   if (obstacles.empty() || std::ranges::any_of(map.ranges, needs_candidate)) return {};
-  return obstacles;
+  return may_have_kept_minority(map, servers, failure_timeout, now) ? std::vector<ServerId>{} : obstacles;
+}
+
+std::set<RangeId> find_isolated_ranges(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
+                                       TimePoint now) {
+  std::set<RangeId> ranges;
+  for (const RangeConfig& range : map.ranges) {
+    if (range.joiners.empty() || range.members.size() < 2) continue;
+    const auto is_cut_off = [&](ServerId member) {
+      const auto is_cut = [&](ServerId joiner) {
+        return get_reachability(servers.at(member), servers.at(joiner)) == Reachability::kCut;
+      };
+      return !map.is_available(member) && std::ranges::any_of(range.joiners, is_cut);
+    };
+    if (std::ranges::all_of(range.members, is_cut_off) && is_chain_connected(range, servers, failure_timeout, now))
+      ranges.insert(range.id);
+  }
+  return ranges;
 }
 
 }  // namespace chainps

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "membership/server_view.h"
@@ -16,6 +17,9 @@ enum class Reachability : uint8_t {
 
 Reachability get_reachability(const ServerView& first, const ServerView& second);
 
+/// Returns the servers whose heartbeats arrive, whether or not the map has admitted them.
+std::vector<const ServerView*> list_heard_servers(const ServerViews& servers, Duration failure_timeout, TimePoint now);
+
 /// Returns the available servers whose heartbeats arrive.
 std::vector<const ServerView*> list_working_servers(const ServerViews& servers, Duration failure_timeout,
                                                     TimePoint now);
@@ -26,8 +30,13 @@ std::map<ServerId, SurveyRequest> plan_surveys(const ServerViews& servers, Durat
 
 /// Returns the working members and joiners with which `candidate` is not known to be connected. It is not admitted
 /// while there are any: a chain would stall on the cut, and either end might be evicted for that.
-/// Returns none if a range cannot serve without the candidate.
+/// Returns none if a range cannot serve without the candidate, or if the working servers are too few to serve and may
+/// be the isolated ones themselves.
 std::vector<ServerId> list_admission_obstacles(const ClusterMap& map, const ServerViews& servers,
                                                const ServerView& candidate, Duration failure_timeout, TimePoint now);
+
+/// Returns the ranges whose members are all on the evicted side of a cut, and could serve without their joiners.
+std::set<RangeId> find_isolated_ranges(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
+                                       TimePoint now);
 
 }  // namespace chainps

@@ -63,17 +63,19 @@ ServerRecord* find_successor(ClusterMap& map, const ServerInfo& replaced) {
 
 /// Whether `server` is probably starting with the rest of the cluster, and no range needs another server to serve. A
 /// spare in its position would send it to the next vacant one, and so on, and every replica would be copied.
-bool awaits_restart(const ClusterMap& map, const ServerInfo& server) {
-  const auto has_member = [&](const RangeConfig& range) {
-    return std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_available, &map));
+bool awaits_restart(const ClusterMap& map, const ServerInfo& server, bool has_recent_registration) {
+  // A rebuild ends only with a second participant, so it must not wait for servers that have stopped arriving.
+  const auto can_use_joiner = [&](const RangeConfig& range) {
+    return std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_available, &map)) ||
+           (range.rebuild && !has_recent_registration);
   };
   const auto needs_files = [&](const RangeConfig& range) {
-    return !has_member(range) && contains_value(range.list_referenced_servers(), server.id);
+    return !can_use_joiner(range) && contains_value(range.list_referenced_servers(), server.id);
   };
-  const bool has_files = map.is_stopped(server.id) || server.disk_id != DiskId{};
+  const bool has_files = map.is_stopped(server.id) || (server.disk_id != DiskId{} && !map.is_removed(server.id));
   const size_t serving_count = std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state);
   return has_files && std::ranges::any_of(map.ranges, needs_files) &&
-         (serving_count >= map.replica_count || std::ranges::none_of(map.ranges, has_member));
+         (serving_count >= map.replica_count || std::ranges::none_of(map.ranges, can_use_joiner));
 }
 
 /// Gives each position of the ring to the spare that `choose_spare(record)` returns for its server, if any.
@@ -104,7 +106,8 @@ void assign_spares(MapDecision& decision, const Observations& observations) {
   replace_ring_servers(decision, [&](const ServerRecord& record) {
     ServerRecord* spare =
         record.state != ServerState::kServing ? select_spare(map, record.info, observations) : nullptr;
-    return spare != nullptr && !awaits_restart(map, record.info) ? spare : nullptr;
+    return spare != nullptr && !awaits_restart(map, record.info, observations.has_recent_registration) ? spare
+                                                                                                       : nullptr;
   });
 
   const auto lacks_participants = [&](const RangeConfig& range) {

@@ -58,6 +58,7 @@ struct ServerView {
   // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
   TimePoint quarantine_start;
   Duration quarantine{};
+  int relapse_count = 0;  // Its consecutive evictions that came soon after an admission.
   // A server that has abandoned a copy counts as full until then, whatever the estimate says.
   TimePoint copy_retry_time;
   Duration copy_retry_delay{};

@@ -123,6 +123,56 @@ TEST(Partition, TheLastReachableServerAnswersRetry) {
   });
 }
 
+TEST(Partition, TwoMembersThatAreCutFromTheirJoinerKeepServing) {
+  run_scenario({.cluster = {.server_count = 6, .range_count = 6}}, [](Scenario& scenario) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      if (scenario.get_range().has_member(server->info.id)) continue;
+      for (const ChainPosition source : {kMiddle, kTail}) {
+        scenario.hold_frames(scenario.get_member(source), *server, match_frames(FrameType::kStreamEnd));
+      }
+    }
+    head.crash();
+    scenario.wait_for_eviction(head);
+    const std::vector<ServerId> members = scenario.get_range().members;
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      if (contains_value(members, server->info.id)) continue;
+      for (const ServerId member : members) {
+        scenario.network.add_rule({.sources = {&server->get_host()},
+                                   .destinations = {&scenario.cluster.get_server(member).get_host()},
+                                   .is_bidirectional = true});
+      }
+    }
+    scenario.train_for(5s);
+    const MapVersion version = scenario.cluster.get_map().version;
+    scenario.train_for(5s);
+    EXPECT_EQ(scenario.cluster.get_map().version, version);
+    EXPECT_EQ(scenario.raw_client.call_head(scenario.cluster.get_map(), scenario.get_range(), make_barrier_request()),
+              ReplyCode::kOk);
+  });
+}
+
+TEST(Partition, AnIsolatedServerDoesNotKeepOutTheTwoOthers) {
+  run_scenario({.cluster = {.server_count = 3}}, [](Scenario& scenario) {
+    const auto cut_link = [&](const SimulatedServer& first, const SimulatedServer& second) {
+      scenario.network.add_rule(
+          {.sources = {&first.get_host()}, .destinations = {&second.get_host()}, .is_bidirectional = true});
+    };
+    SimulatedServer& head = scenario.get_member(kHead);
+    SimulatedServer& middle = scenario.get_member(kMiddle);
+    SimulatedServer& tail = scenario.get_member(kTail);
+    middle.pause();
+    scenario.wait_for_eviction(middle);
+    cut_link(head, tail);
+    scenario.train_for(3s);
+    ASSERT_NE(scenario.cluster.get_map().is_available(head.info.id),
+              scenario.cluster.get_map().is_available(tail.info.id));
+    cut_link(scenario.cluster.get_map().is_available(head.info.id) ? head : tail, middle);
+    middle.resume();
+    scenario.expect_progress(5s);
+  });
+}
+
 TEST(Partition, AWorkerReplacesAHalfOpenHandshakeWithTheHead) {
   run_scenario({.checks_latency = true}, [](Scenario& scenario) {
     SimulatedServer& head = scenario.get_member(kHead);

@@ -301,6 +301,30 @@ TEST_F(FailureDetectorTest, OnlyAHeartbeatFromAfterTheVerdictWithdrawsIt) {
   EXPECT_EQ(get_observations().false_crashes, make_ids({2}));
 }
 
+TEST_F(AdaptiveTimeoutTest, AServerThatKeepsFallingSilentReturnsOnlyOnceItIsSteady) {
+  const auto is_candidate = [&] { return !get_observations().candidates.empty(); };
+  const auto miss_heartbeats = [&] {
+    unheard.insert(7);
+    run_for(300ms);
+    unheard.clear();
+  };
+  run_for(20s);
+  for (int eviction_count = 1; eviction_count <= 3; ++eviction_count) {
+    set_state(7, ServerState::kSpare);
+    miss_heartbeats();
+    set_state(7, ServerState::kEvicted);
+    run_for(100ms);
+    EXPECT_EQ(is_candidate(), eviction_count < 3);
+  }
+  for (int count = 0; count < 20; ++count) {
+    miss_heartbeats();
+    run_for(500ms);
+    EXPECT_FALSE(is_candidate());
+  }
+  run_for(1s);
+  EXPECT_TRUE(is_candidate());
+}
+
 TEST_F(FailureDetectorTest, ARemovedServerThatHadStoppedHidesNoBrokenLink) {
   unheard.insert(7);
   set_state(7, ServerState::kStopped);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "membership/move_budget.h"
+#include "membership/range_decision.h"
 #include "membership/ring_decision.h"
 #include "unit/ring/test_maps.h"
 
@@ -30,6 +31,31 @@ TEST_F(RestartTest, EachServerTakesItsOwnTokensInAnyOrderAndBeforeASpare) {
   assign_spares(decision_, observations_);
   for (uint64_t number = 6; number >= 1; --number) register_successor(number);
   EXPECT_EQ(decision_.map.ring, make_ids({101, 102, 103, 104, 105, 106}));
+}
+
+TEST_F(RestartTest, ASpareJoinsARebuildOnceNoMoreServersArrive) {
+  for (uint64_t number = 1; number <= 6; ++number) get_record(number).state = ServerState::kStopped;
+  observations_.has_recent_registration = true;
+  register_successor(1);
+  decision_.map.ranges[0].rebuild = Rebuild{.target = ServerId{101}, .former_member = ServerId{1}};
+  assign_spares(decision_, observations_);
+  EXPECT_EQ(get_record(7).state, ServerState::kSpare);
+  observations_.has_recent_registration = false;
+  assign_spares(decision_, observations_);
+  EXPECT_EQ(get_record(7).state, ServerState::kServing);
+}
+
+TEST_F(RestartTest, AFullServerDoesNotStandInForStoppedMembers) {
+  ClusterMap& map = decision_.map;
+  for (const uint64_t number : {2, 3, 7}) get_record(number).state = ServerState::kStopped;
+  RangeConfig& range = map.ranges[0];
+  range.epoch = Epoch{2};
+  for (const ServerId member : std::exchange(range.members, {})) range.former_members.push_back({member, range.epoch});
+  range.rebuild = Rebuild{.target = ServerId{1}, .former_member = ServerId{1}};
+  observations_.reports = {{range.id, range.epoch, ServerId{1}, ReplicaPhase::kCaughtUp}};
+  for (uint64_t number = 1; number <= 6; ++number) observations_.share_limits[ServerId{number}] = 0.6;
+  const MoveBudget budget(map, observations_.share_limits);
+  EXPECT_THAT(decide_range(map, range, observations_, budget).range.joiners, testing::IsEmpty());
 }
 
 TEST_F(RestartTest, ARestartedServerReplacesItselfAndNotAFullServer) {
