@@ -57,6 +57,13 @@ void ConfigurationFile::store_changes(const ClusterMap& map, const MapFence& fen
                                             std::bind_front(&ConfigurationFile::handle_write, this, version));
 }
 
+void ConfigurationFile::archive_configuration(StoredConfiguration replaced) {
+  replaced_ = std::move(replaced);
+  // Versions and fences of the replaced cluster say nothing about the new one.
+  stored_version_ = {};
+  on_store_(kNoMapVersion);
+}
+
 void ConfigurationFile::handle_archive_write(const Status& status) {
   is_writing_ = false;
   if (!status.is_ok()) return directory_.record_write_error(status);
@@ -69,6 +76,7 @@ void ConfigurationFile::handle_write(const Version& version, const Status& statu
     directory_.record_write_error(status);
     return;
   }
+  if (replaced_) return;
   stored_version_ = version;
   on_store_(version.promise.map_version);
 }

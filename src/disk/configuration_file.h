@@ -34,7 +34,7 @@ class ConfigurationFile {
   void store_changes(const ClusterMap& map, const MapFence& fence, const Registry& registry);
   /// Makes store_changes() first copy `replaced` to a file that no later configuration overwrites. The files of a
   /// replaced cluster are useless without it.
-  void archive_configuration(StoredConfiguration replaced) { replaced_ = std::move(replaced); }
+  void archive_configuration(StoredConfiguration replaced);
   [[nodiscard]] const MapPromise& get_stored_promise() const { return stored_version_.promise; }
   [[nodiscard]] const RegistryVersion& get_stored_registry() const { return stored_version_.registry; }
 

@@ -33,8 +33,10 @@ std::optional<std::string> find_running_node(const ClusterFile& cluster, const s
 
 /// Makes the later calls of `etcd` conditional on the stored generation, and returns its token.
 std::string require_stored_generation(EtcdClient& etcd) {
-  const StoreResult token = etcd.read_record(kEtcdGenerationKey);
-  throw_if_error(token.status);
+  // A manager would otherwise create the first token at any time, and so end this generation.
+  const StoreResult token =
+      etcd.compare_and_swap(kEtcdGenerationKey, "", make_generation_token(/*is_suspended=*/false));
+  if (token.status.code != StatusCode::kConflict) throw_if_error(token.status);
   etcd.require_generation(token.value);
   return token.value;
 }
@@ -44,10 +46,7 @@ std::string require_stored_generation(EtcdClient& etcd) {
 std::string advance_generation(EtcdClient& etcd, const std::string& expected_token, bool is_suspended) {
   const std::string token = make_generation_token(is_suspended);
   etcd.accept_any_generation();
-  StoreResult result = etcd.compare_and_swap(kEtcdGenerationKey, expected_token, token);
-  // The first manager of a new etcd creates a token at any time.
-  if (result.status.code == StatusCode::kConflict && expected_token.empty() && !is_generation_suspended(result.value))
-    result = etcd.compare_and_swap(kEtcdGenerationKey, result.value, token);
+  const StoreResult result = etcd.compare_and_swap(kEtcdGenerationKey, expected_token, token);
   if (result.status.code == StatusCode::kUnavailable) throw_if_error(result.status);
   if (result.value != token) throw_error(StatusCode::kConflict, "another restore has replaced this one");
   etcd.require_generation(token);
@@ -96,6 +95,19 @@ void check_new_cluster(const RestoreRecord& record, const StatusResponse& status
   throw_error(StatusCode::kConflict,
               "servers of the previous cluster {:016x} are still running; stop all servers, then restore again",
               to_underlying(id));
+}
+
+/// Until then, a loss of etcd would leave the restore unfinished.
+void wait_for_stored_owner(const ClusterFile& cluster, Duration timeout) {
+  const auto is_stored = [&] {
+    const StatusResponse status = fetch_status(cluster, timeout);
+    const auto has_owner = [](const ServerStatus& server) { return server.stored_owner != 0; };
+    const ptrdiff_t required_count = std::min<ptrdiff_t>(
+        status.map.replica_count, std::ranges::count_if(status.map.servers, &ServerRecord::is_available));
+    return std::ranges::count_if(status.servers, has_owner) >= std::max<ptrdiff_t>(required_count, 1);
+  };
+  if (!poll_until(is_stored, timeout, kRestorePollInterval))
+    throw_error(StatusCode::kTimeout, "the servers have not stored the end of the restore within {} s", timeout / 1s);
 }
 
 }  // namespace
@@ -153,11 +165,13 @@ ClusterId load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory
 void finish_restore(const ClusterFile& cluster, Duration timeout, std::optional<ClusterId> loaded_cluster) {
   EtcdClient etcd(cluster, timeout);
   require_stored_generation(etcd);
-  if (loaded_cluster && read_stored_map(etcd).cluster_id != loaded_cluster)
+  const ClusterMap map = read_stored_map(etcd);
+  if (loaded_cluster && map.cluster_id != loaded_cluster)
     throw_error(StatusCode::kConflict, "another restore has replaced this one");
   update_record<OwnerNumber>(etcd, kOwnersKey, [](OwnerNumber& owner) {
     if (owner == kOwnerDuringRestore) owner = kRestoreOwner;
   });
+  if (map.origin.restore_generation != 0) wait_for_stored_owner(cluster, timeout);
 }
 
 }  // namespace chainps

@@ -81,6 +81,7 @@ bool ManagerNode::screen_heartbeat(ConnectionId connection, ServerHeartbeat& hea
     heartbeat.cluster_id = {};
     heartbeat.map_version = kNoMapVersion;
     heartbeat.registry = {};
+    heartbeat.stored_registry.reset();
     heartbeat.promise = {};
   } else if (relation != HistoryRelation::kSame) {
     channels_.remove_connection(connection);

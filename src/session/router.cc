@@ -81,6 +81,8 @@ Router::Router(Transport& transport, const ClusterMap& map, RouterOptions option
 
 void Router::update_map(const ClusterMap& map) {
   const ClusterMap& current = routes_.get_map();
+  // etcd was rolled back, and the managers return to this cluster once they hear one of its servers.
+  if (contains_value(current.origin.replaced_clusters, map.cluster_id)) return;
   if (map.cluster_id != current.cluster_id) {
     return handle_failure_(make_status(StatusCode::kWrongCluster, "the cluster id has changed from {:016x} to {:016x}",
                                        to_underlying(current.cluster_id), to_underlying(map.cluster_id)));

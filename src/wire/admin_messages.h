@@ -29,6 +29,7 @@ struct ServerStatus {
   std::string stop_error;
   std::string fault;  // Not empty if its configuration or its disk keeps it from taking part.
   RepairTraffic repair_traffic;
+  OwnerNumber stored_owner = 0;  // The highest that it would return to a wiped etcd.
 };
 
 /// A range that cannot serve requests, or makes no progress on them.

@@ -106,6 +106,18 @@ def test_etcd_backup_from_before_a_restore_yields_to_the_restored_cluster(namesp
     assert run_trainer(cluster, timeout=60) == 10
 
 
+def test_finished_restore_survives_an_immediate_power_loss_with_etcd(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster, "--durability", "disk")
+    cluster.kill_nodes(*cluster.servers)
+    restore_checkpoint(cluster, checkpoint, cluster.servers)
+    cluster.pause_nodes(*cluster.processes)
+    cluster.kill_nodes(*cluster.processes)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.node_commands)
+    assert run_trainer(cluster, timeout=60) == 5
+
+
 def test_saved_servers_keep_their_model_if_new_servers_start_a_cluster_in_a_wiped_etcd(namespace_cluster):
     cluster = namespace_cluster
     start_and_save(cluster, "--durability", "disk")

@@ -103,6 +103,28 @@ TEST(ForkedHistory, ARemovedLiveServerBringsNoEntryOfALostEpochIntoTheRecoveredC
   });
 }
 
+TEST(ForkedHistory, TheFenceOfAReplacedClusterIsNoEvidenceOfARollback) {
+  Scheduler scheduler(1);
+  const Tracer tracer(scheduler, false);
+  VirtualNetwork network(scheduler, {});
+  Cluster cluster(network, make_fork_options(Durability::kDisk).cluster);
+  const ManagerNode* manager = nullptr;
+  const auto restart_cluster = [&](const std::optional<ClusterMap>& restored_map) {
+    cut_power(cluster, scheduler.get_random());
+    if (restored_map) cluster.get_store().restore_snapshot({{kMapKey, encode_record(*restored_map)}});
+    restore_power(cluster);
+    manager = &cluster.get_manager(0).node;
+    scheduler.run_for(5s);
+  };
+  scheduler.run_for(5s);
+  restart_cluster(std::nullopt);
+  ASSERT_FALSE(manager->get_map().recoveries.empty());
+  restart_cluster(make_restored_map(manager->get_map(), 0));
+  EXPECT_EQ(manager->get_map().origin.restore_generation, 1);
+  EXPECT_EQ(manager->get_map().version, MapVersion{1});
+  network.release_all_sockets();
+}
+
 TEST(ForkedHistory, ARemovedServerStaysOutAfterItsRecordIsDeletedAndTheManagersRestart) {
   SimulationOptions options = make_fork_options(Durability::kMemory);
   options.cluster.server_count = 4;

@@ -187,6 +187,20 @@ TEST_F(RouterTest, StopsWhenAServerBelongsToAnotherCluster) {
   EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kWrongCluster));
 }
 
+TEST_F(RouterTest, IgnoresTheMapOfAClusterThatItsOwnHasReplaced) {
+  ClusterMap other_map = map_;
+  other_map.cluster_id = ClusterId{77};
+  map_.origin.replaced_clusters = {other_map.cluster_id};
+  ++map_.version;
+  pull_rows({lower_id_});
+  send_message("s0", MapUpdate{map_});
+  send_message("s0", MapUpdate{other_map});
+  EXPECT_THAT(outcomes_, ElementsAre());
+  other_map.cluster_id = ClusterId{78};
+  send_message("s0", MapUpdate{other_map});
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kWrongCluster));
+}
+
 TEST_F(RouterTest, UsesOneConnectionPerRangeOnlyWithoutCoalescing) {
   map_ = make_test_map(8);
   for (const bool coalesce : {true, false}) {
