@@ -167,15 +167,20 @@ Two of 3,000,000 seeds failed on 18f82de:
   operator, although a joiner's disk has a complete copy: rebuilds read only joiners' logs. That remains, and the fault now
   also respects the restored map.
 
-Four of 3,000,000 seeds failed on 03eaec3. **They are not fixed.**
+Four of 3,000,000 seeds failed on 03eaec3.
 
 - **4234221219: replicas diverge.** After etcd is reverted to disk images, the recovery continues without one live witness. As the head of
   a lost epoch, it had given two indexes to other entries than the recovered head has, and both stay members.
 - **4233237344 and 4233432953: two maps have one version.** Two such reversions recover from the same map, apparently with different witnesses.
 - **4234404638: a range is reported lost** after a rollback and an orderly stop, because its former member has no snapshot. The cause is unknown.
 
-An untested fix for the first three: `may_continue_without` excuses a witness only if the others confirmed from files. A restart of etcd
-while one server is dead would then need an operator.
+The first three needed a recovery without one live server of a range, which [no longer happens](bug-17-unmarked-rollback.md). The fourth
+was not explained, and its schedule cannot be replayed on later commits. Later sweeps found false losses without any rollback, which
+may have the same cause.
+
+Random seeds now revert or wipe the map at any time, and exclude only the case in which no machine of the old map still has a later
+one. The simulated operator removes dead witnesses unless a lost epoch has served. On e86b9e8, seeds 0 to 11,999 passed without
+reaching that exclusion. Of the 30,000 from 6,000,000, two reported a range lost while returned files were being read.
 
 ## Removing rules
 

@@ -198,6 +198,10 @@ StatusResponse ManagerNode::get_status() const {
     response.store_status = std::move(conflict);
     response.is_healthy = false;
   }
+  for (ServerStatus& server : response.servers) {
+    const ServerHeartbeat& heartbeat = detector_.get_servers().at(server.info.id).threads.front().heartbeat;
+    server.stored_owner = heartbeat.stored_registry.value_or(heartbeat.registry).highest_owner;
+  }
   response.silent_etcd_endpoints = store_.list_silent_members();
   response.failures = publisher_.get_failure_history().build_summary(transport_.get_time());
   if (publisher_.get_fence()) {

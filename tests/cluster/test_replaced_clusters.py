@@ -1,5 +1,6 @@
 """Managers, servers and etcd backups that outlive the cluster to which they belong."""
 
+import contextlib
 import re
 import shutil
 
@@ -88,6 +89,21 @@ def test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager(n
         pytest.fail("the replaced cluster has answered")
     cluster.resume_nodes(*new_servers)
     assert run_trainer(cluster) == 10
+
+
+@pytest.mark.xfail(reason="servers hold no lease, so only a manager can tell them of a restore")
+def test_replaced_servers_that_reach_no_manager_serve_no_worker(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    with cluster.network.add_host("worker").enter_namespaces():
+        survivor = chainps.connect(cluster.file)
+    with contextlib.suppress(chainps.Error), survivor:
+        table = survivor.get_table("table")
+        table.pull([0])
+        cluster.network.partition_hosts("worker", *cluster.servers, verdict="reset")
+        restore_checkpoint(cluster, checkpoint, add_servers(cluster))
+        table.pull([0], timeout=10)
+        pytest.fail("the replaced cluster has answered")
 
 
 def test_etcd_backup_from_before_a_restore_yields_to_the_restored_cluster(namespace_cluster):
