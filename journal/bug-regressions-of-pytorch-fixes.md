@@ -18,6 +18,7 @@
 | A second `Dense` of one name disabled the first one's flush | They shared one entry | Each has its own |
 | Anonymous trainers stopped if the table of counts was full or dropped, and saves needed a manager | Each push and save required it | It is optional, and created again |
 
-**Cost.** A round trip per in-place operation on a `Dense` parameter.
+**Cost.** A round trip per in-place operation on a `Dense` parameter. With all these fixes, a step with a `Dense` of
+130,000 parameters took 5.7 to 6.0 ms of the worker's CPU time instead of 4.8 ms, in one run each on a busy machine.
 
 **Tests.** The last tests of `test_torch_writes.py`, `test_job_progress.py` and `test_torch_distributed.py` in `tests/python`.
