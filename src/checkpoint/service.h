@@ -17,6 +17,7 @@ class CheckpointService final : public NodeService {
 
   bool try_handle_frame(ConnectionId connection, const Buffer& frame) override;
   void handle_close(ConnectionId connection) override;
+  [[nodiscard]] bool has_final_checkpoint() const override { return !final_servers_.empty(); }
   [[nodiscard]] bool accepts_map(const ClusterMap& map) const override;
 
  private:

@@ -95,6 +95,8 @@ std::string format_checkpoint(const StatusReport& report) {
 
 std::string format_warnings(const StatusReport& report) {
   std::string text;
+  if (const std::string& refusal = report.response.worker_refusal; !refusal.empty())
+    text += fmt::format("Warning: no worker can connect: {}\n", refusal);
   if (const Status& store = report.response.store_status; !store.is_ok()) {
     text += fmt::format("Warning: failures cannot be repaired while etcd is unavailable: {}\n",
                         complete_command(store.message, report));

@@ -11,6 +11,8 @@ namespace chainps {
 namespace {
 
 constexpr Duration kStopPollInterval = 100ms;
+/// Enough for a manager to hear the running servers or etcd again, or to notice that it cannot.
+constexpr size_t kRequiredIdlePollCount = 50;
 
 bool has_stopped(const StatusResponse& status, const ServerStatus& server) {
   return server.stop_phase == StopPhase::kStopped || status.map.is_stopped(server.info.id);
@@ -33,6 +35,7 @@ void check_stop_progress(const ServerStatus& server, Duration timeout) {
 /// stopped.
 StatusResponse stop_running_servers(const ClusterFile& cluster, Duration timeout) {
   std::set<ServerId> asked_servers;
+  size_t idle_poll_count = 0;
   for (TimePoint known_time = TimePoint::clock::now();; std::this_thread::sleep_for(kStopPollInterval)) {
     // Each poll may reach another manager. One that has just started, or is cut off, proves nothing by its silence.
     StatusResponse status = fetch_status(cluster, timeout);
@@ -52,7 +55,9 @@ StatusResponse stop_running_servers(const ClusterFile& cluster, Duration timeout
     }
     const bool is_current = status.store_status.is_ok() || !request.servers.empty() || stopped_count > 0;
     if (!status.map.ranges.empty() && is_current) {
-      if (request.servers.empty()) return status;
+      // A manager that has just resumed from a pause may still describe an earlier stop.
+      idle_poll_count = request.servers.empty() ? idle_poll_count + 1 : 0;
+      if (request.servers.empty() && (stopped_count > 0 || idle_poll_count >= kRequiredIdlePollCount)) return status;
       known_time = TimePoint::clock::now();
     } else if (TimePoint::clock::now() - known_time >= timeout && !is_any_saving) {
       throw_error(StatusCode::kUnavailable,

@@ -80,10 +80,11 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
     if (is_stopping && !record.options.is_temporary) {
       stop_servers(record.nodes);
     } else if (code != StatusCode::kDataLoss) {
-      throw_error(code,
-                  "the final checkpoint failed, so the cluster keeps running: {}. Try again, or pass "
-                  "--output or --discard to 'chainps down'",
-                  error.what());
+      throw_error(
+          code,
+          "the final checkpoint failed, so the cluster keeps running: {}. Fix the cause and try again. 'chainps "
+          "down' can also write to another directory with --output, or delete the model with --discard",
+          error.what());
     }
     return std::nullopt;
   }

@@ -151,6 +151,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
   before_serving();
   cluster.complete_start(checkpoint);
+  wait_for_all_managers(cluster_file);
   cluster.stops_on_destruction_ = !options.is_detached;
   return cluster;
 }

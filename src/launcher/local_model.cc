@@ -40,6 +40,8 @@ std::string format_model_record(const ModelRecord& record, const std::filesystem
 
 /// Overwrites the start of the file in place.
 FileDescriptor overwrite_file(const std::filesystem::path& path, std::string_view content) {
+  // In a hard-linked copy of the directory, the other name may have become a model.json.
+  if (exists(path) && hard_link_count(path) > 1) remove(path);
   FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
   write_file_range(file, path, 0, std::as_bytes(std::span(content)));
   return file;

@@ -51,7 +51,7 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
   const auto ready_count = std::ranges::count_if(response.servers, [&](const ServerStatus& server) {
     return response.map.find_server(server.info.id) != nullptr && server.map_version >= response.map.version;
   });
-  if (response.is_healthy && ready_count >= server_count) return {};
+  if (response.has_healthy_ranges && ready_count >= server_count) return {};
   return make_status(StatusCode::kUnavailable, "{} of {} servers have the map, and {} ranges are stalled", ready_count,
                      server_count, response.stalled_ranges.size());
 }
@@ -73,6 +73,20 @@ void wait_for_etcd(const ClusterFile& cluster, const std::vector<LocalNode>& nod
   std::vector<LocalNode> members = nodes;
   std::erase_if(members, [](const LocalNode& node) { return node.role != NodeRole::kEtcd; });
   wait_for_success(members, [&] { return check_etcd_voters(cluster); });
+}
+
+void wait_for_all_managers(const ClusterFile& cluster) {
+  constexpr Duration kCatchUpTimeout = 10s;
+  ClusterFile one_manager = cluster;
+  const auto reports_health = [&](const std::string& address) {
+    one_manager.managers = {address};
+    try {
+      return fetch_status(one_manager, kStatusTimeout).is_healthy;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  poll_until([&] { return std::ranges::all_of(cluster.managers, reports_health); }, kCatchUpTimeout, kPollInterval);
 }
 
 void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) {

@@ -10,6 +10,10 @@ namespace chainps {
 /// Returns when every etcd member votes. Fails like wait_until_serving().
 void wait_for_etcd(const ClusterFile& cluster, const std::vector<LocalNode>& nodes);
 
+/// Gives every manager time to report the cluster as healthy, since any may answer the next command. It does not fail,
+/// because the cluster already serves workers.
+void wait_for_all_managers(const ClusterFile& cluster);
+
 /// Returns when the cluster is healthy and every server among `nodes` has adopted its map. Throws on a timeout, or,
 /// quoting its log, when a node exits.
 void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes);

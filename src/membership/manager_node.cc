@@ -165,9 +165,7 @@ void ManagerNode::handle_message(ConnectionId connection, const OpenSessionReque
     answer_timer_.fire_within(0ms);
   };
   if (const Status status = check_readiness(); !status.is_ok()) return answer(status, 0);
-  // A restore ends by storing the first owner number. Unlike kOwnerDuringRestore, its absence survives a wipe.
-  if (get_map().origin.restore_generation != 0 && registry_.get_highest_owner() == 0)
-    return answer({StatusCode::kUnavailable, kUnfinishedRestoreMessage}, 0);
+  if (is_restore_unfinished()) return answer({StatusCode::kUnavailable, kUnfinishedRestoreMessage}, 0);
   owners_.allocate_owner(answer);
 }
 
@@ -190,6 +188,20 @@ Status ManagerNode::get_store_status() const {
   return status.is_ok() && publisher_.get_fence() ? publisher_.get_recovery_status(detector_.get_servers()) : status;
 }
 
+// A restore ends by storing the first owner number. Unlike kOwnerDuringRestore, its absence survives a wipe.
+bool ManagerNode::is_restore_unfinished() const {
+  return get_map().origin.restore_generation != 0 && registry_.get_highest_owner() == 0;
+}
+
+std::string ManagerNode::describe_worker_refusal() const {
+  if (is_restore_unfinished()) return fmt::format("{}; if it was interrupted, repeat it", kUnfinishedRestoreMessage);
+  for (const auto& [id, server] : detector_.get_servers()) {
+    if (get_map().is_available(id) && server.threads.front().heartbeat.has_final_checkpoint)
+      return "the servers have taken a final checkpoint; if 'chainps down' was interrupted, repeat it";
+  }
+  return {};
+}
+
 StatusResponse ManagerNode::get_status() const {
   StatusResponse response =
       describe_cluster(get_map(), detector_.get_servers(), progress_, settings_, transport_.get_time());
@@ -202,6 +214,9 @@ StatusResponse ManagerNode::get_status() const {
     const ServerHeartbeat& heartbeat = detector_.get_servers().at(server.info.id).threads.front().heartbeat;
     server.stored_owner = heartbeat.stored_registry.value_or(heartbeat.registry).highest_owner;
   }
+  response.worker_refusal = describe_worker_refusal();
+  response.has_healthy_ranges = response.is_healthy;
+  if (!response.worker_refusal.empty()) response.is_healthy = false;
   response.silent_etcd_endpoints = store_.list_silent_members();
   response.failures = publisher_.get_failure_history().build_summary(transport_.get_time());
   if (publisher_.get_fence()) {

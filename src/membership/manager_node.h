@@ -83,6 +83,8 @@ class ManagerNode : public ConnectionHandler {
   [[nodiscard]] bool hears_established_server() const;
   /// Returns kUnavailable unless this manager may issue owner numbers and table ids.
   [[nodiscard]] Status check_readiness() const;
+  [[nodiscard]] bool is_restore_unfinished() const;
+  [[nodiscard]] std::string describe_worker_refusal() const;
 
   Transport& transport_;
   const ConfigStore& store_;

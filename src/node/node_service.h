@@ -15,6 +15,8 @@ class NodeService {
   virtual bool try_handle_frame(ConnectionId connection, const Buffer& frame) = 0;
   /// Called for every accepted connection, whether or not it has made a call.
   virtual void handle_close(ConnectionId connection) = 0;
+  /// Whether the node excludes workers for good.
+  [[nodiscard]] virtual bool has_final_checkpoint() const = 0;
   /// The node ignores a map for as long as this returns false.
   [[nodiscard]] virtual bool accepts_map(const ClusterMap& map) const = 0;
 };

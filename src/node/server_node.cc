@@ -334,7 +334,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .origin = map_.origin,
           .abandoning_recovery = history_guard_.get_abandoning_recovery(),
           .stored_registry =
-              context_.is_durable() ? std::optional(configuration_file_.get_stored_registry()) : std::nullopt};
+              context_.is_durable() ? std::optional(configuration_file_.get_stored_registry()) : std::nullopt,
+          .has_final_checkpoint = service_ != nullptr && service_->has_final_checkpoint()};
 }
 
 }  // namespace chainps

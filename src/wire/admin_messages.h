@@ -73,6 +73,8 @@ struct StatusResponse {
   std::vector<StalledRange> stalled_ranges;
   std::optional<CheckpointStatus> checkpoint;
   FailureSummary failures;
+  bool has_healthy_ranges = false;  // Like `is_healthy`, but regardless of `worker_refusal`.
+  std::string worker_refusal;       // If not empty, why the cluster admits no worker. It is then not healthy.
 };
 
 enum class ServerAction : uint32_t {

@@ -50,6 +50,8 @@ TEST_F(FinalCheckpointTest, AServerThatReturnsAfterwardsAcknowledgesNoPush) {
   cluster_->pause_node(server.name);
   wait_for_map([&](const ClusterMap& map) { return map.count_held_ranges(server.id) == 0; });
   save_checkpoint(cluster, get_data_directory() / "final", CheckpointKind::kFinal);
+  EXPECT_TRUE(poll_until([&] { return !fetch_status(cluster, 1min).worker_refusal.empty(); }, 2min, 20ms));
+  EXPECT_FALSE(fetch_status(cluster, 1min).is_healthy);
 
   cluster_->resume_node(server.name);
   const ClusterMap map = wait_for_map([&](const ClusterMap& map) {

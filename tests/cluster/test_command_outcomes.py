@@ -1,11 +1,13 @@
 """A command reports success only for what it has confirmed, and can be repeated after an interruption."""
 
 import os
+import re
 import resource
 import shutil
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 from harness import TIMEOUT_S, get_error, run_chainps, wait_until
@@ -30,6 +32,46 @@ def test_stop_fails_while_the_managers_know_no_server(namespace_cluster):
     cluster.start_nodes(*cluster.managers[1:])
     cluster.run_command("stop", "--timeout", TIMEOUT_S)
     assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
+
+
+def test_stop_does_not_trust_the_first_answer_of_a_resumed_manager(namespace_cluster, start_process):
+    cluster = namespace_cluster
+    cluster.start()
+    cluster.run_command("stop")
+    cluster.wait_for_status(lambda status: {server["state"] for server in status["servers"]} == {"stopped"})
+    for name in cluster.servers:
+        cluster.processes[name].wait(TIMEOUT_S)
+    cluster.pause_nodes("manager-0")
+    cluster.start_nodes(*cluster.servers)
+    push_row(cluster)
+    own_file = cluster.file.with_name("first-manager.toml")
+    own_file.write_text(
+        re.sub(r"(?m)^managers = \[[^\]]*\]", 'managers = ["manager-0:7100"]', cluster.file.read_text())
+    )
+    cluster.network.cut_links("manager-0", cluster.managers[1:] + cluster.servers)
+    stop = start_process("chainps", "stop", "--cluster", own_file, "--timeout", 5)
+    wait_until(lambda: stop.poll() or f":{7100:04X} 01 " in Path("/proc/thread-self/net/tcp").read_text())  # Connected.
+    cluster.resume_nodes("manager-0")
+    assert stop.wait(TIMEOUT_S) == 1
+
+
+def test_status_is_not_healthy_during_an_unfinished_restore(namespace_cluster, start_process, tmp_path):
+    cluster = namespace_cluster
+    cluster.start()
+    cluster.run_command("checkpoint", "--output", tmp_path / "saved")
+    cluster.kill_nodes(*cluster.servers)
+    arguments = ["restore", tmp_path / "saved", "--cluster", cluster.source_file]
+    restore = start_process("chainps", *arguments)
+    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
+    restore.kill()
+    cluster.start_nodes(*cluster.servers)
+    status = cluster.wait_for_status(
+        lambda status: status["ranges"] and not any(entry["stall_reason"] for entry in status["ranges"])
+    )
+    assert not status["healthy"]
+    assert "restore of a checkpoint has not finished" in cluster.run_command("status").stdout
+    run_chainps(*arguments)
+    cluster.wait_for_status(lambda status: status["healthy"])
 
 
 def test_gather_ignores_the_manifest_of_an_earlier_attempt(namespace_cluster, tmp_path):

@@ -49,8 +49,10 @@ def test_interrupted_up_can_be_repeated_and_down_then_saves(cluster, start_proce
     )
     while node not in read_node_pids(cluster):
         assert up.poll() in (None, 0)
+    launcher_pid = json.loads((cluster.data_directory / "processes.json").read_text())["owner"]["pid"]
     with contextlib.suppress(ProcessLookupError):
         os.killpg(up.pid, stop_signal)
+        wait_until(lambda: has_exited(launcher_pid) or os.getpgid(launcher_pid) != up.pid)  # Or it had detached.
     up.wait(TIMEOUT_S)
     repeat = subprocess.run(up.args, capture_output=True, text=True, timeout=2 * TIMEOUT_S)
     assert repeat.returncode == 0 or "already running" in repeat.stderr
@@ -106,6 +108,16 @@ def test_commands_on_a_hard_linked_copy_leave_the_original_running(cluster, tmp_
         os.link(path, copy / path.name)
     assert "already running" in get_error("down", "--discard", "--data-dir", copy)
     assert push_row(cluster) == 1
+
+
+def test_down_writes_to_no_file_that_a_copy_shares(cluster, tmp_path):
+    cluster.start()
+    contents = {}
+    for path in cluster.data_directory.glob("*.json*"):
+        os.link(path, tmp_path / path.name)
+        contents[tmp_path / path.name] = path.read_bytes()
+    cluster.stop()
+    assert [path.name for path, content in contents.items() if path.read_bytes() != content] == []
 
 
 def test_commands_on_a_copy_leave_the_original_running(cluster, tmp_path):
@@ -310,7 +322,13 @@ def test_recovery_that_cannot_write_leaves_nothing_running(cluster):
     assert push_row(cluster) == 2
 
 
-def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_path):
+NEEDS_ETCD = pytest.mark.xfail(
+    strict=True, reason="the final checkpoint needs etcd, which cannot restart on a full disk"
+)
+
+
+@pytest.mark.parametrize("has_etcd_exited", [False, pytest.param(True, marks=NEEDS_ETCD)])
+def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_path, has_etcd_exited):
     cluster = Cluster(tmp_path / "small")
     cluster.data_directory.mkdir()
     subprocess.run(
@@ -319,6 +337,8 @@ def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_
     try:
         cluster.start()
         push_row(cluster)
+        if has_etcd_exited:
+            cluster.control_nodes("kill", "etcd-0", "etcd-1")
         # No new file fits, but those of etcd can still grow.
         with pytest.raises(OSError, match="No space left"):
             for index in range(1001):

@@ -6,6 +6,7 @@ import torch
 from harness import get_error, run_chainps
 
 import chainps
+import chainps.torch
 
 pytest.importorskip("safetensors")  # Debian 12 has no package of it.
 
@@ -235,3 +236,14 @@ def test_import_assigns_a_tied_weight_to_the_tables_of_both_names(cluster, tmp_p
         output = cluster.run_command("import", tmp_path / "tied.safetensors").stdout
         assert [table.pull([0, 1, 2]).tolist() for table in tables] == [model["first"].weight.tolist()] * 2
     assert 'Skipped "third.weight"' in output
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="an integer buffer is exported as float32 words")
+def test_exported_batch_normalization_loads_into_torch(cluster, tmp_path):
+    cluster.start()
+    with chainps.connect(cluster.file) as client:
+        chainps.torch.Dense(torch.nn.BatchNorm1d(2), client=client, name="norm")(torch.randn(4, 2)).sum().backward()
+    cluster.run_command("checkpoint", "--output", tmp_path / "checkpoint")
+    run_chainps("export", tmp_path / "checkpoint", "--output", tmp_path / "export")
+    state = safetensors.torch.load_file(tmp_path / "export/model.safetensors")
+    torch.nn.ModuleDict({"norm": torch.nn.BatchNorm1d(2)}).load_state_dict(state)
