@@ -12,8 +12,9 @@ compares the token that the manager first saw. On another token it discards its 
 wipe: one running manager stores its map and a new token in one transaction, so no token ever returns.
 
 A later check found that a wipe of etcd opened a half-loaded cluster to workers. A restored cluster now opens only once the
-registry, which the servers keep too, has the owner number that ends the restore.
+registry, which the servers keep too, has the owner number that ends the restore. `restore` returns once they have stored it.
 
 **Cost.** One more comparison per call. After a wipe the managers close their connections once.
 
-**Tests.** `test_replaced_clusters.py::test_manager_that_was_paused_during_a_restore_writes_nothing_back`, `RestoredManagerNodeTest.*`.
+**Tests.** `test_replaced_clusters.py::test_manager_that_was_paused_during_a_restore_writes_nothing_back`, `RestoredManagerNodeTest.*`,
+`test_replaced_clusters.py::test_finished_restore_survives_an_immediate_power_loss_with_etcd`.

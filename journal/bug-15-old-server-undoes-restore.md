@@ -13,7 +13,7 @@ generation, and registry updates name their cluster. A manager tells a live serv
 
 **Cost.** A manager that starts while etcd has no quorum knows no map, so `status` prefers another manager, and `chainps stop` needs
 one that has read etcd. Old servers that reach no manager still serve a worker that reaches none either. Preventing that needs a
-lease, and would stop training whenever the managers are down.
+lease, and would stop training whenever the managers are down. `test_replaced_servers_that_reach_no_manager_serve_no_worker` shows it.
 
 **Tests.** `test_replaced_clusters.py::test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager`,
 `ManagerNodeTest.TakesNoMapFromAServerBeforeItHasReadTheStore`.
