@@ -39,14 +39,21 @@ TEST(SessionExpiry, DeletesKilledWorkersButNotAnIdleOneWithANewHead) {
         options,
         [&](Scenario& scenario) {
           Worker& idle_worker = scenario.open_worker("");
-          kill_anonymous_workers_during_pushes(scenario, 10);
-          scenario.cluster.restart_server(scenario.get_member(kHead));
+          for (int count = 0; count < 10; ++count) {
+            kill_anonymous_workers_during_pushes(scenario, 1);
+            scenario.scheduler.run_for(600ms);  // All heads then keep the same, latest ones.
+          }
+          const SimulatedServer& new_head = scenario.cluster.restart_server(scenario.get_member(kHead));
+          // Otherwise the idle worker's random id would decide whether it reaches that head through a gateway.
+          if (group_ranges) {
+            scenario.network.add_rule({.sources = {&idle_worker.get_host()},
+                                       .destinations = {&new_head.get_host()},
+                                       .is_bidirectional = true,
+                                       .effect = RuleEffect::kRefuse});
+          }
           scenario.scheduler.run_for(2 * kExpiryDelay);
-          // If its random id puts it behind a gateway, the idle worker is one of the two disconnected ones that are
-          // kept.
-          const RangeLog* log = scenario.get_member(kHead).find_role(scenario.get_range())->get_log();
-          const bool is_behind_gateway = group_ranges && log->get_state().sessions.get_record_count() == 2;
-          expect_anonymous_record_count(scenario, is_behind_gateway ? 2 : 3);
+          // Behind a gateway, the idle worker is one of the two disconnected workers that are kept.
+          expect_anonymous_record_count(scenario, group_ranges ? 2 : 3);
           scenario.wait_for_success(idle_worker.push({scenario.create_row()}));
         },
         3);
