@@ -1,29 +1,35 @@
 """Runs exit handlers in the children of `multiprocessing`, which end with `os._exit` and so skip `atexit`."""
 
+import functools
 import multiprocessing
 import multiprocessing.util
+import os
 import sys
 import threading
 from collections.abc import Callable
 from typing import TypeAlias
 
-# Its argument is whether an uncaught exception has ended the process.
+# Its argument is whether the process has failed.
 ExitHandler: TypeAlias = Callable[[bool], None]
 
 
 def register_child_exit_handler(handler: ExitHandler) -> None:
-    """Calls `handler` at the end of this process if `multiprocessing` started it, and at the end of each such child."""
-    multiprocessing.util.register_after_fork(handler, _add_finalizer)
+    """Calls `handler` once at the end of this process, if `multiprocessing` started it.
+
+    A spawned child does not know that yet while it imports its main module, so a call at import time has no effect.
+    """
     if multiprocessing.parent_process() is not None:
-        _add_finalizer(handler)
+        _add_finalizer(handler, os.getpid())
 
 
-def _add_finalizer(handler: ExitHandler) -> None:
+@functools.cache
+def _add_finalizer(handler: ExitHandler, _pid: int) -> None:
     multiprocessing.util.Finalize(None, _run_after_other_threads, (handler,), exitpriority=-1)
 
 
 def _run_after_other_threads(handler: ExitHandler) -> None:
-    has_failed = not isinstance(sys.exception(), SystemExit | None)
+    exception = sys.exception()  # torch.multiprocessing.spawn turns an exception into sys.exit(1).
+    has_failed = bool(exception.code) if isinstance(exception, SystemExit) else exception is not None
 
     def join_threads_and_run() -> None:
         while thread := _find_other_thread():

@@ -107,6 +107,7 @@ class Client:
         self._deferred_write_lock = threading.RLock()
         weakref.finalize(self, _close_abandoned_client, native)
         _live_clients.add(self)
+        register_child_exit_handler(_flush_clients_at_child_exit)
 
     def __enter__(self) -> Self:
         return self
@@ -377,7 +378,9 @@ def _close_abandoned_client(native: _native.Client) -> None:
 def _flush_clients_at_child_exit(has_failed: bool) -> None:
     """Leaves the clients open, because some start methods run the handlers of `atexit` afterwards."""
     for client in list(_live_clients):
-        if client._deferred_writes and not has_failed:
+        if has_failed:  # The handler of `atexit` cannot tell, because multiprocessing has caught the exception.
+            client._end_deferred_writes()
+        elif client._deferred_writes:
             client._run_deferred_writes_at_exit()
     for client in list(_live_clients):
         try:
@@ -386,9 +389,6 @@ def _flush_clients_at_child_exit(has_failed: bool) -> None:
             pass  # It is closed already, or belongs to the parent.
         except Error as error:
             logging.getLogger("chainps").warning("flushing a chainps client at exit failed: %s", error)
-
-
-register_child_exit_handler(_flush_clients_at_child_exit)
 
 
 def _convert_rules(optimizer: Optimizer, initializer: Initializer) -> tuple[_native.Optimizer, _native.Initializer]:

@@ -64,6 +64,29 @@ def test_spawned_child_pushes_from_an_exit_handler(cluster, table, name, tmp_pat
         assert successor.last_step == 200
 
 
+FAILING_INITIALIZATION_SCRIPT = """
+import sys
+import torch, chainps.torch
+
+def initialize_embedding(rank, cluster_file, name):
+    embedding = chainps.torch.Embedding(4, 1, client=chainps.connect(cluster_file), name=name)
+    torch.nn.init.ones_(embedding.weight)
+    raise RuntimeError("the second half of the initialization has failed")
+
+if __name__ == "__main__":
+    torch.multiprocessing.spawn(initialize_embedding, args=tuple(sys.argv[1:]))
+"""
+
+
+def test_spawned_child_that_fails_sends_no_initialization(cluster, client, name, tmp_path):
+    pytest.importorskip("torch", minversion="2.3")
+    script = tmp_path / "worker.py"
+    script.write_text(FAILING_INITIALIZATION_SCRIPT)
+    command = [sys.executable, script, cluster.cluster_file, name]
+    assert "second half" in subprocess.run(command, capture_output=True, text=True, timeout=120).stderr
+    assert client.get_table(name).count_rows() == 0
+
+
 class InterruptingProxy:
     """Delivers a signal when a native call has ended, as if it had arrived just before."""
 

@@ -1,0 +1,11 @@
+# A child that failed sent half an initialization
+
+Found by an independent, model-run check of the clients' fixes. A spawned child raised between two initial writes. The first was sent at
+its exit, and the restart kept those values.
+
+**Cause.** `multiprocessing` catches the exception, so the handler of `atexit` saw a clean exit. The handler for children was registered
+at import time, when a spawned child does not know that it is one.
+
+**Fix.** The first client of a child registers that handler. It discards deferred writes after an exception or a nonzero exit code. It costs nothing.
+
+**Test.** `test_spawned_child_that_fails_sends_no_initialization`.
