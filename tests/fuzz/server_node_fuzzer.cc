@@ -23,6 +23,10 @@ struct ForbiddenFileSystem final : FileSystem {
                     std::function<void(const Status&)> /*callback*/) override {
     std::abort();
   }
+  void publish_file(const std::string& /*path*/, Buffer /*content*/,
+                    std::function<void(const Status&)> /*callback*/) override {
+    std::abort();
+  }
   void remove_file(const std::string& /*path*/) override { std::abort(); }
   void list_directory(const std::string& /*path*/, ListCallback /*callback*/) override { std::abort(); }
 };
