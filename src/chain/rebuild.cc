@@ -69,6 +69,7 @@ RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& con
 void RebuildTarget::plan_steps() {
   const Rebuild& rebuild = *config_.rebuild;
   first_epoch_ = config_.find_former_member(rebuild.former_member)->eviction_epoch;
+  last_complete_epoch_ = first_epoch_ - 1;
   // Files may be older than the eviction. Their epoch is known only once they are loaded.
   Epoch first_epoch = former_log_ ? first_epoch_ : config_.get_first_logged_epoch();
   for (const auto& [epoch, joiners, synced_members] : config_.joiner_history) {
@@ -99,6 +100,9 @@ void RebuildTarget::handle_loaded_log(ReplicaLoader::Result result) {
   record_probe("replica_loaded");
   former_log_ = std::move(result.log);
   if (result.position.epoch != kNoEpoch) first_epoch_ = result.position.epoch;
+  const ServerInfo& info = server_.map.find_server(server_.id)->info;
+  if (!contains_value(info.stopped_predecessors, config_.rebuild->former_member))
+    last_complete_epoch_ = result.position.epoch;
   start_step();
 }
 
@@ -155,7 +159,7 @@ void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>
     while (!steps_.empty()) finish_step();
     start_step();
   } else if (!status.is_ok() || !is_contiguous) {
-    phase_ = report_failure(server_, config_, is_contiguous ? status.message : "the joiner logs skip log entries");
+    phase_ = report_failure(server_, config_, is_contiguous ? status.message : "the logs skip entries, or continue in a snapshot that is missing");
   } else if (frames.empty() || get_header<ChainHeader>(frames.back()).epoch > step.last_epoch) {
     finish_step();
     start_step();
@@ -165,6 +169,8 @@ void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>
 }
 
 bool RebuildTarget::replay_frame(const Buffer& frame) {
+  if (get_frame_type(frame) == FrameType::kStreamEnd)
+    return get_header<ChainHeader>(frame).epoch <= last_complete_epoch_ || is_bug_seeded("missing_snapshot_is_ignored");
   const LogIndex index = get_header<ChainHeader>(frame).index;
   // A second joiner's log of the same epochs may be from an old disk, and end before the entry was superseded.
   const bool is_superseded =

@@ -65,7 +65,7 @@ class RebuildTarget final : public Role {
   void finish_step();
   void request_batch(bool is_first);
   void handle_batch(const Status& status, const std::vector<Buffer>& frames);
-  /// Returns false if entries before `frame` are missing.
+  /// Returns false if entries before `frame` are missing, or if it ends a log whose snapshot is missing.
   bool replay_frame(const Buffer& frame);
 
   const ServerContext& server_;
@@ -74,6 +74,7 @@ class RebuildTarget final : public Role {
   std::unique_ptr<RangeLog> loaded_log_;
   std::unique_ptr<RangeLog>& former_log_;
   Epoch first_epoch_{};  // `former_log_` holds every entry that was acknowledged before this epoch.
+  Epoch last_complete_epoch_{};  // The latest in which `former_log_` was a member's replica.
   std::optional<ReplicaLoader> loader_;
   std::vector<std::shared_ptr<Link>> finished_links_;  // A source would report a released link as broken.
   std::deque<Step> steps_;                             // The unfinished ones.

@@ -17,6 +17,7 @@ SyncedEpochWriter::SyncedEpochWriter(const ServerContext& server, const RangeCon
 
 void SyncedEpochWriter::record_epoch(Epoch epoch) {
   epoch_ = epoch;
+  has_log_ended_ = false;
   replica_writer_->record_epoch(epoch);
   log_file_ = std::make_unique<LogWriter>(server_.transport, server_.directory, joiner_log_.add_file(config_),
                                           [this](const LogWriter&) { notify_observer(); });
@@ -25,7 +26,7 @@ void SyncedEpochWriter::record_epoch(Epoch epoch) {
 
 void SyncedEpochWriter::append_entry(const Buffer& entry) {
   replica_writer_->append_entry(entry);
-  if (log_file_) append_log_entries(log_.get_last_index());
+  if (!has_log_ended_) append_log_entries(log_.get_last_index());
 }
 
 void SyncedEpochWriter::append_log_entries(LogIndex first_index) {
@@ -40,16 +41,19 @@ void SyncedEpochWriter::append_log_entries(LogIndex first_index) {
 }
 
 std::optional<LogIndex> SyncedEpochWriter::get_durable_index() const {
-  return log_file_ ? log_file_->get_synced_index() : replica_writer_->get_durable_index();
+  return has_log_ended_ ? replica_writer_->get_durable_index() : log_file_->get_synced_index();
 }
 
 void SyncedEpochWriter::handle_snapshot_sync() {
   // Even if it does not name `epoch_` yet, this file may be the only one with the entries of an earlier epoch.
   snapshot_.file = replica_writer_->get_current_file().get_file();
   if (!replica_writer_->get_durable_index()) return;
-  record_probe("synced_snapshot");
-  snapshot_.epoch = epoch_;
-  log_file_.reset();
+  if (!std::exchange(has_log_ended_, true)) {
+    record_probe("synced_snapshot");
+    snapshot_.epoch = epoch_;
+    log_file_->append_frame(ChainMessageBuilder{config_.id, epoch_}.build_message(FrameType::kStreamEnd));
+    log_file_->request_sync(log_.get_last_index());
+  }
   notify_observer();
 }
 

@@ -17,8 +17,8 @@ struct SyncedSnapshot {
 /// Keeps a member's entries on disk during synced epochs, with durability = "memory". See RangeConfig::is_synced().
 ///
 /// A snapshot takes too long for requests to wait for it. Each epoch therefore starts with a file in the format of a
-/// joiner log, which a rebuild replays on a former member's replica. That file ends once the snapshot is durable, and
-/// the ReplicaWriter then compacts the entries however long the epoch lasts.
+/// joiner log, which a rebuild replays on a former member's replica. That file ends with a kStreamEnd once the
+/// snapshot is durable, so that a rebuild notices if the snapshot is missing. The ReplicaWriter then compacts the entries however long the epoch lasts.
 ///
 /// Invariant: each entry up to get_durable_index() is in this epoch's log file, or in a snapshot of this epoch or a
 /// later one. A rebuild starts from the most advanced snapshot, so it does not need the entries that a log file lacks.
@@ -56,7 +56,8 @@ class SyncedEpochWriter final : public LogPersistence {
   std::function<void()> observer_;
   Epoch epoch_{};
   std::unique_ptr<ReplicaWriter> replica_writer_;
-  std::unique_ptr<LogWriter> log_file_;  // Until `replica_writer_` is durable in `epoch_`.
+  std::unique_ptr<LogWriter> log_file_;
+  bool has_log_ended_ = false;  // `replica_writer_` is durable in `epoch_`.
   LogIndex logged_applied_index_{};
 };
 

@@ -136,9 +136,9 @@ std::vector<InheritedFile> DataDirectory::list_inherited_files(const RangeConfig
 }
 
 Status DataDirectory::check_stop_markers(const RangeConfig& range) const {
-  for (const ServerId server : range.list_referenced_servers()) {
-    const auto marker = marker_contents_.find(server);
-    if (marker == marker_contents_.end() || marker->second) continue;
+  for (const auto& [server, marker] : marker_contents_) {
+    const auto has_joiner = [id = server](const EpochJoiners& entry) { return contains_value(entry.joiners, id); };
+    if (marker || std::ranges::none_of(range.joiner_history, has_joiner)) continue;
     return make_status(StatusCode::kDataLoss, "the stop marker of server {:016x} in {} is corrupt",
                        to_underlying(server), path_);
   }

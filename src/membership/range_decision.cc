@@ -24,7 +24,7 @@ class RangePlanner {
   RangePlanner(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
                const MoveBudget& budget)
       : map_(map),
-        current_(record_rebuild_failures(map, range, observations.reports)),
+        current_(record_rebuild_failures(map, range, observations)),
         observations_(observations),
         budget_(budget),
         target_(get_target_chain(map, range)) {}
@@ -62,7 +62,8 @@ class RangePlanner {
       (has_reported(joiner, ReplicaPhase::kCaughtUp) ? next.members : next.joiners).push_back(joiner);
     }
     if (const auto& rebuild = current_.rebuild;
-        rebuild && map_.is_available(rebuild->target) && has_reported(rebuild->target, ReplicaPhase::kCaughtUp)) {
+        rebuild && map_.is_available(rebuild->target) && has_reported(rebuild->target, ReplicaPhase::kCaughtUp) &&
+        !contains_value(current_.failed_inputs, RebuildInput{rebuild->target, rebuild->former_member})) {
       next.members = {rebuild->target};
     }
     return next;
@@ -299,7 +300,8 @@ class RangePlanner {
     // The end of a copy, or the report of it, may still be in flight.
     const auto may_be_complete = [&](ServerId server) {
       return !map_.has_crashed(server) && !has_reported(server, ReplicaPhase::kSourceCrashed) &&
-             !has_reported(server, ReplicaPhase::kRebuildFailed);
+             !has_reported(server, ReplicaPhase::kRebuildFailed) &&
+             find_element(range.failed_inputs, server, &RebuildInput::holder) == nullptr;
     };
     const auto is_recent = [&](ServerId server) { return observations_.recent_crashes.contains(server); };
     return std::ranges::none_of(range.joiners, may_be_complete) &&

@@ -256,15 +256,31 @@ class RebuildPlanner {
   AssumedReturns returns_;
 };
 
+/// The only readable directory of a synced epoch may be old. Disk durability checks this before a rebuild.
+bool lacks_applied_entries(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas) {
+  const auto find_position = [&](ServerId writer, ServerId holder) {
+    const auto report = stored_replicas.find({range.id, writer, holder});
+    return report != stored_replicas.end() ? report->second.value_or(LogPosition{}) : LogPosition{};
+  };
+  const LogPosition rebuilt = find_position(ServerId{}, range.rebuild->target);
+  return map.durability == Durability::kMemory && range.snapshot_epoch != kNoEpoch && rebuilt.epoch == range.epoch &&
+         !is_bug_seeded("short_rebuild_is_promoted") &&
+         std::ranges::any_of(range.former_members, [&](const FormerMember& former_member) {
+           return find_position(former_member.server, former_member.server).last_index > rebuilt.last_index;
+         });
+}
+
 }  // namespace
 
-RangeConfig record_rebuild_failures(const ClusterMap& map, RangeConfig range, const PhaseReports& reports) {
+RangeConfig record_rebuild_failures(const ClusterMap& map, RangeConfig range, const Observations& observations) {
   std::erase_if(range.failed_inputs, [&](const RebuildInput& input) {
     return range.former_members.empty() || map.has_crashed(input.holder);
   });
   if (!range.rebuild) return range;
   for (const RebuildInput& input : list_inputs(*range.rebuild)) {
-    const bool has_failed = reports.contains({range.id, range.epoch, input.holder, ReplicaPhase::kRebuildFailed});
+    const bool has_failed =
+        observations.reports.contains({range.id, range.epoch, input.holder, ReplicaPhase::kRebuildFailed}) ||
+        (input.former_member && lacks_applied_entries(map, range, observations.stored_replicas));
     if (has_failed && !contains_value(range.failed_inputs, input)) range.failed_inputs.push_back(input);
   }
   return range;

@@ -19,7 +19,8 @@ struct RebuildPlan {
 };
 
 /// Returns `range` with the failures that the servers of its rebuild have reported, and without those of dead servers.
-RangeConfig record_rebuild_failures(const ClusterMap& map, RangeConfig range, const PhaseReports& reports);
+/// With memory durability, a rebuild has also failed if it ends before an index that a server is known to have applied.
+RangeConfig record_rebuild_failures(const ClusterMap& map, RangeConfig range, const Observations& observations);
 
 /// Whether `range` has a rebuild whose servers are all available and have reported no failure.
 bool is_rebuild_running(const ClusterMap& map, const RangeConfig& range);

@@ -17,7 +17,8 @@ struct StoredReplicaKey {
 };
 
 /// The position is nullopt if the files are missing or unreadable. If `holder` is `writer`, it is the applied index in
-/// the last heartbeat of that server, which current files must reach.
+/// the last heartbeat of that server, which a rebuild must reach. Without a `writer`, it is that of the replica that
+/// `holder` has rebuilt.
 using StoredReplicas = std::map<StoredReplicaKey, std::optional<LogPosition>>;
 
 inline StoredReplicas collect_stored_replicas(const ServerViews& servers) {
@@ -27,9 +28,12 @@ inline StoredReplicas collect_stored_replicas(const ServerViews& servers) {
       for (const StoredReplicaReport& report : thread.heartbeat.stored_replicas) {
         replicas[{report.range, report.writer, id}] = report.position;
       }
-      if (server.is_available() || server.info.disk_id == DiskId{}) continue;
       for (const ReplicaReport& report : thread.heartbeat.replicas) {
-        replicas[{report.range, id, id}] = LogPosition{report.epoch, report.applied_index};
+        if (!server.is_available()) {
+          replicas[{report.range, id, id}] = LogPosition{report.epoch, report.applied_index};
+        } else if (report.phase == ReplicaPhase::kCaughtUp) {
+          replicas[{report.range, ServerId{}, id}] = LogPosition{report.epoch, report.last_index};
+        }
       }
     }
   }

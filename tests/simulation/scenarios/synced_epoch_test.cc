@@ -40,6 +40,12 @@ bool has_synced_snapshots(Scenario& scenario) {
   });
 }
 
+void expect_no_live_member(Scenario& scenario) {
+  scenario.train_for(10s);
+  for (const ServerId member : scenario.get_range().members)
+    EXPECT_FALSE(scenario.cluster.get_server(member).is_alive());
+}
+
 void expect_full_repair(Scenario& scenario) {
   scenario.wait_until("the repair", [&] { return scenario.cluster.is_repaired(); });
   EXPECT_FALSE(scenario.cluster.has_reported_loss());
@@ -131,10 +137,54 @@ TEST(SyncedEpoch, TheOldRowsAreNotServedIfBothDirectoriesAreDestroyed) {
   for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) server->data_disk.restore_image({});
   paused.resume();
   restore_power(scenario.cluster);
-  scenario.train_for(10s);
-  EXPECT_FALSE(scenario.get_range().rebuild);
-  for (const ServerId member : scenario.get_range().members)
-    EXPECT_FALSE(scenario.cluster.get_server(member).is_alive());
+  expect_no_live_member(scenario);
+}
+
+TEST(SyncedEpoch, TheOldRowsAreNotServedIfTheOnlyDirectoryIsOldOrLacksItsSnapshot) {
+  for (const bool is_old : {false, true}) {
+    Scenario scenario(kOneChainOptions, /*seed=*/1, /*is_traced=*/false);
+    scenario.start();
+    SimulatedServer& paused = evict_tail(scenario);
+    scenario.train_for(200ms);
+    ASSERT_TRUE(has_synced_snapshots(scenario));
+    VirtualDisk& disk = scenario.get_member(kHead).data_disk;
+    const VirtualDisk::Image image = disk.take_image();
+    push_new_row(scenario);
+    scenario.train_for(200ms);
+    scenario.crash_members();
+    scenario.train_for(2s);
+    scenario.get_member(kMiddle).data_disk.restore_image({});
+    if (is_old) {
+      disk.restore_image(image);
+    } else {
+      std::erase_if(disk.files, [](const auto& entry) { return entry.first.ends_with(".snapshot"); });
+      scenario.cluster.restart_managers();  // They then know no applied index.
+    }
+    paused.resume();
+    restore_power(scenario.cluster);
+    expect_no_live_member(scenario);
+  }
+}
+
+TEST(SyncedEpoch, ACorruptMarkerOfAnOutdatedStopDoesNotHideTheLogOfTheNextProcess) {
+  run_scenario(kSlowSnapshotOptions, [](Scenario& scenario) {
+    SimulatedServer& stopped = scenario.get_member(kTail);
+    begin_server_stop(scenario, stopped);
+    scenario.wait_until("the exit", [&] { return !stopped.is_alive(); });
+    scenario.wait_for_eviction(stopped);
+    scenario.train_for(200ms);
+    scenario.wait_until("the snapshots", [&] { return has_synced_snapshots(scenario); });
+    for (const auto& [path, file] : stopped.data_disk.files) {
+      if (path.ends_with(".stopped")) file->content.back() ^= std::byte{1};
+    }
+    scenario.cluster.restart_server(stopped);
+    scenario.wait_until("the copy", [&] { return !scenario.get_range().joiners.empty(); });
+    push_new_row(scenario);
+    ASSERT_EQ(scenario.get_range().members.size(), 2);
+    cut_power_of_members(scenario);
+    restore_power(scenario.cluster);
+    expect_full_repair(scenario);
+  });
 }
 
 TEST(SyncedEpoch, AFormerMemberDropsItsReplicaForTheCopyAndTwoCrashesStillLoseNothing) {
