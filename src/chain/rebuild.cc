@@ -159,7 +159,9 @@ void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>
     while (!steps_.empty()) finish_step();
     start_step();
   } else if (!status.is_ok() || !is_contiguous) {
-    phase_ = report_failure(server_, config_, is_contiguous ? status.message : "the logs skip entries, or continue in a snapshot that is missing");
+    phase_ = report_failure(
+        server_, config_,
+        is_contiguous ? status.message : "the logs skip entries, or continue in a snapshot that is missing");
   } else if (frames.empty() || get_header<ChainHeader>(frames.back()).epoch > step.last_epoch) {
     finish_step();
     start_step();

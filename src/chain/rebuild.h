@@ -73,7 +73,7 @@ class RebuildTarget final : public Role {
   const JoinerLog& joiner_log_;
   std::unique_ptr<RangeLog> loaded_log_;
   std::unique_ptr<RangeLog>& former_log_;
-  Epoch first_epoch_{};  // `former_log_` holds every entry that was acknowledged before this epoch.
+  Epoch first_epoch_{};          // `former_log_` holds every entry that was acknowledged before this epoch.
   Epoch last_complete_epoch_{};  // The latest in which `former_log_` was a member's replica.
   std::optional<ReplicaLoader> loader_;
   std::vector<std::shared_ptr<Link>> finished_links_;  // A source would report a released link as broken.

@@ -18,7 +18,8 @@ struct SyncedSnapshot {
 ///
 /// A snapshot takes too long for requests to wait for it. Each epoch therefore starts with a file in the format of a
 /// joiner log, which a rebuild replays on a former member's replica. That file ends with a kStreamEnd once the
-/// snapshot is durable, so that a rebuild notices if the snapshot is missing. The ReplicaWriter then compacts the entries however long the epoch lasts.
+/// snapshot is durable, so that a rebuild notices if the snapshot is missing. The ReplicaWriter then compacts the
+/// entries however long the epoch lasts.
 ///
 /// Invariant: each entry up to get_durable_index() is in this epoch's log file, or in a snapshot of this epoch or a
 /// later one. A rebuild starts from the most advanced snapshot, so it does not need the entries that a log file lacks.
