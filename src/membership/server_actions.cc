@@ -66,7 +66,9 @@ bool may_need_server(const ClusterMap& map, const RangeConfig& range, ServerId s
   const ServerRecord* record = map.find_server(server);
   return record != nullptr && std::ranges::any_of(range.list_referenced_servers(), [&](ServerId other) {
            const ServerRecord* other_record = map.find_server(other);
-           return other_record != nullptr && record->info.has_data_of(other_record->info);
+           if (other_record == nullptr) return false;
+           return range.has_synced_participant(other) ? record->info.has_directory_of(other_record->info)
+                                                      : record->info.has_data_of(other_record->info);
          });
 }
 

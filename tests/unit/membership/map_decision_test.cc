@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/log.h"
+#include "membership/server_actions.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {
@@ -190,6 +191,22 @@ TEST_F(MapDecisionTest, FormerMemberWithoutMemoryForTwoReplicasJoinsOnceTheSnaps
   EXPECT_EQ(apply_observations(observations), "3: [s2, s3] joiners [s1]");
   EXPECT_EQ(crash_servers({2, 3}), "3: [s2, s3] joiners [s1]");
   EXPECT_EQ(report_phase({1}, ReplicaPhase::kSourceCrashed), "3: [s2, s3] joiners [s1]");
+}
+
+TEST_F(MapDecisionTest, TheNextProcessOnTheDirectoryOfASyncedMemberIsNeededAndMayCrashInTheRebuild) {
+  start_cluster(3);
+  evict_servers({1});
+  apply_observations({.candidates = {make_server(1)}, .snapshot_epochs = {{RangeId{0}, Epoch{2}}}});
+  crash_servers({2, 3});
+  Observations observations{.candidates = {make_server(4), make_server(5)}};
+  for (const uint64_t index : {0, 1}) {
+    observations.candidates[index].predecessors = {ServerId{2 + index}};
+    observations.stored_replicas[{RangeId{0}, ServerId{2 + index}, ServerId{4 + index}}] = {Epoch{2}, LogIndex{9}};
+  }
+  apply_observations({.candidates = observations.candidates});
+  EXPECT_EQ(count_needed_ranges(get_map(), ServerId{4}), 1);
+  EXPECT_EQ(apply_observations(observations), "4: [] s2@4 s3@4 rebuild s5 from [s4, s5, s1]");
+  EXPECT_EQ(crash_servers({4, 5}), "4: [] s2@4 s3@4 rebuild s5 from [s4, s5, s1]");
 }
 
 TEST_F(MapDecisionTest, LostRangeReturnsWhenAVerdictIsWithdrawn) {
