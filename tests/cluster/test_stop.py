@@ -2,6 +2,7 @@
 
 import os
 import resource
+import shutil
 import signal
 import urllib.error
 
@@ -87,6 +88,7 @@ def test_only_a_server_with_the_last_copy_waits_for_a_full_disk(namespace_cluste
     cluster.signal_nodes(signal.SIGTERM, first)
     wait_for_exits(cluster, first)
     cluster.kill_nodes(second)
+    shutil.rmtree(cluster.get_data_directory(second))  # Only the save of `last` may bring the pushes back.
     assert "File too large" in get_error("stop", "--cluster", cluster.file)
     cluster.signal_nodes(signal.SIGTERM, last)
     wait_until(lambda: "last copy" in cluster.read_log(last))

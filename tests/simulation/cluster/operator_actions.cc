@@ -40,6 +40,9 @@ void remove_dead_witnesses(Simulation& simulation) {
   ServerActionRequest request{.action = ServerAction::kRemove, .accepts_data_loss = true};
   for (const ServerRecord& record : stored.map.servers) {
     const SimulatedServer& server = cluster.get_server(record.info.id);
+    // The recovery of the map waits for the process that will find the logs of a crashed witness.
+    if (server.info.disk_id == DiskId{} && server.has_log_files() && server.get_host().process == nullptr)
+      cluster.restart_server(cluster.get_server(record.info.id));
     if (!is_gone(cluster, server)) continue;
     // The checkers accept no loss, so this operator finds a backup if a lost epoch has served. No witness has the maps
     // that followed an earlier removal of all of them, so a second removal would fork those.

@@ -61,8 +61,7 @@ void finish_server_stops(Simulation& simulation) {
                              std::ranges::any_of(cluster.list_stopped_servers(), has_stop_marker)) &&
                             std::ranges::none_of(cluster.list_live_servers(), is_listed);
   for (SimulatedServer* server : cluster.list_stopped_servers()) {
-    if (restarts_all || has_stop_marker(server) || list_data_directory(server->data_disk).has_cluster_files())
-      cluster.restart_server(*server);
+    if (restarts_all || has_stop_marker(server)) cluster.restart_server(*server);
   }
   simulation.end_faults();
 }

@@ -10,8 +10,7 @@ namespace chainps::simulation {
 void begin_server_stop(
     Simulation& simulation, SimulatedServer& server, const Task& on_exit = [] {}, uint32_t power_loss_percent = 10);
 
-/// Waits until the stopping servers have exited, and starts a process on each data directory that has a stop marker
-/// or other files of a cluster.
+/// Waits until the stopping servers have exited, and starts a process on each data directory that has a stop marker.
 void finish_server_stops(Simulation& simulation);
 
 }  // namespace chainps::simulation
