@@ -10,6 +10,24 @@ namespace chainps {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+size_t count_server_directories(const fs::path& data_directory, const ClusterRecord& record,
+                                bool (DataDirectoryOptions::*is_counted)() const) {
+  return std::ranges::count_if(record.nodes, [&](const LocalNode& node) {
+    const fs::path path = data_directory / kServersDirectoryName / node.name;
+    DataDirectoryOptions directory;
+    std::error_code error;
+    for (const auto& entry : fs::directory_iterator(path, error))
+      directory.file_names.push_back(entry.path().filename());
+    if (error && error != std::errc::no_such_file_or_directory)
+      throw_error(StatusCode::kIoError, "cannot list {:?}: {}", path.native(), error.message());
+    return (directory.*is_counted)();
+  });
+}
+
+}  // namespace
+
 void check_directory_unused(const fs::path& data_directory, const std::optional<ClusterRecord>& record) {
   if (record && record->phase != ClusterPhase::kStopped) return;
   // A stopped cluster leaves its cluster file. The credentials that belong to that file are replaced with it.
@@ -27,16 +45,7 @@ void check_directory_unused(const fs::path& data_directory, const std::optional<
 }
 
 size_t count_stop_markers(const fs::path& data_directory, const ClusterRecord& record) {
-  return std::ranges::count_if(record.nodes, [&](const LocalNode& node) {
-    const fs::path path = data_directory / kServersDirectoryName / node.name;
-    DataDirectoryOptions directory;
-    std::error_code error;
-    for (const auto& entry : fs::directory_iterator(path, error))
-      directory.file_names.push_back(entry.path().filename());
-    if (error && error != std::errc::no_such_file_or_directory)
-      throw_error(StatusCode::kIoError, "cannot list {:?}: {}", path.native(), error.message());
-    return directory.has_saved_cluster();
-  });
+  return count_server_directories(data_directory, record, &DataDirectoryOptions::has_saved_cluster);
 }
 
 bool has_unsaved_model(const fs::path& data_directory, const ClusterRecord& record) {
@@ -46,7 +55,8 @@ bool has_unsaved_model(const fs::path& data_directory, const ClusterRecord& reco
 
 bool is_resumable(const fs::path& data_directory, const ClusterRecord& record) {
   return has_unsaved_model(data_directory, record) &&
-         (record.options.durability == Durability::kDisk || count_stop_markers(data_directory, record) > 0);
+         (record.options.durability == Durability::kDisk ||
+          count_server_directories(data_directory, record, &DataDirectoryOptions::has_cluster_files) > 0);
 }
 
 void remove_node_data(const fs::path& data_directory) {

@@ -61,6 +61,12 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, const Cluster
   std::string location = "the cluster had no model to save";
   StopOutcome outcome;
   if (is_resumable(data_directory, record)) {
+    if (record.options.durability == Durability::kMemory && count_stop_markers(data_directory, record) == 0) {
+      return {.status = {StatusCode::kDataLoss,
+                         "the servers crashed while some ranges were on disk; the next 'chainps up' recovers the model "
+                         "if those files hold all of it. Otherwise " +
+                             model.describe_loss()}};
+    }
     const size_t server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
     const bool has_every_range =
         record.options.durability == Durability::kDisk || count_stop_markers(data_directory, record) == server_count;
@@ -145,6 +151,10 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   try {
     wait_until_serving(cluster_file, cluster.list_nodes());
   } catch (const Error& error) {
+    if (is_resumed && error.get_code() == StatusCode::kTimeout) {
+      throw_error(StatusCode::kTimeout, "{}\nThe servers' files are kept. If they cannot be recovered: {}",
+                  error.what(), LocalModel(directory).describe_loss());
+    }
     if (!is_resumed || error.get_code() != StatusCode::kDataLoss) throw;
     throw Error(StatusCode::kDataLoss, LocalModel(directory).describe_loss());
   }

@@ -127,7 +127,9 @@ def test_periodic_checkpoints_expire_and_an_unclean_stop_needs_an_explicit_resto
         )
     wait_until(lambda: len(list(cluster.data_directory.glob("checkpoints/*"))) == 2)
 
+    cluster.control_nodes("pause", "manager-1", "manager-2")  # Otherwise servers could sync between the crashes.
     cluster.control_nodes("kill", "server-0", "server-1", "server-2")
+    cluster.control_nodes("resume", "manager-1", "manager-2")
     wait_until(
         lambda: cluster.run_command("status").stdout, lambda text: "12 ranges are lost" in text and "--restore" in text
     )

@@ -149,7 +149,10 @@ def test_printed_restore_steps_discard_nothing_before_the_verification(cluster):
     push_row(cluster)
     cluster.stop()
     cluster.start()
+    managers = ["manager-0", "manager-1", "manager-2"]
+    cluster.control_nodes("pause", *managers)  # Otherwise the last servers could sync their ranges between the crashes.
     cluster.control_nodes("kill", "server-0", "server-1", "server-2")
+    cluster.control_nodes("resume", *managers)
     text = wait_until(lambda: cluster.run_command("status").stdout, lambda text: "--restore" in text)
     script = "\n".join(line for line in text.splitlines() if line.startswith("  chainps ")) + " --detach"
     path = next(cluster.data_directory.glob("checkpoints/*/range-*"))

@@ -211,6 +211,17 @@ def test_signalled_up_saves_after_crashes_of_etcd_and_of_a_server(cluster, start
     assert push_row(cluster) == 2
 
 
+def test_down_keeps_the_files_that_crashed_servers_had_synced(cluster):
+    cluster.start()
+    cluster.control_nodes("kill", "server-1")
+    with chainps.connect(cluster.file) as client:  # Two servers acknowledge only what they have synced.
+        client.create_table("item", 1, chainps.SGD(lr=1), chainps.Zeros()).push(range(1000), [[-1]] * 1000)
+    cluster.control_nodes("kill", "server-0", "server-2")
+    run_down(cluster, expect_success=False)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
 def test_down_right_after_stop_keeps_the_model(cluster):
     cluster.start()
     push_row(cluster)
