@@ -28,6 +28,8 @@ constexpr Duration kStreamRestartInterval = 100ms;
 constexpr int kWorkingServerTimeoutFactor = 10;
 /// Servers that register within this many failure timeouts of each other join the ring together.
 constexpr int kRegistrationTimeoutFactor = 4;
+/// A server that has not registered this many failure timeouts after the last other one is no longer awaited.
+constexpr int kStartTimeoutFactor = 20;
 
 constexpr Duration kMinCopyRetryDelay = 2s;
 constexpr Duration kMaxCopyRetryDelay = 30s;
@@ -305,6 +307,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   Observations observations{
       .share_limits = compute_share_limits(map, servers_),
       .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_,
+      .may_be_starting = now - registration_time_ < kStartTimeoutFactor * failure_timeout_,
       .stored_replicas = collect_stored_replicas(servers_),
       .catch_up_candidates = find_catch_up_candidates(map, servers_),
       .isolated_ranges = find_isolated_ranges(map, servers_, failure_timeout_, now),

@@ -29,6 +29,10 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
   std::map<ServerId, double> member_shares;
   for (const RangeConfig& range : map.ranges) {
     for (const ServerId member : range.members) member_shares[member] += range.arc.get_share();
+    // After a restart of the cluster, the first joiners are chosen before any range has a member.
+    const ReplicaReport* report = range.rebuild ? servers.at(range.rebuild->target).find_report(range) : nullptr;
+    if (report != nullptr && report->phase == ReplicaPhase::kCaughtUp)
+      member_shares[range.rebuild->target] += range.arc.get_share();
   }
   double total_share = 0;
   uint64_t total_bytes = 0;

@@ -45,7 +45,7 @@ TEST_F(RestartTest, ASpareJoinsARebuildOnceNoMoreServersArrive) {
   EXPECT_EQ(get_record(7).state, ServerState::kServing);
 }
 
-TEST_F(RestartTest, AFullServerDoesNotStandInForStoppedMembers) {
+TEST_F(RestartTest, AFullServerStandsInForStoppedMembersOnlyIfTheyStayAway) {
   ClusterMap& map = decision_.map;
   for (const uint64_t number : {2, 3, 7}) get_record(number).state = ServerState::kStopped;
   RangeConfig& range = map.ranges[0];
@@ -55,7 +55,24 @@ TEST_F(RestartTest, AFullServerDoesNotStandInForStoppedMembers) {
   observations_.reports = {{range.id, range.epoch, ServerId{1}, ReplicaPhase::kCaughtUp}};
   for (uint64_t number = 1; number <= 6; ++number) observations_.share_limits[ServerId{number}] = 0.6;
   const MoveBudget budget(map, observations_.share_limits);
+  observations_.may_be_starting = true;
   EXPECT_THAT(decide_range(map, range, observations_, budget).range.joiners, testing::IsEmpty());
+  observations_.may_be_starting = false;
+  EXPECT_THAT(decide_range(map, range, observations_, budget).range.joiners, testing::SizeIs(1));
+}
+
+TEST_F(RestartTest, TheFirstRebuildShowsHowMuchMemoryAShareNeeds) {
+  ClusterMap& map = decision_.map;
+  for (RangeConfig& range : map.ranges) range.members.clear();
+  RangeConfig& range = map.ranges[0];
+  range.rebuild = Rebuild{.target = ServerId{1}, .former_member = ServerId{1}};
+  ServerView view{.info = make_server(1), .threads = {{}}, .state = ServerState::kServing};
+  ServerHeartbeat& heartbeat = view.threads[0].heartbeat;
+  heartbeat.server = view.info;
+  heartbeat.allocated_bytes = kGiB;
+  heartbeat.memory_limit_bytes = 4 * kGiB;
+  heartbeat.replicas = {{range.id, range.epoch, ReplicaPhase::kCaughtUp}};
+  EXPECT_NEAR(compute_share_limits(map, {{ServerId{1}, view}})[ServerId{1}], 0.95 * 4 / 6, 0.001);
 }
 
 TEST_F(RestartTest, ARestartedServerReplacesItselfAndNotAFullServer) {
