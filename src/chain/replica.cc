@@ -120,10 +120,11 @@ void Replica::stop_serving() {
 std::unique_ptr<ReplicaWriter> Replica::start_final_snapshot() {
   if (!idle_log_) return nullptr;
   auto* synced_writer = dynamic_cast<SyncedEpochWriter*>(idle_log_->get_persistence());
-  auto writer = synced_writer != nullptr ? synced_writer->release_replica_writer()
-                                         : std::make_unique<ReplicaWriter>(server_.disk, config_.arc, *idle_log_);
+  auto writer = synced_writer != nullptr ? synced_writer->release_replica_writer() : nullptr;
   // If the server crashes before its stop marker, this file takes the place of `synced_snapshot_` in a rebuild.
-  writer->record_epoch(synced_writer != nullptr ? config_.epoch : std::max(kFirstEpoch, synced_snapshot_.epoch));
+  const Epoch epoch = writer ? config_.epoch : std::max(kFirstEpoch, synced_snapshot_.epoch);
+  if (!writer) writer = std::make_unique<ReplicaWriter>(server_.disk, config_.arc, *idle_log_);
+  writer->record_epoch(epoch);
   idle_log_->set_persistence(nullptr);
   return writer;
 }

@@ -3,30 +3,38 @@
 #include "base/test_hooks.h"
 
 namespace chainps {
+namespace {
+/// Per thread. Each buffers a step of its file, behind which the logs of all ranges wait for the disk.
+constexpr int64_t kMaxFirstSnapshotCount = 4;
+}  // namespace
 
 SyncedEpochWriter::SyncedEpochWriter(const ServerContext& server, const RangeConfig& config, RangeLog& log,
                                      JoinerLog& joiner_log, SyncedSnapshot& snapshot)
-    : server_(server),
-      config_(config),
-      log_(log),
-      joiner_log_(joiner_log),
-      snapshot_(snapshot),
-      replica_writer_(std::make_unique<ReplicaWriter>(server.disk, config.arc, log)) {
+    : server_(server), config_(config), log_(log), joiner_log_(joiner_log), snapshot_(snapshot) {
+  snapshot_timer_.fire_within(0s);
+}
+
+void SyncedEpochWriter::try_start_snapshot() {
+  if (server_.disk.snapshot_token.use_count() > kMaxFirstSnapshotCount && !is_bug_seeded("all_snapshots_at_once"))
+    return snapshot_timer_.fire_within(kHeartbeatInterval);
+  snapshot_token_ = server_.disk.snapshot_token;
+  replica_writer_ = std::make_unique<ReplicaWriter>(server_.disk, config_.arc, log_);
   replica_writer_->set_observer([this] { handle_snapshot_sync(); });
+  replica_writer_->record_epoch(epoch_);
 }
 
 void SyncedEpochWriter::record_epoch(Epoch epoch) {
   epoch_ = epoch;
-  has_log_ended_ = false;
-  replica_writer_->record_epoch(epoch);
+  log_end_bytes_.reset();
+  if (replica_writer_) replica_writer_->record_epoch(epoch);
   log_file_ = std::make_unique<LogWriter>(server_.transport, server_.directory, joiner_log_.add_file(config_),
-                                          [this](const LogWriter&) { notify_observer(); });
+                                          [this](const LogWriter&) { handle_log_sync(); });
   append_log_entries(log_.get_applied_index() + 1);
 }
 
 void SyncedEpochWriter::append_entry(const Buffer& entry) {
-  replica_writer_->append_entry(entry);
-  if (!has_log_ended_) append_log_entries(log_.get_last_index());
+  if (replica_writer_) replica_writer_->append_entry(entry);
+  if (!log_end_bytes_) append_log_entries(log_.get_last_index());
 }
 
 void SyncedEpochWriter::append_log_entries(LogIndex first_index) {
@@ -41,19 +49,26 @@ void SyncedEpochWriter::append_log_entries(LogIndex first_index) {
 }
 
 std::optional<LogIndex> SyncedEpochWriter::get_durable_index() const {
-  return has_log_ended_ ? replica_writer_->get_durable_index() : log_file_->get_synced_index();
+  return log_end_bytes_ ? replica_writer_->get_durable_index() : log_file_->get_synced_index();
 }
 
 void SyncedEpochWriter::handle_snapshot_sync() {
   // Even if it does not name `epoch_` yet, this file may be the only one with the entries of an earlier epoch.
   snapshot_.file = replica_writer_->get_current_file().get_file();
   if (!replica_writer_->get_durable_index()) return;
-  if (!std::exchange(has_log_ended_, true)) {
+  if (!log_end_bytes_) {
     record_probe("synced_snapshot");
     snapshot_.epoch = epoch_;
+    snapshot_token_.reset();
     log_file_->append_frame(ChainMessageBuilder{config_.id, epoch_}.build_message(FrameType::kStreamEnd));
     log_file_->request_sync(log_.get_last_index());
+    log_end_bytes_ = log_file_->get_byte_count();
   }
+  notify_observer();
+}
+
+void SyncedEpochWriter::handle_log_sync() {
+  if (log_end_bytes_ && log_file_->get_synced_bytes() >= *log_end_bytes_) log_file_.reset();
   notify_observer();
 }
 

@@ -36,29 +36,34 @@ class SyncedEpochWriter final : public LogPersistence {
   }
   void append_entry(const Buffer& entry) override;
   void record_epoch(Epoch epoch) override;
-  void suspend_writes() override { replica_writer_->suspend_writes(); }
-  void start_snapshot() override { replica_writer_->start_snapshot(); }
+  // Only a former member's entries are replaced, and its writer has been destroyed.
+  void suspend_writes() override {}
+  void start_snapshot() override {}
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const override;
   void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }
 
-  /// Only destruction may follow.
+  /// Returns null unless the snapshot has begun. Only destruction may follow.
   std::unique_ptr<ReplicaWriter> release_replica_writer() { return std::move(replica_writer_); }
 
  private:
   void append_log_entries(LogIndex first_index);
+  void try_start_snapshot();
   void handle_snapshot_sync();
+  void handle_log_sync();
   void notify_observer() const;
 
   const ServerContext& server_;
   const RangeConfig& config_;
-  const RangeLog& log_;
+  RangeLog& log_;
   JoinerLog& joiner_log_;
   SyncedSnapshot& snapshot_;
   std::function<void()> observer_;
   Epoch epoch_{};
   std::unique_ptr<ReplicaWriter> replica_writer_;
   std::unique_ptr<LogWriter> log_file_;
-  bool has_log_ended_ = false;  // `replica_writer_` is durable in `epoch_`.
+  std::optional<uint64_t> log_end_bytes_;  // Set once `replica_writer_` is durable in `epoch_`.
+  std::shared_ptr<void> snapshot_token_;
+  Timer snapshot_timer_{server_.transport, [this] { try_start_snapshot(); }};
   LogIndex logged_applied_index_{};
 };
 

@@ -18,6 +18,8 @@ struct DiskContext {
   size_t compaction_slack_bytes = 0;
   /// A ReplicaWriter holds a copy while it compacts its file, so that only one does at a time.
   std::shared_ptr<void> compaction_token = std::make_shared<char>();
+  /// A SyncedEpochWriter holds a copy while it writes its first snapshot, so that only a few do at a time.
+  std::shared_ptr<void> snapshot_token = std::make_shared<char>();
 };
 
 }  // namespace chainps

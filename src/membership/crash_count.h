@@ -11,8 +11,8 @@ inline bool is_crash_presumed(const ClusterMap& map, ServerId server) {
   return map.has_crashed(server) && !map.may_have_stopped(server);
 }
 
-/// RangeConfig::crash_count has the crashes of the servers that `range` no longer lists. A server that only took part in a
-/// rebuild does not count, because it has changed no file.
+/// RangeConfig::crash_count has the crashes of the servers that `range` no longer lists. A server that only took part
+/// in a rebuild does not count, because it has changed no file.
 inline uint32_t count_listed_crashes(const ClusterMap& map, RangeConfig range) {
   range.rebuild.reset();
   return std::ranges::count_if(range.list_referenced_servers(),

@@ -233,6 +233,23 @@ TEST(SyncedEpoch, TheFilesAreCompactedAndAreRemovedAfterTheRepair) {
   run_scenario(options, script, 2);
 }
 
+TEST(SyncedEpoch, OnlyAFewSnapshotsAreWrittenAtATime) {
+  SimulationOptions options = kSlowSnapshotOptions;
+  options.cluster.range_count = 12;
+  options.cluster.max_thread_count = 1;
+  const auto script = [](Scenario& scenario) {
+    evict_tail(scenario);
+    const auto count_snapshots = [&] {
+      return std::ranges::count_if(scenario.get_member(kHead).data_disk.files,
+                                   [](const auto& entry) { return entry.first.ends_with(".snapshot"); });
+    };
+    scenario.scheduler.run_for(20ms);
+    EXPECT_EQ(count_snapshots(), 4);
+    scenario.wait_until("all snapshots", [&] { return count_snapshots() == 12; });
+  };
+  run_scenario(options, script, 2);
+}
+
 TEST(SyncedEpoch, ARangeWithAThirdParticipantWritesNothing) {
   run_scenario({.cluster = {.server_count = 3, .spare_count = 1, .range_count = 1}}, [](Scenario& scenario) {
     evict_tail(scenario);
