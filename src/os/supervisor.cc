@@ -27,8 +27,12 @@ std::jthread supervise_process(std::string name, ProcessSpec spec, std::function
       }
       sleep_unless_stopped(stop_token, kCheckInterval);
     }
-    send_signal(process, SIGKILL);
-    wait_for_exit(process);
+    try {
+      send_signal(process, SIGKILL);
+      wait_for_exit(process);
+    } catch (const std::exception& error) {  // The parent-death signal kills the child when this process exits.
+      write_error("cannot stop {}: {}", name, error.what());
+    }
   });
 }
 
