@@ -34,8 +34,12 @@ def test_sigterm_drains_and_the_next_process_takes_the_share_back(cluster):
     terminate_server(cluster, "server-1")
     cluster.control_nodes("restart", "server-1")
     cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and is_in_ring_order(status))
-    manager_logs = "".join(path.read_text() for path in cluster.data_directory.glob("logs/manager-*.log"))
-    assert "server-1 drains" in manager_logs
+
+    def read_manager_logs():
+        return "".join(path.read_text() for path in cluster.data_directory.glob("logs/manager-*.log"))
+
+    # A manager writes its log on another thread.
+    manager_logs = wait_until(read_manager_logs, lambda text: "server-1 drains" in text)
     assert "server-1 failed" not in manager_logs
     assert "20000 rows in 12 ranges" in cluster.run_command("verify").stdout
 

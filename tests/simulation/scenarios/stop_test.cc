@@ -175,7 +175,6 @@ TEST(OrderlyStop, AJoinerLogSurvivesWhetherOrNotItHasSpilled) {
       scenario.train_for(200ms);
       scenario.expect_progress();
       scenario.crash_members();
-      scenario.scheduler.run_for(2s);  // Before the verdicts, the stop would start an epoch that no joiner logs.
       stop_every_server(scenario);
       restore_power(scenario.cluster);
       scenario.wait_until("the rebuild", [&] { return scenario.cluster.is_repaired(); });
@@ -275,7 +274,6 @@ TEST(OrderlyStop, AJoinerThatStopsBeforeItsFirstMapStillPermitsTheRebuild) {
     stop_servers(scenario, {&former_member});
     scenario.wait_until("the joiner", [&] { return scenario.get_range().has_joiner(spare.info.id); });
     scenario.crash_members();
-    scenario.scheduler.run_for(2s);
     stop_servers(scenario, {&spare});
     EXPECT_EQ(spare.nodes.front().get_map().version, MapVersion{0});
     scenario.network.remove_rule(rule);
