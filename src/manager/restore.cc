@@ -31,6 +31,23 @@ std::optional<std::string> find_running_node(const ClusterFile& cluster, const s
   return probe.running_address;
 }
 
+/// Returns the addresses of the servers that have a manager's map but may not be listed in it. Managers need not run.
+std::vector<std::string> list_connected_servers(const ClusterFile& cluster) try {
+  constexpr Duration kStatusTimeout = 10s;
+  std::vector<std::string> addresses;
+  if (!find_running_node(cluster, cluster.managers)) return addresses;
+  const StatusResponse status = fetch_status(cluster, kStatusTimeout);
+  if (status.map.version == kNoMapVersion) return addresses;
+  addresses.reserve(status.servers.size());
+  for (const ServerStatus& server : status.servers) {
+    addresses.push_back(server.info.address);
+  }
+  return addresses;
+} catch (const Error& error) {
+  if (error.get_code() != StatusCode::kTimeout) throw;
+  return {};
+}
+
 /// Makes the later calls of `etcd` conditional on the stored generation, and returns its token.
 std::string require_stored_generation(EtcdClient& etcd) {
   // A manager would otherwise create the first token at any time, and so end this generation.
@@ -117,8 +134,8 @@ void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& chec
   EtcdClient etcd(cluster, timeout);
   std::string token = require_stored_generation(etcd);
   ClusterMap map = read_stored_map(etcd);
-  std::vector<std::string> addresses;
-  addresses.reserve(map.servers.size());
+  std::vector<std::string> addresses = list_connected_servers(cluster);
+  addresses.reserve(addresses.size() + map.servers.size());
   for (const ServerRecord& server : map.servers) addresses.push_back(server.info.address);
   if (const auto address = find_running_node(cluster, addresses)) {
     if (!is_generation_suspended(token) && read_record<OwnerNumber>(etcd, kOwnersKey) == kOwnerDuringRestore &&

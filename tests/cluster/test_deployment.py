@@ -252,7 +252,8 @@ def test_restore_from_the_servers_own_disks_after_all_of_them_crashed(deployment
     wait_until(lambda: "Start the servers" in interrupted_restore.log_file.read_text())
     interrupted_restore.kill()
     deployment.start_servers()
-    deployment.wait_for_status(lambda status: status["healthy"])
+    status = deployment.wait_for_status(lambda status: status["ranges"] and not status["etcd_error"])
+    assert not status["healthy"]
     with pytest.raises(chainps.TimeoutError, match="restore"):
         chainps.connect(deployment.file, timeout=2)
     run_chainps(*restore_arguments)

@@ -60,6 +60,28 @@ TEST(SessionExpiry, DeletesKilledWorkersButNotAnIdleOneWithANewHead) {
   }
 }
 
+// The heads may notice a burst in different orders, and together delete more records than the limit requires.
+TEST(SessionExpiry, DeletesABurstOfKilledWorkersButNotAnIdleOneWithANewHead) {
+  for (const bool group_ranges : {false, true}) {
+    SimulationOptions options = make_expiry_options(2);
+    options.workload.group_ranges = group_ranges;
+    run_scenario(
+        options,
+        [](Scenario& scenario) {
+          Worker& idle_worker = scenario.open_worker("");
+          kill_anonymous_workers_during_pushes(scenario, 10);
+          scenario.cluster.restart_server(scenario.get_member(kHead));
+          scenario.scheduler.run_for(2 * kExpiryDelay);
+          const RangeLog* log = scenario.get_member(kHead).find_role(scenario.get_range())->get_log();
+          const size_t record_count = log->get_state().sessions.get_record_count();
+          EXPECT_LE(record_count, 3);
+          expect_anonymous_record_count(scenario, record_count);
+          scenario.wait_for_success(idle_worker.push({scenario.create_row()}));
+        },
+        3);
+  }
+}
+
 TEST(SessionExpiry, AnotherManagerFinishesAPartialDeletion) {
   run_scenario(
       make_expiry_options(0),
