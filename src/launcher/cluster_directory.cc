@@ -1,6 +1,9 @@
 #include "launcher/cluster_directory.h"
 
+#include <fcntl.h>
+
 #include "base/error.h"
+#include "base/units.h"
 #include "disk/data_directory.h"
 #include "etcd/configuration.h"
 #include "launcher/local_model.h"
@@ -11,6 +14,9 @@ namespace chainps {
 namespace fs = std::filesystem;
 
 namespace {
+
+constexpr const char* kReservedSpaceFileName = "space.reserved";
+constexpr off_t kReservedSpaceBytes = 8 * kMiB;
 
 size_t count_server_directories(const fs::path& data_directory, const ClusterRecord& record,
                                 bool (DataDirectoryOptions::*is_counted)() const) {
@@ -59,7 +65,15 @@ bool is_resumable(const fs::path& data_directory, const ClusterRecord& record) {
           count_server_directories(data_directory, record, &DataDirectoryOptions::has_cluster_files) > 0);
 }
 
+void reserve_space(const fs::path& data_directory) {
+  const FileDescriptor file = open_file(data_directory / kReservedSpaceFileName, O_WRONLY | O_CREAT);
+  std::ignore = fallocate(file.get(), 0, 0, kReservedSpaceBytes);  // Best effort: the cluster runs without it.
+}
+
+void release_space(const fs::path& data_directory) { fs::remove(data_directory / kReservedSpaceFileName); }
+
 void remove_node_data(const fs::path& data_directory) {
+  release_space(data_directory);
   fs::remove_all(data_directory / kEtcdDirectoryName);
   fs::remove_all(data_directory / kServersDirectoryName);
 }

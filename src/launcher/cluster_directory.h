@@ -16,6 +16,9 @@ size_t count_stop_markers(const std::filesystem::path& data_directory, const Clu
 bool has_unsaved_model(const std::filesystem::path& data_directory, const ClusterRecord& record);
 /// Whether the only current copy of the model is in the files of etcd and of the servers.
 bool is_resumable(const std::filesystem::path& data_directory, const ClusterRecord& record);
+/// Allocates a file whose removal lets etcd work during the final checkpoint, if the disk has become full by then.
+void reserve_space(const std::filesystem::path& data_directory);
+void release_space(const std::filesystem::path& data_directory);
 void remove_node_data(const std::filesystem::path& data_directory);
 
 }  // namespace chainps

@@ -51,6 +51,7 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
   const bool is_launcher = record.launcher == get_current_process();
   std::stop_source cancellation;
   try {
+    release_space(data_directory);
     restart_required_nodes(data_directory, record, is_detached);
     // A scheduler signals every process of a job, in any order.
     const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {

@@ -210,6 +210,7 @@ void LocalCluster::complete_start(const std::optional<CheckpointDirectory>& chec
   ClusterRecord record = read_own_record(data_directory_);
   if (record.launcher != get_current_process() || std::ranges::none_of(record.nodes, is_running_server))
     throw_error(StatusCode::kCancelled, "the cluster in data directory '{}' was stopped", data_directory_.string());
+  if (!record.options.is_temporary) reserve_space(data_directory_);
   if (record.phase == ClusterPhase::kStarting) {
     record.phase = ClusterPhase::kOpening;
     record.write(data_directory_);

@@ -333,30 +333,19 @@ def test_recovery_that_cannot_write_leaves_nothing_running(cluster):
     assert push_row(cluster) == 2
 
 
-NEEDS_ETCD = pytest.mark.xfail(
-    strict=True, reason="the final checkpoint needs etcd, which cannot restart on a full disk"
-)
-
-
-@pytest.mark.parametrize("has_etcd_exited", [False, pytest.param(True, marks=NEEDS_ETCD)])
+@pytest.mark.parametrize("has_etcd_exited", [False, True])
 def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_path, has_etcd_exited):
     cluster = Cluster(tmp_path / "small")
     cluster.data_directory.mkdir()
-    subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", "size=600m,nr_inodes=1000", "tmpfs", cluster.data_directory], check=True
-    )
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", cluster.data_directory], check=True)
     try:
         cluster.start()
         push_row(cluster)
         if has_etcd_exited:
             cluster.control_nodes("kill", "etcd-0", "etcd-1")
-        # No new file fits, but those of etcd can still grow.
-        with pytest.raises(OSError, match="No space left"):
-            for index in range(1001):
-                (cluster.data_directory / f"filler-{index}").touch()
+        subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
         cluster.stop("--output", tmp_path / "final")
-        for path in cluster.data_directory.glob("filler-*"):
-            path.unlink()
+        (cluster.data_directory / "filler").unlink()
         cluster.start()
         assert push_row(cluster) == 2
     finally:
