@@ -465,7 +465,7 @@ def test_dense_assignment_after_a_prefetched_forward_pass_is_exact(client, name)
     assert list_values(model(IDS)) == [3] * 4
 
 
-def test_dense_edit_that_timed_out_is_not_sent_again(client, name, monkeypatch):
+def test_dense_edit_that_timed_out_is_not_sent_again(cluster, client, name, monkeypatch):
     model, layer = build_model(client, name, is_dense=True)
     take_steps(model)
     send_write = type(client)._send_write
@@ -479,7 +479,12 @@ def test_dense_edit_that_timed_out_is_not_sent_again(client, name, monkeypatch):
     with pytest.raises(chainps.TimeoutError):
         layer.weight.data.add_(5)
         client.flush()
-    assert list_values(model(IDS)) == [6] * 4
+    with cluster.connect() as other_client:  # A repetition of the write, even as an assignment, would erase this push.
+        other_client.get_table(f"{name}.weight").push(None, torch.full((2, 2), -100.0))
+    client.sync()
+    assert list_values(model(IDS)) == [106] * 4
+    client.flush()
+    assert model.tables["weight"].pull().ravel().tolist() == [106] * 4
 
 
 def test_data_of_a_trained_dense_parameter_acts_as_a_tensor(client, name, tmp_path):
