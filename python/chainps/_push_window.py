@@ -84,6 +84,9 @@ class PushWindow:
     def is_next_push_skipped(self) -> bool:
         return self._get_next_push_offset() <= self.applied_offset
 
+    def is_next_write_skipped(self, table_name: str) -> bool:
+        return self.offset < max(self.applied_offset, self.applied_offsets_by_table.get(table_name, 0))
+
     def admit_push(self, pushes: list["_native.Push"], step: int | None, timeout: float | None, is_write: bool) -> bool:
         """Returns whether to send `pushes`, after it has removed their applied parts and added their job step."""
         self._is_new_push = False

@@ -394,3 +394,21 @@ def test_load_that_only_the_repetition_of_a_batch_makes_takes_effect(cluster, na
                 if is_restart or batch == 2:
                     break
     assert read_counts(cluster, name, 1) == [1]
+
+
+@pytest.mark.parametrize("uses_alias", [False, True])
+def test_skipped_dense_write_does_not_change_the_input_of_the_next_write(cluster, name, uses_alias):
+    for crash_index in (2, None):
+        with open_attempt(cluster, name) as client:
+            layer = torch.nn.Embedding.from_pretrained(torch.ones(1, 1), freeze=False)
+            model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+            for batch in resume(client, {}).iterate_batches(range(3)):
+                model.zero_grad()
+                model(torch.tensor([0])).mul(-2).sum().backward()
+                Optimizer(model).step()
+                alias = layer.weight.data.mul_(0.5)
+                if batch == crash_index:
+                    raise SimulatedCrashError
+                (alias if uses_alias else layer.weight.data).clamp_(max=1)
+            value = model.tables["weight"].pull().item()
+    assert value == 1

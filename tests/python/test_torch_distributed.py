@@ -485,3 +485,71 @@ def decay_before_each_batch(anonymous_client, rank, name):
 
 def test_write_of_all_ranks_is_applied_once_in_the_first_batch_after_a_restart(run_ranks, name):
     assert run_ranks(decay_before_each_batch, name) == [[3.5]] * RANK_COUNT
+
+
+def pull_before_common_write(client, rank, name, request, is_wrapped):
+    """Rank 1 requests its pull when rank 0 has already sent the write that follows."""
+    layer, ids = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False), torch.tensor([0])
+    model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+    tower = nn.Linear(1, 1, bias=False)
+    nn.init.ones_(tower.weight)
+    wrapper = DistributedDataParallel(model) if is_wrapped else nn.Sequential(model, DistributedDataParallel(tower))
+    values = []
+    for has_write in (True, True, False):
+        model.zero_grad()
+        Optimizer(model).step(lambda: wrapper(ids).mul(-8).sum().backward())
+        if rank == 0 and not has_write:
+            layer.weight.table.push(None, [[-100]])
+            client.flush()
+        if rank == 1:
+            distributed.barrier()
+        getattr(client if request == "sync" else model, request)()
+        values.append(layer.weight.item())
+        if has_write:
+            layer.weight.data.mul_(0.5)
+        if rank == 0:
+            distributed.barrier()
+        values.append(model(ids).item())
+    return values
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize("pull_request", ["sync", "state_dict"])
+def test_requested_pull_omits_a_dense_write_that_the_rank_has_yet_to_make(run_ranks, name, pull_request, is_wrapped):
+    values = run_ranks(pull_before_common_write, name, pull_request, is_wrapped)
+    assert values == [[8, 4, 12, 6, 114, 114]] * RANK_COUNT
+
+
+def clip_gradients_of_shared_ids(client, rank, name):
+    embedding, tower = build_counters(client, name), nn.Linear(1, 1)
+    nn.init.constant_(tower.weight, 10)
+    wrapper = DistributedDataParallel(tower)
+    wrapper(embedding(torch.tensor([0]))).sum().backward()
+    return nn.utils.clip_grad_norm_(embedding.parameters(), 1).item()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ranks exchange their norms, and not their rows")
+def test_clipping_norm_of_shared_ids_is_that_of_the_average_gradient(run_ranks, name):
+    assert run_ranks(clip_gradients_of_shared_ids, name) == pytest.approx([10] * RANK_COUNT)
+
+
+def repeat_dense_write(anonymous_client, rank, name):
+    """The first attempt ends after the write of its second batch. Returns the outputs of the last batch."""
+    for stop_index in (1, None):
+        with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+            layer = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+            wrapper = DistributedDataParallel(Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)))
+            for batch in resume(client, {}).iterate_batches(range(3 * RANK_COUNT)):
+                wrapper.zero_grad()
+                (output := wrapper(torch.tensor([0]))).mul(-8).sum().backward()
+                Optimizer(wrapper).step()
+                layer.weight.data.mul_(0.5)
+                if batch // RANK_COUNT == stop_index:
+                    break
+        distributed.barrier()
+    return output.item()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only rank 0 knows that the job has skipped the write")
+def test_skipped_dense_write_is_not_applied_to_the_replica_of_another_rank(run_ranks, name):
+    assert run_ranks(repeat_dense_write, name) == [6] * RANK_COUNT

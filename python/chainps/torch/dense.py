@@ -50,6 +50,9 @@ class Dense(ServerModule):
         settings = TableSettings(client, optimizer, None, Zeros(), create)
         self._store = DenseStore(module, convert_string("name", name), settings)
         self._saved_steps: WorkerSteps = {}
+        self._write_count_before_forward = 0
+        self._is_comparison_due = True  # Whether to look for writes that the current forward pass has not sent.
+        self._has_forward_writes = False  # Whether a forward pass has written to the parameters.
         register_load_hooks(module, self._store)
         self._register_state_dict_hook(Dense._finish_state_dict)  # type: ignore[no-untyped-call]
 
@@ -85,17 +88,27 @@ class Dense(ServerModule):
     def _prepare_forward(self) -> None:
         refuse_tracing(None)
         self._store.check_parameters()
-        self._fetch_parameters()
+        self._is_comparison_due |= bool(self._prefetches)
+        if self._has_forward_writes:  # A write must not start from prefetched or rounded values.
+            self._prefetches.clear()
+            self._store.pull_parameters()
+        else:
+            self._fetch_parameters()
         self._store.enter_phase(Phase.READING)
         for parameter in self._store.parameters.values():
             parameter.is_read = True
         if not self.module.training:
             self._store.pull_buffers()
-        self._store.watch_parameters(False)
+        self._store.watch_parameters(is_in_forward_pass=True)
+        self._write_count_before_forward = self._store.write_count
 
     @run_eagerly
     def _finish_forward(self) -> None:
-        self._store.watch_parameters(self._store.has_gradients)
+        self._has_forward_writes |= self._store.write_count != self._write_count_before_forward
+        if self._is_comparison_due and not self._has_forward_writes:
+            self._has_forward_writes = self._store.has_unpublished_writes()
+        self._is_comparison_due = False
+        self._store.watch_parameters()
         self._store.publish_buffers()
         if self.client._is_bfloat16:  # A write must not start from the rounded values.
             self._store.invalidate_parameters(self._store.parameters.values())

@@ -1,10 +1,11 @@
 """The parameters of a `Dense`. They change their class, so that a forward pass reads them at full speed."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import torch
 from torch import distributed
+from torch.utils._python_dispatch import is_in_torch_dispatch_mode
 from torch.utils._pytree import tree_leaves
 
 from chainps.table import Ids
@@ -44,7 +45,7 @@ class DenseParameter(ServerParameter):
             self.store.invalidate_parameters([self])  # The forward pass may have used a prefetch, or rounded values.
 
     def share_writes(self, group: "distributed.ProcessGroup") -> None:
-        self.store.writer_group = group
+        self.store.share_writes(group)
 
     def make_zero_gradient(self) -> GradientRows:
         return GradientRows(None, torch.zeros(self.shape, dtype=self.dtype, device=self.device))
@@ -74,6 +75,44 @@ class StaleParameter(WatchedParameter):
     """The class of a parameter whose values may be outdated. Any use of them pulls first."""
 
 
+class ForwardParameter(DenseParameter):
+    """The class of a parameter in training, inside a forward pass. `data` and the in-place methods make it watched."""
+
+    @property
+    def data(self) -> torch.Tensor:
+        return _get_data(self) if _is_traced() else _watch_parameter(self).data
+
+    @data.setter
+    def data(self, values: torch.Tensor) -> None:
+        torch.Tensor.data.__set__(self if _is_traced() else _watch_parameter(self), values)  # type: ignore[attr-defined]
+
+
+@torch.compiler.allow_in_graph  # type: ignore
+def _get_data(tensor: torch.Tensor) -> Any:
+    """torch.compile cannot trace `super().data`, and a write to `detach()` would advance the parameter's version."""
+    return torch.Tensor.data.__get__(tensor)  # type: ignore[attr-defined]
+
+
+def _is_traced() -> bool:
+    """A compiled graph cannot send a write, and its dispatch modes require `data` to be an ordinary tensor."""
+    return torch.compiler.is_compiling() or is_in_torch_dispatch_mode()
+
+
+@run_eagerly
+def _watch_parameter(parameter: DenseParameter) -> DenseParameter:
+    parameter.__class__ = WatchedParameter
+    return parameter
+
+
+def _make_watching_method(name: str) -> Callable[..., Any]:
+    method = getattr(torch.Tensor, name)
+
+    def call_method(parameter: DenseParameter, *args: Any, **kwargs: Any) -> Any:
+        return method(parameter if _is_traced() else _watch_parameter(parameter), *args, **kwargs)
+
+    return call_method
+
+
 class _WatchedAlias(torch.Tensor):
     """The `data` of a `WatchedParameter`, or a view of that."""
 
@@ -87,11 +126,19 @@ class _WatchedAlias(torch.Tensor):
     def __repr__(self) -> str:  # type: ignore[override]
         return repr(self._unwrap())
 
+    def __format__(self, format_spec: str) -> str:
+        return format(self._unwrap(), format_spec)
+
     def __deepcopy__(self, memo: dict[int, object]) -> torch.Tensor:
-        return self._unwrap().detach().clone().requires_grad_(self.requires_grad)
+        values = self._unwrap().detach().clone()
+        if isinstance(self, torch.nn.Parameter):  # `Parameter(alias)` keeps the class of its argument.
+            return torch.nn.Parameter(values, self.requires_grad)
+        return values.requires_grad_(self.requires_grad)
 
     def __reduce_ex__(self, protocol: Any) -> Any:
-        return self._unwrap().__reduce_ex__(protocol)
+        return (self.__deepcopy__({}) if isinstance(self, torch.nn.Parameter) else self._unwrap()).__reduce_ex__(
+            protocol
+        )
 
     def _unwrap(self) -> torch.Tensor:
         return self.as_subclass(torch.Tensor)
@@ -136,7 +183,14 @@ def _watch_alias(result: Any, source: Any) -> Any:
     parameter = _find_parameter(source)
     if parameter is None or type(result) is not torch.Tensor or result.requires_grad or result.layout != torch.strided:
         return result
+    if torch._C._functorch.is_functorch_wrapped_tensor(result):  # It has no storage.
+        return result
     if result.untyped_storage().data_ptr() == source.untyped_storage().data_ptr():
         result.__class__ = _WatchedAlias
         result.parameter = parameter  # type: ignore[attr-defined]
     return result
+
+
+for _name in dir(torch.Tensor):
+    if _find_edit_kind(_name) is not None and _name not in _METADATA:
+        setattr(ForwardParameter, _name, _make_watching_method(_name))

@@ -15,13 +15,14 @@ from chainps.client import FIRST_AUXILIARY_STEP, Client
 from chainps.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
 from chainps.torch.buffers import decode_buffer, encode_buffer
-from chainps.torch.dense_parameter import DenseParameter, StaleParameter, WatchedParameter
+from chainps.torch.dense_parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
 from chainps.torch.load_policy import WorkerSteps, has_other_ranks, read_cluster_steps
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
+from chainps.torch.write_flags import WriteFlags
 from chainps.torch.writes import EditKind, edit_rows, overwrite_rows
 
 _CHECKSUM_MODULUS = 1 << 32
@@ -45,6 +46,7 @@ class DenseStore:
             set()
         )  # Of those that this rank has written since its step, and another sends.
         self._step_sync_count: int | None = None  # The client's, at the last step.
+        self._write_flags: WriteFlags | None = None  # With `writer_group`.
         self._module = module
         self._name = name
         self._session_name = f"{name}.*"  # An embedding may have the same name, and must not advance the steps.
@@ -102,6 +104,10 @@ class DenseStore:
         while self._hook_handles:
             self._hook_handles.pop().remove()
 
+    def share_writes(self, group: "distributed.ProcessGroup") -> None:
+        if group is not self.writer_group:
+            self.writer_group, self._write_flags = group, WriteFlags(group, self._name)
+
     def select_parameters(self) -> dict[Table, NDArray[np.int64] | None]:
         return {parameter.table: self.ids[parameter.table] for parameter in self.parameters.values()}
 
@@ -127,6 +133,8 @@ class DenseStore:
     def finish_push(self, key: str) -> None:
         self._stepped_keys.add(key)
         self._shared_write_keys.discard(key)
+        if self._write_flags is not None:
+            self._write_flags.set_flag(key, False)
         self._step_sync_count = self._client._sync_count
         if self._is_written_by_other_rank(key):  # That rank has published the same writes before the step.
             self._known_values[key] = self._read_local(key)
@@ -142,7 +150,9 @@ class DenseStore:
     def set_parameters(self, values: Mapping[Table, Rows]) -> None:
         with self._lock:
             for key, parameter in self.parameters.items():
-                is_replica = self._is_written_by_other_rank(key) and self._keeps_replica(key)
+                is_replica = self._is_written_by_other_rank(key) and (
+                    self._keeps_replica(key) or self._has_future_write(key, values[parameter.table])
+                )
                 parameter.__class__ = DenseParameter
                 if is_replica:
                     continue
@@ -154,7 +164,7 @@ class DenseStore:
                     parameter.data = torch.from_numpy(known).to(parameter, copy=True)
                     self._saved_keys.discard(key)
                 self._stepped_keys.discard(key)
-            self.watch_parameters(self.has_gradients)
+            self.watch_parameters()
 
     def _keeps_replica(self, key: str) -> bool:
         """The first rank may be ahead or behind with its writes, so the others pull only after a step or on request."""
@@ -163,13 +173,21 @@ class DenseStore:
         is_current = self._step_sync_count == self._client._sync_count and key not in self._stepped_keys
         return is_current or key in self._shared_write_keys
 
+    def _has_future_write(self, key: str, pulled_values: Rows) -> bool:
+        """Returns whether a pull may include a write of the first rank, which this rank would then apply again."""
+        if self._write_flags is None or key in self._stepped_keys:
+            return False
+        is_changed = not np.array_equal(pulled_values.ravel(), self._known_values[key].ravel())
+        return is_changed and self._write_flags.read_flag(key)
+
     def request_pull(self) -> None:
         self._step_sync_count = None
 
-    def watch_parameters(self, is_watched: bool) -> None:
+    def watch_parameters(self, *, is_in_forward_pass: bool = False) -> None:
+        watched_class = ForwardParameter if is_in_forward_pass else WatchedParameter
         for parameter in self.parameters.values():
             if type(parameter) is not StaleParameter:
-                parameter.__class__ = WatchedParameter if is_watched else DenseParameter
+                parameter.__class__ = watched_class if self.has_gradients else DenseParameter
 
     def record_saved_state(self) -> None:
         """Call it when a state dictionary takes the parameters, which must have been pulled."""
@@ -292,7 +310,7 @@ class DenseStore:
         for key in self._buffer_keys:
             values.pop(key, None)
 
-    def _edit_tensors(self, values: Mapping[str, Rows], kind: EditKind) -> None:
+    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
         self._client._native.flush(None)
         for key, new_values in values.items():
@@ -302,12 +320,25 @@ class DenseStore:
                 continue
             old_values = np.where(new_values == self._round_known_values(key), new_values, self._known_values[key])
             self._known_values[key] = new_values  # An edit that times out is still applied, and must not be sent again.
+            window = self._client._get_push_window()
+            is_skipped = window is not None and window.is_next_write_skipped(self.tables[key].name)
+            if self._write_flags is not None:
+                self._write_flags.set_flag(key, True)
             try:
                 edit_rows(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind)
+                if is_skipped:  # The operation has started from values that included its first run.
+                    values[key] = self._pull_in_place(key)
             except BaseException:
                 self.parameters[key].__class__ = StaleParameter
                 self.write_count += 1
                 raise
+
+    def _pull_in_place(self, key: str) -> Rows:
+        """Returns the values of a parameter on the servers, and copies them to it and its aliases."""
+        values = self._pull(self._auxiliary_tables, [key])[key]
+        with torch._C.DisableTorchFunctionSubclass():
+            torch.Tensor.data.__get__(self.parameters[key]).copy_(torch.from_numpy(values))  # type: ignore[attr-defined]
+        return values
 
     def _split_blocks(self, key: str, values: Rows) -> tuple[NDArray[np.int64], Rows]:
         """Returns the ids and rows of a tensor. The last row may end with padding."""
@@ -321,6 +352,9 @@ class DenseStore:
         if key in self.parameters and self.writer_group is not None and self.writer_group.rank() != 0:
             return True
         return self._phase == Phase.TRAINING and any(parameter.is_written_by_other_rank() for parameter in parameters)
+
+    def has_unpublished_writes(self) -> bool:
+        return any(map(self._is_modified, self.parameters))
 
     def _is_modified(self, key: str) -> bool:
         return not np.array_equal(self._read_local(key), self._round_known_values(key))

@@ -77,6 +77,13 @@ class ServerGradient(VirtualTensor):
     def __repr__(self) -> str:  # type: ignore[override]
         return f"ServerGradient(ids={self.rows.ids}, values={self.rows.values})"
 
+    def _replace_data(self, values: torch.Tensor) -> None:
+        if isinstance(values, ServerGradient) and (values.dtype, values.device) != (self.dtype, self.device):
+            torch.Tensor.data.__set__(self, values)  # type: ignore[attr-defined]
+            self.rows = values.rows  # As in `Module.to()`, after which earlier aliases keep the old values.
+        else:
+            super()._replace_data(values)
+
     def materialize(self) -> torch.Tensor:
         rows = self.rows
         if rows.ids is None:

@@ -17,7 +17,7 @@ from chainps.torch.state_aliases import replace_copied_entries
 _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
     weakref.WeakKeyDictionary()
 )
-_hooked_optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
+_load_local_state = torch.optim.Optimizer.load_state_dict
 
 
 @run_eagerly
@@ -27,15 +27,20 @@ def _prepare_step(
     replace_copied_entries(optimizer)
     if isinstance(optimizer, Optimizer) or not list_server_parameters(optimizer):
         return args, kwargs
-    if optimizer not in _hooked_optimizers:
-        _hooked_optimizers.add(optimizer)
-        optimizer.register_load_state_dict_pre_hook(_refuse_server_state)
     _hide_gradients(optimizer)
     if len(args) > 1 and callable(args[1]):
         args = (args[0], functools.partial(_run_closure, optimizer, args[1]), *args[2:])
     elif closure := kwargs.get("closure"):
         kwargs = kwargs | {"closure": functools.partial(_run_closure, optimizer, closure)}
     return args, kwargs
+
+
+@functools.wraps(_load_local_state)
+def _load_state_dict(self: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:
+    """PyTorch has no global hook for an optimizer's construction or load, and the load may precede the first step."""
+    if not isinstance(self, Optimizer) and list_server_parameters(self):
+        _refuse_server_state(self, state_dict)
+    _load_local_state(self, state_dict)
 
 
 def _refuse_server_state(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:
@@ -98,5 +103,6 @@ def _finish_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
         parameter.skipped_gradient = dataclasses.replace(rows)
 
 
+torch.optim.Optimizer.load_state_dict = _load_state_dict  # type: ignore[method-assign]
 register_optimizer_step_pre_hook(_prepare_step)
 register_optimizer_step_post_hook(_finish_step)

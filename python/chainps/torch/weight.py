@@ -173,7 +173,9 @@ class TableWeight(WeightView, ServerParameter):
         if (template.dtype, template.device) != (self.dtype, self.device):
             gradient, self.grad = self.grad, None
             torch.Tensor.data.__set__(self, self._allocate(self.matrix, template, False))  # type: ignore[attr-defined]
-            self.grad = None if gradient is None else gradient.to(self.device, self.dtype)
+            if gradient is not None:
+                gradient.data = gradient.to(self.device, self.dtype)  # The program may hold a reference to it.
+            self.grad = gradient
 
     def attach_rows(
         self, ids: NDArray[np.int64], rows: Rows, padding_index: int | None = None, indices: torch.Tensor | None = None

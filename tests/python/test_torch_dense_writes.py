@@ -1,0 +1,206 @@
+"""Writes to a `Dense` inside its forward pass, aliases of its parameters, and its buffers."""
+
+import copy
+import os
+import pickle
+import signal
+import threading
+
+import pytest
+import torch
+from torch import nn
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Dense, Embedding, Optimizer
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+
+class EditedLayer(nn.Module):
+    """Calls `edit` with its weight in each forward pass, and returns the weight's sum."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight = nn.Parameter(torch.zeros(1))
+        self.edit = lambda _: None
+
+    def forward(self):
+        with torch.no_grad():
+            self.edit(self.weight)
+        return self.weight.sum()
+
+
+def build_trained_model(client, name):
+    """Returns a model whose weight is 1."""
+    model = Dense(EditedLayer(), client=client, name=name, optimizer=chainps.SGD(1))
+    take_step(model)
+    return model
+
+
+def take_step(model, has_prefetch=False):
+    model.zero_grad()
+    model().neg().backward()
+    if has_prefetch:
+        model.prefetch()
+        model._prefetches[-1].future.result()
+    Optimizer(model).step()
+
+
+def read_stored_weight(model):
+    model.client.flush()
+    return model.tables["weight"].pull().item()
+
+
+def add_to_data(weight):
+    weight.data += 10
+
+
+def replace_data(weight):
+    weight.data = weight.data + 10
+
+
+ADDITIONS = [lambda weight: weight.data.add_(10), lambda weight: weight.add_(10), add_to_data]
+
+
+@pytest.mark.parametrize("edit", [*ADDITIONS, replace_data])
+def test_write_in_a_forward_pass_keeps_the_steps_after_a_prefetch(client, name, edit):
+    model = build_trained_model(client, name)
+    model.module.edit = edit
+    for _ in range(3):
+        take_step(model, has_prefetch=True)
+    assert read_stored_weight(model) == 34
+
+
+@pytest.mark.parametrize("edit", ADDITIONS)
+def test_addition_in_a_forward_pass_keeps_the_push_of_another_worker(cluster, client, name, edit):
+    def push_and_edit(weight):
+        with cluster.connect() as other_client:
+            other_client.get_table(f"{name}.weight").push(None, [-100])
+        edit(weight)
+
+    model = build_trained_model(client, name)
+    model.module.edit = push_and_edit
+    take_step(model)
+    assert read_stored_weight(model) == 112
+
+
+def test_element_of_data_is_formatted_as_a_number(client, name):
+    assert f"{build_trained_model(client, name).module.weight.data[0]:.2f}" == "1.00"
+
+
+def test_copy_of_a_parameter_made_from_data_is_a_parameter(client, name):
+    parameter = nn.Parameter(build_trained_model(client, name).module.weight.data)
+    for duplicate in (copy.deepcopy(parameter), pickle.loads(pickle.dumps(parameter))):
+        assert (type(duplicate), duplicate.requires_grad, duplicate.item()) == (nn.Parameter, True, 1)
+
+
+def test_data_can_be_indexed_under_vmap(client, name):
+    weight = build_trained_model(client, name).module.weight
+    assert torch.vmap(lambda index: weight.data[index])(torch.tensor([0, 0])).tolist() == [1, 1]
+
+
+def test_local_optimizer_that_has_taken_no_step_refuses_the_server_state(client, name):
+    model = nn.Sequential(Embedding(2, 2, client=client, name=name, optimizer=chainps.Adagrad()), nn.Linear(2, 1))
+    optimizers = [torch.optim.Adagrad(model.parameters()), Optimizer(model)]
+    model_state, optimizer_state = get_state_dict(model, optimizers)
+    with pytest.raises(chainps.UnsupportedOperationError, match="only the local parameters"):
+        set_state_dict(model, optimizers, model_state_dict=model_state, optim_state_dict=optimizer_state)
+
+
+def test_compiled_write_in_a_forward_pass_keeps_the_steps_after_a_prefetch(client, name):
+    model = Dense(EditedLayer(), client=client, name=name, optimizer=chainps.SGD(1))
+    model.module.edit = lambda weight: weight.data.add_(10)
+    model.module.compile(backend="aot_eager")
+    for _ in range(3):
+        take_step(model, has_prefetch=True)
+    assert read_stored_weight(model) == 33
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_dtype_conversion_keeps_the_gradient_object_and_detaches_its_aliases(client, name, is_dense):
+    options = {"client": client, "name": name, "optimizer": chainps.SGD(1)}
+    if is_dense:
+        model = Dense(layer := nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False), **options)
+    else:
+        model = layer = Embedding(1, 1, initializer=chainps.Zeros(), **options)
+    model(torch.tensor([0])).neg().sum().backward()
+    gradient, alias = layer.weight.grad, layer.weight.grad.data
+    assert next(model.double().parameters()).grad.dtype == torch.float64
+    model.float()
+    gradient.mul_(2)
+    alias.mul_(5)
+    Optimizer(model).step()
+    assert layer.weight.item() == 2
+
+
+@pytest.mark.xfail(strict=True, reason="only the buffers that are tensors at construction have a tensor on the servers")
+def test_buffer_that_was_registered_as_none_is_stored_or_refused(client, name):
+    def build_model():
+        layer = EditedLayer()
+        layer.register_buffer("scale", None)
+        return Dense(layer, client=client, name=name)
+
+    model = build_model()
+    try:
+        model.module.scale = torch.full((1,), 7.0)
+        take_step(model)
+        client.flush()
+    except chainps.UnsupportedOperationError:
+        return
+    assert client.get_table(f"{name}.scale").pull().item() == 7
+
+
+@pytest.mark.xfail(reason="a deferred write waits for the client's timeout instead of the call's")
+def test_flush_applies_its_timeout_to_a_deferred_write():
+    with chainps.LocalCluster(ranges=1) as cluster, cluster.connect() as client:
+        model = build_trained_model(client, "head")
+        model.module.weight.detach().add_(1)
+        pids = [server["pid"] for server in cluster.get_status()["servers"]]
+
+        def signal_servers(signal_number):
+            for pid in pids:
+                os.kill(pid, signal_number)
+
+        timer = threading.Timer(3, signal_servers, [signal.SIGCONT])
+        signal_servers(signal.SIGSTOP)
+        try:
+            timer.start()
+            with pytest.raises(chainps.TimeoutError):
+                client.flush(timeout=0.1)
+        finally:
+            timer.cancel()
+            signal_servers(signal.SIGCONT)
+
+
+def test_forward_pass_that_reads_data_compiles_to_one_graph(client, name):
+    model = build_trained_model(client, name)
+    model.module.edit = lambda weight: weight.data.sum()
+    model.module.compile(backend="aot_eager", fullgraph=True)
+    take_step(model)
+    assert read_stored_weight(model) == 2
+
+
+def test_compiled_forward_pass_may_write_to_data_that_the_backward_pass_needs(client, name):
+    class DecayingLayer(nn.Linear):
+        def forward(self, inputs):
+            outputs = super().forward(inputs)
+            self.weight.data.mul_(0.5)
+            return outputs
+
+    nn.init.ones_((layer := DecayingLayer(1, 1, bias=False)).weight)
+    model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+    layer.compile(backend="aot_eager", fullgraph=True)
+    for _ in range(2):
+        model.zero_grad()
+        model(torch.ones(1, requires_grad=True)).neg().backward()
+        Optimizer(model).step()
+    assert read_stored_weight(model) == 1.75
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the pull runs inside the transform")
+def test_first_read_after_a_step_may_be_inside_a_gradient_transform(client, name):
+    weight = build_trained_model(client, name).module.weight
+    assert torch.func.grad(lambda inputs: (inputs * weight.data).sum())(torch.ones(1)).item() == 1
