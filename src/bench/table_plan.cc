@@ -39,6 +39,7 @@ TablePlan::TablePlan(TableWorkload table, const PlanSettings& settings)
       unit_fingerprints_(table_.dim, 1) {
   if (table_.optimizer == OptimizerKind::kRowWiseAdagrad) {
     gradient_scale_ = -std::sqrt(static_cast<float>(table_.dim));  // Cancels the division in mean(g * g).
+    last_row_gradient_scale_ = -std::sqrt(static_cast<float>(get_column_count(table_.row_count - 1)));
   } else {
     std::ranges::generate(unit_fingerprints_,
                           [random = Random(seed_)]() mutable { return random.generate_bits() << 32 | 1; });

@@ -61,7 +61,8 @@ class TablePlan {
     return table_.key_layout == KeyLayout::kStrided ? uint64_t{row} << 20 : row;
   }
   [[nodiscard]] float get_gradient(const RowUpdate& update) const {
-    return gradient_scale_ * static_cast<float>(update.weight);
+    const float scale = update.row + 1 == table_.row_count ? last_row_gradient_scale_ : gradient_scale_;
+    return scale * static_cast<float>(update.weight);
   }
   /// A lower bound on the increase of the value in the update's column.
   [[nodiscard]] float get_min_increase(const RowUpdate& update) const { return min_increases_[update.weight]; }
@@ -86,6 +87,7 @@ class TablePlan {
   uint64_t seed_;
   RankSampler sampler_;
   float gradient_scale_ = -1;
+  float last_row_gradient_scale_ = -1;   // The last block of a tensor may have fewer columns.
   std::array<uint8_t, 4096> weights_{};  // An update has a random one of these.
   std::array<float, kMaxWeight + 1> min_increases_{};
   std::vector<Fingerprint> unit_fingerprints_;  // For each column, the fingerprint of a counter increase of 1.
