@@ -95,7 +95,8 @@ void extend_thread_sample(const ServerNode& node, ServerThreadSample& sample) {
       TableSample& table = sample.tables[id];
       if (table.name.empty()) table.name = rows->get_spec().name;
       table.row_count += rows->get_row_count();
-      table.allocated_bytes += rows->compute_allocated_bytes(rows->get_row_count());
+      table.allocated_bytes +=
+          round_up(sizeof(RowTable), kCacheLineBytes) + rows->compute_allocated_bytes(rows->get_row_count());
     }
   }
 }
