@@ -23,5 +23,5 @@ The durability checks have [their own table](bug-81-82-simulator-durability-chec
 | `is_in_ring_order` in test_status.py | [Fixed in `up`](bug-83-up-returns-before-a-manager-has-the-map.md). |
 | test_resize.py read the managers' logs before they were written | Fixed: it waits for the line. A false eviction on an overloaded machine would still fail it. |
 | test_bench.py expects exactly one eviction, and exactly four late calls | **Still open.** A stall beyond the failure timeout adds an eviction, and a worker that stalls for 300 ms may have no late call. Wider margins would loosen both. |
-| `ConnectorTest.RepeatsAnUnansweredSynOnNewSockets` counts sockets in real time | **Still open.** It should supply the time to `Connector::run_due_attempts`. |
+| `ConnectorTest.RepeatsAnUnansweredSynOnNewSockets` counts sockets in real time | Fixed. It supplies the time, and requires exactly one new socket per 200 ms. |
 | `LargeCallTest.TheLargestPushOfNarrowRowsEvictsNobody` failed in 2 of 12 runs at a load of 100 on 32 cores | **Still sensitive to load**; no regression was found. In four paired runs of such a push and pull, the longest loop iteration of a server took 38 to 46 ms of CPU time, and 39 to 42 ms on 4d97cfa. With a third of a core, either exceeds the failure timeout of 100 ms. |

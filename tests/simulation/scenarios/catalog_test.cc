@@ -31,7 +31,7 @@ TEST(Catalog, LateCopiesOfRequestsChangeNothing) {
     TableId table{};
     for (int round = 0; round < 10; ++round) {
       // One manager handles the requests of this round, from a random one on, only after the round.
-      const auto is_held = [delay = random.draw_duration(0us, 3ms), start_time = scenario.scheduler.get_time(),
+      const auto is_held = [delay = random.draw_duration(1us, 3ms), start_time = scenario.scheduler.get_time(),
                             &scenario](const Buffer& frame) {
         return get_frame_type(frame) == FrameType::kTableRequest && scenario.scheduler.get_time() >= start_time + delay;
       };

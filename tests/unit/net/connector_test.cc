@@ -1,8 +1,10 @@
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <filesystem>
 #include <set>
 
+#include "net/connector.h"
 #include "network_fixture.h"
 
 namespace chainps {
@@ -25,18 +27,33 @@ TEST_F(ConnectorTest, RepeatsAnUnansweredSynOnNewSockets) {
   ASSERT_EQ(listen(acceptor.get_descriptor(), 0), 0);
   const Endpoint endpoint{acceptor.get_local_address().to_string()};
   const Socket queued_socket = connect_raw_socket(endpoint);
+  pollfd accept_queue{.fd = acceptor.get_descriptor(), .events = POLLIN};
+  run_until([&] { return poll(&accept_queue, 1, 0) == 1; });
 
+  // The test supplies the time, so a delay of this thread cannot change the number of sockets.
+  Poller poller;
+  Connector connector(
+      credentials, poller, std::make_shared<TaskQueue>(poller),
+      {.handle_failure = [&](ConnectionId id, CloseReason reason) { client.handle_close(id, reason); }});
+  connector.get_names().resolve_addresses({&endpoint.address, 1});
   std::set<std::string> sockets = list_open_sockets();
   const size_t initial_socket_count = sockets.size();
-  loop.open_connection(endpoint, client);
-  run_until([&] {
+  connector.add_attempt(ConnectionId{1}, endpoint);
+  const TimePoint start_time = TimePoint::clock::now();
+  for (Duration elapsed{}; elapsed < 5s; elapsed += 50ms) {
+    connector.run_due_attempts(start_time + elapsed);
     sockets.merge(list_open_sockets());
-    return !client.close_reasons.empty();
-  });
-  // One every 200 ms until the timeout of 5 s, or fewer if this thread is delayed.
-  EXPECT_GE(sockets.size() - initial_socket_count, 10);
-  EXPECT_LE(sockets.size() - initial_socket_count, 25);
+    ASSERT_EQ(sockets.size() - initial_socket_count, 1 + elapsed / 200ms);
+    ASSERT_TRUE(client.close_reasons.empty());
+    ASSERT_LE(connector.get_next_deadline(), start_time + elapsed + 200ms);
+  }
+  connector.run_due_attempts(start_time + 5s);
   EXPECT_EQ(client.close_reasons, std::vector{CloseReason::kBroken});
+
+  // An event loop runs the connector until the same timeout.
+  client.close_reasons.clear();
+  loop.open_connection(endpoint, client);
+  EXPECT_EQ(wait_for_close(client), CloseReason::kBroken);
 }
 
 TEST_F(ConnectorTest, AWorkerOpensManyConnectionsAFewAtATime) {

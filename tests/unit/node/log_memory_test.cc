@@ -50,6 +50,7 @@ TEST_F(JoinerLogMemoryTest, TheSegmentsStayWithinTheLimit) {
   get_range().members = make_ids({1, 2});
   get_range().joiners = make_ids({4});
   get_range().former_members = {{ServerId{3}, Epoch{2}}};
+  map_.record_serving_epoch(get_range());
   publish_map();
 
   const ConnectionId tail = open_link_from(2);
