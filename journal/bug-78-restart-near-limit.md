@@ -20,4 +20,4 @@ rebuilds and received another share as copies. Full servers then held each other
 **Cost.** Near the limit, a repair may wait for the right server instead of filling another. Servers that start over 10 s apart can
 still take a cluster that is nearly full past its limit for a while, because a range needs a second participant.
 
-**Tests.** `RestartTest`.
+**Tests.** `RestartTest`. `test_servers_that_start_far_apart_stay_within_their_memory` shows the rest, and is expected to fail.

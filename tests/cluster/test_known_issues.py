@@ -1,0 +1,75 @@
+"""Open bugs that belong to no other file. The README lists them."""
+
+import contextlib
+import signal
+import time
+
+import numpy as np
+import pytest
+from harness import count_rows, kill_processes, list_pids, wait_until
+
+import chainps
+
+DIM = 256
+
+
+def assign_rows(table, row_count):
+    table.assign(np.arange(row_count), np.ones((row_count, table.dim), np.float32))
+
+
+@pytest.mark.xfail(reason="a range with two servers keeps files open on each", strict=False)
+def test_one_crash_stalls_nothing_with_as_many_ranges_as_descriptors(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes(ranges=256, thread_count=1)
+    for name in cluster.servers:
+        cluster.node_commands[name] = ["prlimit", "--nofile=256", *cluster.node_commands[name]]
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file, timeout=10) as client:
+        table = client.create_table("item", 1)
+        assign_rows(table, 10_000)
+        cluster.kill_nodes(cluster.servers[0])
+        assign_rows(table, 10_000)
+
+
+@pytest.mark.xfail(reason="a range takes a second participant whatever its memory", strict=False)
+def test_servers_that_start_far_apart_stay_within_their_memory(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=6, ranges=6, thread_count=1, memory_limit="64MiB")
+    with chainps.connect(cluster.file) as client:
+        assign_rows(client.create_table("item", DIM), 105_000)  # 83% of the limits.
+    cluster.run_command("stop")
+    for name in cluster.servers:
+        cluster.processes[name].wait()
+    cluster.start_nodes(*cluster.servers[:3])
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline:
+        assert all((server["allocated_bytes"] or 0) <= 64 << 20 for server in cluster.get_status()["servers"])
+
+
+@pytest.mark.xfail(reason="only down restarts the etcd members of a local cluster", strict=False)
+def test_local_cluster_restarts_an_etcd_member_that_has_ended(cluster):
+    cluster.start()
+    directory = cluster.data_directory / "etcd" / "etcd-0"
+    pids = wait_until(lambda: list_pids(directory))
+    kill_processes(pids)
+    time.sleep(5)
+    assert list_pids(directory)
+
+
+@pytest.mark.xfail(reason="import checks the free memory only before it begins", strict=False)
+def test_import_that_runs_out_of_memory_changes_nothing(cluster, start_process, tmp_path):
+    save_file = pytest.importorskip("safetensors.numpy").save_file
+    cluster.start("--memory-limit", "256MiB", "--threads", 1, ranges=3)
+    path = tmp_path / "model.safetensors"
+    save_file({"item": np.ones((200_000, DIM), np.float16)}, path)
+    with chainps.connect(cluster.file) as client:
+        table, other = (client.create_table(name, DIM) for name in ["item", "other"])
+        process = start_process("chainps", "import", path, "--cluster", cluster.file)
+        cluster.wait_for_status(lambda status: count_rows(status) > 0)
+        process.send_signal(signal.SIGSTOP)
+        with contextlib.suppress(chainps.ResourceExhaustedError):
+            for ids in np.arange(300_000).reshape(-1, 5000):
+                other.assign(ids, np.ones((len(ids), DIM), np.float32))
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 0 or table.count_rows() == 0
