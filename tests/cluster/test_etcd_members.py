@@ -164,7 +164,7 @@ def test_stale_servers_that_return_first_serve_nothing_after_etcd_lost_records(n
     back_up_directories(cluster, *cluster.managers)
     stale_servers, current_servers = cluster.servers[:3], cluster.servers[3:]
     for name in stale_servers[:2]:
-        version = cluster.get_status()["map_version"]
+        version = cluster.wait_for_map()["map_version"]
         cluster.kill_nodes(name)
         cluster.wait_for_status(lambda status, version=version: status["healthy"] and status["map_version"] > version)
     cluster.kill_nodes(stale_servers[2])
@@ -249,7 +249,7 @@ def test_etcd_closes_a_connection_that_starts_no_handshake(namespace_cluster):
 def test_elections_in_etcd_start_no_recovery(namespace_cluster):
     cluster = namespace_cluster
     cluster.start()
-    version = cluster.get_status()["map_version"]
+    version = cluster.wait_for_map()["map_version"]
     term = wait_for_etcd(cluster, 0)["header"]["raft_term"]
     for index, name in enumerate(cluster.managers):
         time.sleep(1)  # The managers connect to the member that has started last.
@@ -257,7 +257,7 @@ def test_elections_in_etcd_start_no_recovery(namespace_cluster):
         wait_for_etcd(cluster, index)
     assert run_trainer(cluster, 5) == 5
     assert wait_for_etcd(cluster, 0)["header"]["raft_term"] != term
-    assert cluster.get_status()["map_version"] == version
+    assert cluster.wait_for_map()["map_version"] == version
 
 
 def test_operator_removes_a_server_that_crashed_while_etcd_was_wiped(namespace_cluster):

@@ -27,7 +27,7 @@ SERVER_FAULTS = {
 def test_failed_head_is_replaced_without_a_lost_push(namespace_cluster, fault):
     cluster = namespace_cluster
     cluster.start(spares=1)
-    head_id = cluster.get_status()["ranges"][0]["members"][0]
+    head_id = cluster.wait_for_map()["ranges"][0]["members"][0]
     with run_workers(cluster) as steps:
         wait_for_steps(steps)
         SERVER_FAULTS[fault](cluster, cluster.get_chain()[0])

@@ -19,7 +19,7 @@ def test_saturated_links_evict_no_server(namespace_cluster):
     cluster.start(servers=6, spares=2, thread_count=1)
     clients = [chainps.connect(cluster.file) for _ in range(WORKER_COUNT)]
     tables = [client.create_table(f"item-{index}", 64) for index, client in enumerate(clients)]
-    for server in cluster.get_status()["servers"]:
+    for server in cluster.wait_for_map()["servers"]:
         cluster.network.limit_rate(server["name"], 50)
     deadline = time.monotonic() + LOAD_DURATION_S
 
