@@ -333,19 +333,27 @@ def test_recovery_that_cannot_write_leaves_nothing_running(cluster):
     assert push_row(cluster) == 2
 
 
-@pytest.mark.parametrize("has_etcd_exited", [False, True])
-def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_path, has_etcd_exited):
+@pytest.mark.parametrize(("resource", "has_etcd_exited"), [("blocks", False), ("blocks", True), ("inodes", False)])
+def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_path, resource, has_etcd_exited):
     cluster = Cluster(tmp_path / "small")
     cluster.data_directory.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", cluster.data_directory], check=True)
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=600m,nr_inodes=1000", "tmpfs", cluster.data_directory], check=True
+    )
     try:
         cluster.start()
         push_row(cluster)
         if has_etcd_exited:
             cluster.control_nodes("kill", "etcd-0", "etcd-1")
-        subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
+        if resource == "blocks":
+            subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
+        else:
+            with pytest.raises(OSError, match="No space left"):
+                for index in range(1001):
+                    (cluster.data_directory / f"filler-{index}").touch()
         cluster.stop("--output", tmp_path / "final")
-        (cluster.data_directory / "filler").unlink()
+        for path in cluster.data_directory.glob("filler*"):
+            path.unlink()
         cluster.start()
         assert push_row(cluster) == 2
     finally:
