@@ -87,6 +87,35 @@ def test_spawned_child_that_fails_sends_no_initialization(cluster, client, name,
     assert client.get_table(name).count_rows() == 0
 
 
+IMPORT_TIME_CLIENT_SCRIPT = """
+import multiprocessing, sys
+import chainps, numpy
+
+if __name__ != "__main__":
+    table = chainps.connect(sys.argv[1]).get_table(sys.argv[2])
+
+def push_rows():
+    ids, gradients = numpy.arange(20_000), numpy.ones((20_000, 2), numpy.float32)
+    for _ in range(200):
+        table.push_async(ids, gradients)
+
+if __name__ == "__main__":
+    multiprocessing.set_forkserver_preload([])
+    process = multiprocessing.get_context("forkserver").Process(target=push_rows)
+    process.start()
+    process.join()
+    sys.exit(process.exitcode)
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="a child has no parent_process() while it imports its main module")
+def test_child_flushes_a_client_that_it_opened_at_import(cluster, table, name, tmp_path):
+    script = tmp_path / "worker.py"
+    script.write_text(IMPORT_TIME_CLIENT_SCRIPT)
+    subprocess.run([sys.executable, script, cluster.cluster_file, name], check=True, timeout=120)
+    assert (table.pull(range(20_000)) == -200).all()
+
+
 class InterruptingProxy:
     """Delivers a signal when a native call has ended, as if it had arrived just before."""
 

@@ -465,6 +465,29 @@ def test_dense_assignment_after_a_prefetched_forward_pass_is_exact(client, name)
     assert list_values(model(IDS)) == [3] * 4
 
 
+@pytest.mark.xfail(strict=False, reason="a Dense uses prefetched values until its forward pass has written once")
+def test_first_assignment_in_a_prefetched_forward_pass_keeps_the_own_push(client, name):
+    class WritingLayer(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.weight = nn.Parameter(torch.zeros(1, 1))
+
+        def forward(self, increment):
+            if increment:
+                self.weight.data = self.weight.data + increment
+            return self.weight.sum()
+
+    layer = WritingLayer()
+    model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+    optimizer = Optimizer(model)
+    for increment in [0, 10]:
+        optimizer.zero_grad()
+        model(increment).neg().backward()
+        model.prefetch()
+        optimizer.step()
+    assert list_values(layer.weight) == [12]
+
+
 def test_dense_edit_that_timed_out_is_not_sent_again(cluster, client, name, monkeypatch):
     model, layer = build_model(client, name, is_dense=True)
     take_steps(model)
