@@ -25,3 +25,6 @@ The durability checks have [their own table](bug-81-82-simulator-durability-chec
 | test_bench.py expects exactly one eviction, and exactly four late calls | **Still open.** A stall beyond the failure timeout adds an eviction, and a worker that stalls for 300 ms may have no late call. Wider margins would loosen both. |
 | `ConnectorTest.RepeatsAnUnansweredSynOnNewSockets` counts sockets in real time | Fixed. It supplies the time, and requires exactly one new socket per 200 ms. |
 | `LargeCallTest.TheLargestPushOfNarrowRowsEvictsNobody` failed in 2 of 12 runs at a load of 100 on 32 cores | **Still sensitive to load**; no regression was found. In four paired runs of such a push and pull, the longest loop iteration of a server took 38 to 46 ms of CPU time, and 39 to 42 ms on 4d97cfa. With a third of a core, either exceeds the failure timeout of 100 ms. |
+
+The two `Supervisor.*WithoutAFreeDescriptor` tests run in the release and TSan builds, but not with ASan and UBSan: UBSan's vptr check
+needs a pipe, and reports a valid object as invalid when it cannot open one.
