@@ -173,6 +173,10 @@ class Cluster:
     def wait_for_status(self, is_expected):
         return wait_until(self.get_status, is_expected)
 
+    def wait_for_map(self):
+        """Returns a status with a map. Any manager may answer, also one that has started and not yet read the map."""
+        return self.wait_for_status(lambda status: status["map_version"] > 0)
+
     def write_workload(self, **overrides):
         return write_workload(self.data_directory.parent / "workload.toml", **(self.workload_keys | overrides))
 

@@ -103,10 +103,6 @@ class NamespaceCluster(Cluster):
         with self.hosts[host].enter_namespaces():
             return super().get_status()
 
-    def wait_for_map(self):
-        """Returns a status with a map. Any manager may answer, also one that has started and not yet read the map."""
-        return self.wait_for_status(lambda status: status["map_version"] > 0)
-
     def get_chain(self, range_index=0):
         """Returns the names of a range's members, from head to tail."""
         status = self.wait_for_map()

@@ -73,7 +73,7 @@ class Deployment(Cluster):
         return call_etcd(self.source_file, index, "/v3/kv/range", {"key": "bWFyaw=="})
 
     def check_crash_is_repaired(self):
-        version = self.get_status()["map_version"]
+        version = self.wait_for_map()["map_version"]
         self.servers.pop().kill()
         self.wait_for_status(lambda status: status["healthy"] and status["map_version"] > version)
         self.run_bench(duration_s=0.5)
@@ -129,7 +129,7 @@ def test_all_managers_crash_and_restart(deployment, emptied_indexes):
     deployment.start_nodes()
     deployment.wait_for_voters()
     deployment.write_marker()
-    cluster_id = deployment.get_status()["cluster_id"]
+    cluster_id = deployment.wait_for_map()["cluster_id"]
     deployment.kill_managers(0, 1, 2)
     for index in emptied_indexes:
         shutil.rmtree(deployment.get_etcd_directory(index))
@@ -138,7 +138,7 @@ def test_all_managers_crash_and_restart(deployment, emptied_indexes):
     deployment.wait_for_voters()
     assert ("kvs" in wait_until(lambda: deployment.read_marker(0))) == (len(emptied_indexes) < 3)
     deployment.check_crash_is_repaired()
-    assert deployment.get_status()["cluster_id"] == cluster_id
+    assert deployment.wait_for_map()["cluster_id"] == cluster_id
 
 
 def test_two_empty_members_do_not_outvote_the_one_with_data(deployment):

@@ -75,7 +75,7 @@ def test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager(n
         new_servers = add_servers(cluster)
         restore_checkpoint(cluster, checkpoint, new_servers)
         assert run_trainer(cluster, 5) == 10
-        cluster_id = cluster.get_status()["cluster_id"]
+        cluster_id = cluster.wait_for_map()["cluster_id"]
 
         # The restarted managers hear only the old servers, and hear them before etcd has a quorum.
         cluster.kill_nodes(*cluster.managers)
@@ -158,7 +158,7 @@ def test_servers_keep_the_map_of_a_cluster_that_a_restore_has_replaced(namespace
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster, "--durability", "disk")
     assert run_trainer(cluster, 5) == 10
-    cluster_id = cluster.get_status()["cluster_id"].lstrip("0")
+    cluster_id = cluster.wait_for_map()["cluster_id"].lstrip("0")
     cluster.kill_nodes(*cluster.servers)
     restore_checkpoint(cluster, checkpoint, cluster.servers)
     assert run_trainer(cluster) == 5
