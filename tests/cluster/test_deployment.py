@@ -73,7 +73,8 @@ class Deployment(Cluster):
         return call_etcd(self.source_file, index, "/v3/kv/range", {"key": "bWFyaw=="})
 
     def check_crash_is_repaired(self):
-        version = self.wait_for_map()["map_version"]
+        # After a restart of etcd, a crash is repaired only once the servers have confirmed the map.
+        version = self.wait_for_status(lambda status: status["healthy"] and not status["etcd_error"])["map_version"]
         self.servers.pop().kill()
         self.wait_for_status(lambda status: status["healthy"] and status["map_version"] > version)
         self.run_bench(duration_s=0.5)
