@@ -10,6 +10,7 @@ at import time, when a spawned child does not know that it is one.
 
 **Test.** `test_spawned_child_that_fails_sends_no_initialization`.
 
-**Open.** A second check found that this fix misses a client that the child opens while it imports its main module, and that it made
-`forkserver` drop that client's unacknowledged pushes. Registering the handler also while the process object has `_inheriting` set, both
-at once and through `register_after_fork`, passed both of its scripts once. No other test has run with that change, and it is not applied.
+**A regression of that fix.** A second check found that it missed a client that the child opens while it imports its main module, and
+that `forkserver` then dropped that client's unacknowledged pushes. The handler is now also registered during that import, both at once
+and as an after-fork hook, with at most one finalizer per process. `test_child_flushes_a_client_that_it_opened_at_import` and the
+`import` case of the test above failed before.

@@ -1,6 +1,5 @@
 """Runs exit handlers in the children of `multiprocessing`, which end with `os._exit` and so skip `atexit`."""
 
-import functools
 import multiprocessing
 import multiprocessing.util
 import os
@@ -12,19 +11,25 @@ from typing import TypeAlias
 # Its argument is whether the process has failed.
 ExitHandler: TypeAlias = Callable[[bool], None]
 
+_finalizers: "dict[tuple[ExitHandler, int], multiprocessing.util.Finalize[None]]" = {}  # By handler and pid.
+
 
 def register_child_exit_handler(handler: ExitHandler) -> None:
-    """Calls `handler` once at the end of this process, if `multiprocessing` started it.
+    """Calls `handler` once at the end of this process, if `multiprocessing` started it."""
+    # While a child imports its main module, it has no parent_process() yet. After the import, `spawn` keeps its
+    # finalizers, but `forkserver` clears them and runs the after-fork hooks.
+    is_importing = getattr(multiprocessing.current_process(), "_inheriting", False)
+    if is_importing:
+        multiprocessing.util.register_after_fork(handler, _add_finalizer)
+    if is_importing or multiprocessing.parent_process() is not None:
+        _add_finalizer(handler)
 
-    A spawned child does not know that yet while it imports its main module, so a call at import time has no effect.
-    """
-    if multiprocessing.parent_process() is not None:
-        _add_finalizer(handler, os.getpid())
 
-
-@functools.cache
-def _add_finalizer(handler: ExitHandler, _pid: int) -> None:
-    multiprocessing.util.Finalize(None, _run_after_other_threads, (handler,), exitpriority=-1)
+def _add_finalizer(handler: ExitHandler) -> None:
+    """A handler has at most one finalizer, because the threads of two would wait for each other."""
+    key = (handler, os.getpid())
+    if key not in _finalizers or not _finalizers[key].still_active():
+        _finalizers[key] = multiprocessing.util.Finalize(None, _run_after_other_threads, (handler,), exitpriority=-1)
 
 
 def _run_after_other_threads(handler: ExitHandler) -> None:

@@ -14,6 +14,9 @@ import atexit, multiprocessing, sys, threading
 
 if sys.argv[4] == "global_import":
     import chainps
+if sys.argv[4] == "two_clients" and __name__ != "__main__":
+    import chainps
+    first_client = chainps.connect(sys.argv[1])
 
 def push_rows():
     ids, gradients = numpy.arange(2000), numpy.ones((2000, 2), numpy.float32)
@@ -28,7 +31,7 @@ def run_worker():
     global numpy, table
     import chainps, numpy
     table = chainps.connect(sys.argv[1], sys.argv[2]).get_table(sys.argv[2])
-    if sys.argv[4] == "thread":
+    if sys.argv[4] in ("thread", "two_clients"):
         threading.Thread(target=push_after_main_thread).start()
     elif sys.argv[4] == "atexit":
         atexit.register(push_rows)
@@ -44,7 +47,7 @@ if __name__ == "__main__":
 
 
 @pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
-@pytest.mark.parametrize("variant", ["global_import", "local_import", "thread"])
+@pytest.mark.parametrize("variant", ["global_import", "local_import", "thread", "two_clients"])
 def test_multiprocessing_child_flushes_at_exit(cluster, table, name, tmp_path, method, variant):
     script = tmp_path / "worker.py"
     script.write_text(WORKER_SCRIPT)
@@ -68,21 +71,24 @@ FAILING_INITIALIZATION_SCRIPT = """
 import sys
 import torch, chainps.torch
 
+client = chainps.connect(sys.argv[1]) if __name__ != "__main__" and sys.argv[3] == "import" else None
+
 def initialize_embedding(rank, cluster_file, name):
-    embedding = chainps.torch.Embedding(4, 1, client=chainps.connect(cluster_file), name=name)
+    embedding = chainps.torch.Embedding(4, 1, client=client or chainps.connect(cluster_file), name=name)
     torch.nn.init.ones_(embedding.weight)
     raise RuntimeError("the second half of the initialization has failed")
 
 if __name__ == "__main__":
-    torch.multiprocessing.spawn(initialize_embedding, args=tuple(sys.argv[1:]))
+    torch.multiprocessing.spawn(initialize_embedding, args=tuple(sys.argv[1:3]))
 """
 
 
-def test_spawned_child_that_fails_sends_no_initialization(cluster, client, name, tmp_path):
+@pytest.mark.parametrize("connect_time", ["import", "call"])
+def test_spawned_child_that_fails_sends_no_initialization(cluster, client, name, tmp_path, connect_time):
     pytest.importorskip("torch", minversion="2.3")
     script = tmp_path / "worker.py"
     script.write_text(FAILING_INITIALIZATION_SCRIPT)
-    command = [sys.executable, script, cluster.cluster_file, name]
+    command = [sys.executable, script, cluster.cluster_file, name, connect_time]
     assert "second half" in subprocess.run(command, capture_output=True, text=True, timeout=120).stderr
     assert client.get_table(name).count_rows() == 0
 
@@ -108,7 +114,6 @@ if __name__ == "__main__":
 """
 
 
-@pytest.mark.xfail(strict=False, reason="a child has no parent_process() while it imports its main module")
 def test_child_flushes_a_client_that_it_opened_at_import(cluster, table, name, tmp_path):
     script = tmp_path / "worker.py"
     script.write_text(IMPORT_TIME_CLIENT_SCRIPT)
