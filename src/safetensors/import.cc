@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "base/value_check.h"
 #include "safetensors/import_memory.h"
@@ -63,14 +64,64 @@ void check_distinct_ids(const TensorReader& reader, const TableImport& table_imp
   }
 }
 
-/// Returns the line to report.
-std::string assign_table(Client& client, const TensorReader& reader, const TableImport& table_import,
-                         const Table& table) {
-  const TableSpec& spec = table_import.spec;
-  for_each_batch(reader, table_import,
-                 [&](const ImportBatch& batch) { client.assign({{table, batch.ids, batch.values}}); });
-  return fmt::format("Imported {} {} into {:?}.", table_import.get_row_count(),
-                     spec.tensor_shape.empty() ? "rows" : "blocks", spec.name);
+/// One table's import, with the table that it assigns to.
+struct ImportTarget {
+  const TableImport& table_import;
+  Table table;
+};
+
+/// The imports in the order of their assignment.
+struct ImportPhases {
+  std::vector<ImportTarget> new_tables;
+  std::vector<ImportTarget> small_tables;  // Existing ones, with at most kImportBatchElements in total.
+  std::vector<ImportTarget> large_tables;  // The other existing ones.
+};
+
+ImportPhases divide_imports(const ImportPlan& plan, std::span<const Table> tables) {
+  ImportPhases phases;
+  uint64_t small_element_count = 0;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    const TableImport& table_import = plan.imports[index];
+    const uint64_t element_count = table_import.get_row_count() * table_import.spec.dim;
+    const bool is_small = !table_import.is_new_table && small_element_count + element_count <= kImportBatchElements;
+    if (is_small) small_element_count += element_count;
+    auto& existing_tables = is_small ? phases.small_tables : phases.large_tables;
+    (table_import.is_new_table ? phases.new_tables : existing_tables).push_back({table_import, tables[index]});
+  }
+  return phases;
+}
+
+/// Stores each missing row with its initial value. The identity transform changes no value or optimizer state, and
+/// so erases no concurrent push.
+void create_missing_rows(Client& client, const TensorReader& reader, const ImportTarget& target) {
+  const uint64_t dim = target.table_import.spec.dim;
+  const uint64_t batch_row_count = kImportBatchElements / (2 * dim);
+  std::vector<float> coefficients(2 * dim * batch_row_count, -0.0F);  // An offset of +0 would turn -0 into +0.
+  for (uint64_t index = 0; index < batch_row_count; ++index) std::fill_n(&coefficients[2 * dim * index], dim, 1.0F);
+  for (uint64_t row_index = 0; row_index < target.table_import.get_row_count(); row_index += batch_row_count) {
+    const std::vector<uint64_t> ids = target.table_import.read_ids(reader, row_index, batch_row_count);
+    client.push({{target.table, ids, std::span(coefficients).first(2 * dim * ids.size()), {}, WriteKind::kTransform}});
+  }
+}
+
+void assign_in_batches(Client& client, const TensorReader& reader, std::span<const ImportTarget> targets) {
+  for (const ImportTarget& target : targets) {
+    for_each_batch(reader, target.table_import,
+                   [&](const ImportBatch& batch) { client.assign({{target.table, batch.ids, batch.values}}); });
+  }
+}
+
+/// Each of `targets` must have at most one batch.
+void assign_atomically(Client& client, const TensorReader& reader, std::span<const ImportTarget> targets) {
+  std::deque<ImportBatch> batches;
+  std::vector<TablePush> pushes;
+  for (const ImportTarget& target : targets) {
+    for_each_batch(reader, target.table_import, [&](const ImportBatch& batch) {
+      batches.push_back(batch);
+      pushes.push_back({target.table, batches.back().ids, batches.back().values});
+    });
+  }
+  if (!pushes.empty()) client.assign(pushes);
 }
 
 }  // namespace
@@ -80,7 +131,7 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
                     const std::function<void(const std::string&)>& report) {
   std::vector<TableSpec> existing_tables;
   for (const Table& table : client.list_tables()) existing_tables.push_back(table.get_spec());
-  ImportPlan plan = plan_import(reader, existing_tables, options);
+  const ImportPlan plan = plan_import(reader, existing_tables, options);
   check_cluster_capacity(reader, plan, fetch_memory_status());
   for (const TableImport& table_import : plan.imports) {
     check_finite_values(reader, table_import);
@@ -88,8 +139,6 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
   }
   for (const auto& [key, reason] : plan.skipped_tensors) report(fmt::format("Skipped {:?}, because {}.", key, reason));
 
-  // New tables come first, because only their import can be undone.
-  std::ranges::stable_partition(plan.imports, &TableImport::is_new_table);
   std::vector<Table> tables;
   bool has_changed_existing_table = false;
   try {
@@ -97,10 +146,16 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
     for (const TableImport& table_import : plan.imports) tables.push_back(client.create_table(table_import.spec));
     client.sync();
     check_free_memory(client, reader, plan, tables, fetch_memory_status());
-    for (size_t index = 0; index < tables.size(); ++index) {
-      has_changed_existing_table = !plan.imports[index].is_new_table;
-      report(assign_table(client, reader, plan.imports[index], tables[index]));
-    }
+    // Invariant: no push after the first change of an existing table's values creates a row. Workers may take the free
+    // memory at any time, and only the import of a new table can be undone.
+    const ImportPhases phases = divide_imports(plan, tables);
+    assign_in_batches(client, reader, phases.new_tables);
+    for (const ImportTarget& target : phases.large_tables) create_missing_rows(client, reader, target);
+    assign_atomically(client, reader, phases.small_tables);
+    client.flush();
+    has_changed_existing_table = true;
+    assign_in_batches(client, reader, phases.large_tables);
+    client.flush();
   } catch (const Error& error) {
     if (has_changed_existing_table || error.get_code() != StatusCode::kResourceExhausted) {
       throw_error(error.get_code(), "the import stopped and must be repeated: {}", error.get_status().message);
@@ -108,9 +163,12 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
     for (const TableImport& table_import : std::span(plan.imports).first(tables.size())) {
       if (table_import.is_new_table) client.drop_table(table_import.spec.name);
     }
-    throw_error(error.get_code(), "the import was undone: {}", error.get_status().message);
+    throw_error(error.get_code(), "the import was undone, and changed no value: {}", error.get_status().message);
   }
-  client.flush();
+  for (const TableImport& table_import : plan.imports) {
+    report(fmt::format("Imported {} {} into {:?}.", table_import.get_row_count(),
+                       table_import.spec.tensor_shape.empty() ? "rows" : "blocks", table_import.spec.name));
+  }
 }
 
 }  // namespace chainps

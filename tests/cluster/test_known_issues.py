@@ -1,12 +1,10 @@
 """Open bugs that belong to no other file. The README lists them."""
 
-import contextlib
-import signal
 import time
 
 import numpy as np
 import pytest
-from harness import count_rows, kill_processes, list_pids, wait_until
+from harness import kill_processes, list_pids, wait_until
 
 import chainps
 
@@ -55,21 +53,3 @@ def test_local_cluster_restarts_an_etcd_member_that_has_ended(cluster):
     kill_processes(pids)
     time.sleep(5)
     assert list_pids(directory)
-
-
-@pytest.mark.xfail(reason="import checks the free memory only before it begins", strict=False)
-def test_import_that_runs_out_of_memory_changes_nothing(cluster, start_process, tmp_path):
-    save_file = pytest.importorskip("safetensors.numpy").save_file
-    cluster.start("--memory-limit", "256MiB", "--threads", 1, ranges=3)
-    path = tmp_path / "model.safetensors"
-    save_file({"item": np.ones((200_000, DIM), np.float16)}, path)
-    with chainps.connect(cluster.file) as client:
-        table, other = (client.create_table(name, DIM) for name in ["item", "other"])
-        process = start_process("chainps", "import", path, "--cluster", cluster.file)
-        cluster.wait_for_status(lambda status: count_rows(status) > 0)
-        process.send_signal(signal.SIGSTOP)
-        with contextlib.suppress(chainps.ResourceExhaustedError):
-            for ids in np.arange(300_000).reshape(-1, 5000):
-                other.assign(ids, np.ones((len(ids), DIM), np.float32))
-        process.send_signal(signal.SIGCONT)
-        assert process.wait() == 0 or table.count_rows() == 0

@@ -1,0 +1,47 @@
+"""An import whose memory other workers take after its check changes no value."""
+
+import contextlib
+import signal
+
+import numpy as np
+import pytest
+from harness import TIMEOUT_S, run_chainps
+
+import chainps
+
+save_file = pytest.importorskip("safetensors.numpy").save_file  # Debian 12 has no package of it.
+
+DIM = 256
+ROW_COUNT = 200_000
+
+
+def test_import_that_runs_out_of_memory_changes_no_value(cluster, start_process, tmp_path):
+    cluster.start("--memory-limit", "256MiB", "--threads", 1, ranges=3)
+    path = tmp_path / "model.safetensors"
+    tensors = {"bias": np.ones(4), "item": np.ones((ROW_COUNT, DIM), np.float16), "new": np.ones((1, 2))}
+    save_file(tensors, path)
+    with chainps.connect(cluster.file) as client:
+        bias, other = client.create_tensor("bias", (4,)), client.create_table("other", DIM)
+        table = client.create_table("item", DIM, chainps.SGD(lr=1), chainps.Uniform(-1, 1))
+        table.push([0], np.ones((1, DIM), np.float32))
+        ids = np.arange(0, ROW_COUNT, 100)
+        expected_rows = table.pull(ids)
+        options = ["--cluster", cluster.file, "--optimizer", "sgd", "--learning-rate", 1]
+        process = start_process("chainps", "import", path, *options)
+        while table.count_rows() == 1 and process.poll() is None:
+            pass
+        process.send_signal(signal.SIGSTOP)
+        with contextlib.suppress(chainps.ResourceExhaustedError):
+            for other_ids in np.arange(300_000).reshape(-1, 5000):
+                other.assign(other_ids, np.ones((len(other_ids), DIM), np.float32))
+        process.send_signal(signal.SIGCONT)
+        has_failed = process.wait(2 * TIMEOUT_S) != 0  # It succeeds if it had its memory before the pause.
+        client.sync()
+        assert np.array_equal(table.pull(ids), expected_rows if has_failed else np.ones_like(expected_rows))
+        assert bias.count_rows() == (not has_failed)
+        assert len(client.list_tables()) == 4 - has_failed
+        if has_failed:
+            assert "changed no value" in process.log_file.read_text()
+            client.drop_table("other")
+            run_chainps("import", path, *options)
+        assert (table.pull(ids) == 1).all() and (bias.pull() == 1).all()
