@@ -28,7 +28,3 @@ The durability checks have [their own table](bug-81-82-simulator-durability-chec
 
 The two `Supervisor.*WithoutAFreeDescriptor` tests run in the release and TSan builds, but not with ASan and UBSan: UBSan's vptr check
 needs a pipe, and reports a valid object as invalid when it cannot open one.
-
-The checkpoint fuzzer flips one bit and expects an error. No checksum covers a record file's format version, and its lowest bit turns 3
-into the readable 2. The range reader does not use the version, so the rows are the same. At that byte the fuzzer now flips the highest
-bit. Not examined: the same flip in a file whose decoding depends on the version, such as a server's record.

@@ -15,6 +15,10 @@ struct FileHeader {
   uint64_t format_version = kStoredFormatVersion;
 };
 
+/// Invariant: the checksums cover the format version, which selects how the frames are decoded. A damaged version may
+/// be another readable one.
+constexpr uint64_t get_first_seed(uint64_t format_version) { return format_version >= 3 ? format_version : 0; }
+
 template <class T>
 Buffer copy_object_bytes(const T& object) {
   return Buffer::copy_from(std::as_bytes(std::span(&object, 1)));
@@ -26,11 +30,12 @@ Buffer encode_record_file(const Buffer& frame) {
   Buffer file = Buffer::allocate(sizeof(FileHeader) + frame.size() + sizeof(uint64_t));
   get_header<FileHeader>(file) = {};
   std::byte* end = std::ranges::copy(frame.get_bytes(), file.data() + sizeof(FileHeader)).out;
-  *reinterpret_cast<uint64_t*>(end) = hash_bytes(frame.get_bytes());
+  *reinterpret_cast<uint64_t*>(end) = hash_bytes(frame.get_bytes(), get_first_seed(kStoredFormatVersion));
   return file;
 }
 
-RecordWriter::RecordWriter(std::unique_ptr<OutputFile> file) : file_(std::move(file)) {
+RecordWriter::RecordWriter(std::unique_ptr<OutputFile> file)
+    : file_(std::move(file)), checksum_(get_first_seed(kStoredFormatVersion)) {
   append_bytes(copy_object_bytes(FileHeader{}));
 }
 
@@ -69,6 +74,7 @@ bool RecordReader::read_file_header() {
                     header.format_version, kStoredFormatVersion);
   } else {
     format_version_ = static_cast<uint32_t>(header.format_version);
+    checksum_ = get_first_seed(format_version_);
     byte_count_ = std::exchange(pending_bytes_, 0);
   }
   return status_.is_ok();

@@ -10,7 +10,9 @@
 // The container format of range files and manifests (docs/checkpoints.md):
 //
 //     file   = "chainps\n", 64-bit format version, record...
-//     record = frame, 64-bit XXH3 of the frame, seeded with the previous record's checksum (at first, with 0)
+//     record = frame, 64-bit XXH3 of the frame, seeded with the previous record's checksum
+//
+// The first seed is the format version, or 0 before version 3.
 //
 // The frames are stored as they travel, so a change to the layout of a stored frame needs a new format version
 // (wire/codec.h).
@@ -37,7 +39,7 @@ class RecordWriter {
 
   std::unique_ptr<OutputFile> file_;
   uint64_t byte_count_ = 0;
-  uint64_t checksum_ = 0;
+  uint64_t checksum_;
 };
 
 /// Parses a file that arrives in pieces of any size.

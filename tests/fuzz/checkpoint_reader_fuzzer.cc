@@ -50,10 +50,7 @@ bool read_frames(const std::vector<Buffer>& frames) {
   const Buffer manifest_file = encode_record_file(frames.front());
   const bool is_valid = read_files(manifest_file, file, content);
 
-  // No checksum covers the format version, and range files are equal in all readable ones. So make it unreadable.
-  constexpr size_t kFormatVersionOffset = 8;
-  const size_t offset = file.checksum % content.size();
-  content[offset] ^= offset == kFormatVersionOffset ? std::byte{0x80} : std::byte{1};
+  content[file.checksum % content.size()] ^= std::byte{1};
   CHAINPS_CHECK(!read_files(manifest_file, file, content));
   return is_valid;
 }
