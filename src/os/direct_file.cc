@@ -1,6 +1,7 @@
 #include "os/direct_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,6 +18,12 @@ std::span<std::byte> get_aligned_buffer() {
   struct alignas(kDiskBlockBytes) AlignedBytes : std::array<std::byte, kMiB> {};
   thread_local const auto bytes = std::make_unique<AlignedBytes>();
   return {bytes->data(), bytes->size()};
+}
+
+dev_t get_device(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) throw_errno("cannot read the status of {}", path.native());
+  return status.st_dev;
 }
 
 }  // namespace
@@ -66,9 +73,12 @@ void DirectFile::write_bytes(std::span<const std::byte> bytes) {
   }
 }
 
-// Any ancestor may be new, and the thread or process that created it may not have synced it yet.
+// Any ancestor may be new, and the thread or process that created it may not have synced it yet. Those of
+// another file system are older than the mount, and may not support fsync(), like those of autofs.
 void DirectFile::sync_directories() const {
+  const dev_t device = get_device(path_.parent_path());
   for (auto path = path_.parent_path(); access(path.c_str(), R_OK | W_OK) == 0; path = path.parent_path()) {
+    if (get_device(path) != device) break;
     if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("cannot sync directory {}", path.native());
     if (!path.has_relative_path()) break;
   }

@@ -1,5 +1,6 @@
 #include "os/direct_file.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/mount.h>
@@ -28,6 +29,14 @@ TEST(DirectFile, HoldsExactlyTheBufferedAndDirectAppendsAfterEachSync) {
     file.sync_file();
     ASSERT_TRUE(read_file(path) == expected_content) << "after append " << append_index;
   }
+}
+
+TEST(DirectFile, SyncsNoDirectoryOfAnotherFileSystem) {
+  const TemporaryDirectory directory("chainps-direct-file");
+  const FileDescriptor descriptor = open_file(directory.get_path(), O_RDONLY);
+  // Like a directory of autofs, /proc/self/fd is writable but refuses fsync().
+  DirectFile file(fmt::format("/proc/self/fd/{}/subdirectory/file", descriptor.get()));
+  EXPECT_NO_THROW(file.sync_file());
 }
 
 TEST(DirectFile, WritesToAnOverlayWhoseUpperLayerLacksDirectIo) {
