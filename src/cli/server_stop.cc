@@ -18,11 +18,11 @@ constexpr DrainTimeouts kStopDrainTimeouts{.manager_call = 2s, .progress = 10s};
 constexpr Duration kLastCopyDrainTimeout = 10s;
 constexpr Duration kSavePollInterval = 10ms;
 
-/// Whether every range that names `server` has another member in a state that `is_accepted`.
-bool has_other_members(const ClusterMap& map, ServerId server, bool (*is_accepted)(ServerState)) {
+/// Whether every range that names `server` has another member that is not about to stop.
+bool has_other_serving_members(const ClusterMap& map, ServerId server) {
   return std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
     const auto is_other = [&](ServerId member) {
-      return member != server && is_accepted(map.find_server(member)->state);
+      return member != server && map.find_server(member)->state == ServerState::kServing;
     };
     return !contains_value(range.list_referenced_servers(), server) || std::ranges::any_of(range.members, is_other);
   });
@@ -34,9 +34,7 @@ void try_drain_server(ServerId server, const ClusterFile& cluster, const Termina
   const auto check_drain = [&](const ClusterMap& map) {
     const TimePoint now = TimePoint::clock::now();
     if (signals.try_take_signal()) throw_error(StatusCode::kCancelled, "a second signal has arrived");
-    if (has_other_members(map, server, [](ServerState state) { return state == ServerState::kServing; })) {
-      deadline = now + kLastCopyDrainTimeout;
-    }
+    if (has_other_serving_members(map, server)) deadline = now + kLastCopyDrainTimeout;
     if (now >= deadline) throw_error(StatusCode::kTimeout, "every member of a range is stopping");
   };
   try {
@@ -47,13 +45,27 @@ void try_drain_server(ServerId server, const ClusterFile& cluster, const Termina
   }
 }
 
-/// Whether the cluster has evicted `server`, and continues on other members. Each of those makes the same check when it
-/// stops, against a later map, so the last member of a range never passes it.
-bool is_dispensable(ServerId server, const ClusterFile& cluster) {
+/// Whether several members of `range` have snapshots of its current epoch, from which a rebuild can start.
+bool has_current_snapshots(const StatusResponse& status, const RangeConfig& range) {
+  return range.members.size() > 1 && std::ranges::all_of(range.members, [&](ServerId member) {
+           const ServerStatus* server =
+               find_element(status.servers, member, [](const ServerStatus& entry) { return entry.info.id; });
+           const ReplicaReport* report = find_element(server->replicas, range.id, &ReplicaReport::range);
+           return report != nullptr && report->snapshot_epoch == range.epoch;
+         });
+}
+
+/// Invariant: a stop is not one of the two failures that a range tolerates, so `server` may discard its data only if no
+/// rebuild can need it. That other members serve does not suffice, because both may crash before the repair ends.
+bool is_dispensable(ServerId server, MapVersion adopted_version, const ClusterFile& cluster) {
   try {
-    const ClusterMap map = fetch_status(cluster, kStopDrainTimeouts.manager_call).map;
-    return map.find_server(server) != nullptr && !map.is_available(server) &&
-           has_other_members(map, server, is_available);
+    const StatusResponse status = fetch_status(cluster, kStopDrainTimeouts.manager_call);
+    const ClusterMap& map = status.map;
+    if (map.version < adopted_version || map.find_server(server) == nullptr || map.is_available(server)) return false;
+    return std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
+      return !contains_value(range.list_referenced_servers(), server) ||
+             (!contains_value(range.list_participants(), server) && has_current_snapshots(status, range));
+    });
   } catch (const Error&) {
     return false;
   }
@@ -79,11 +91,11 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
     const StopProgress progress = process.advance_stop();
     if (progress.is_stopped) break;
     if (!progress.has_write_error) continue;
-    if (!progress.holds_data || is_dispensable(process.get_id(), cluster)) {
+    if (!progress.holds_data || is_dispensable(process.get_id(), progress.map_version, cluster)) {
       return write_warning("exiting without saving, because other servers hold every range");
     }
     if (!std::exchange(has_warned, true)) {
-      write_error("this may be the last copy of a range, so the server retries until the write succeeds or SIGKILL");
+      write_error("this may become the last copy of a range, so the server retries until it is saved or replaced");
     }
   }
   std::this_thread::sleep_for(3 * kHeartbeatInterval);  // Lets the StopNotice reach every manager.

@@ -138,6 +138,7 @@ class ServerProcess::State {
         if (are_files_durable) stop.add_files(marker);
         progress.holds_data = progress.holds_data || stop.holds_data();
         progress.has_write_error = progress.has_write_error || !stop.build_notice().write_error.empty();
+        progress.map_version = std::max(progress.map_version, thread.node.get_map().version);
       });
     }
     if (!are_files_durable) return progress;

@@ -29,6 +29,7 @@ struct StopProgress {
   bool is_stopped = false;  // The data directory has all that the process held.
   bool holds_data = false;
   bool has_write_error = false;
+  MapVersion map_version{};  // The newest that a thread has adopted.
 };
 
 /// Runs a server on background threads until it is destroyed. The managers need not be up yet.

@@ -4,6 +4,7 @@ import os
 import resource
 import shutil
 import signal
+import subprocess
 import urllib.error
 
 import pytest
@@ -15,6 +16,11 @@ METRICS_PORT = 7111
 
 def wait_for_exits(cluster, *names):
     assert [cluster.processes[name].wait(TIMEOUT_S) for name in names] == [0] * len(names)
+
+
+def limit_file_size(cluster, name, byte_count=20_000):
+    """The default leaves room for the server's log."""
+    resource.prlimit(cluster.processes[name].pid, resource.RLIMIT_FSIZE, (byte_count, resource.RLIM_INFINITY))
 
 
 def is_ready(name):
@@ -80,20 +86,40 @@ def test_only_a_server_with_the_last_copy_waits_for_a_full_disk(namespace_cluste
     cluster = namespace_cluster
     cluster.start()
     first, second, last = cluster.servers
-    for name in (first, last):  # The limit leaves room for the log.
-        resource.prlimit(cluster.processes[name].pid, resource.RLIMIT_FSIZE, (20_000, resource.RLIM_INFINITY))
+    limit_file_size(cluster, first)
     cluster.run_bench(duration_s=0.1)
     with run_workers(cluster) as steps:
         wait_for_steps(steps)
     cluster.signal_nodes(signal.SIGTERM, first)
     wait_for_exits(cluster, first)
+    limit_file_size(cluster, last)
     cluster.kill_nodes(second)
     shutil.rmtree(cluster.get_data_directory(second))  # Only the save of `last` may bring the pushes back.
     assert "File too large" in get_error("stop", "--cluster", cluster.file)
     cluster.signal_nodes(signal.SIGTERM, last)
     wait_until(lambda: "last copy" in cluster.read_log(last))
-    resource.prlimit(cluster.processes[last].pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    limit_file_size(cluster, last, resource.RLIM_INFINITY)
     wait_for_exits(cluster, last)
+    cluster.start_nodes(*cluster.servers)
+    assert (check_counts(cluster) >= steps).all()
+
+
+def test_stop_on_a_full_disk_and_two_crashes_lose_no_push(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start()
+    stopped, *crashed = cluster.servers
+    for name in cluster.servers:  # The other two cannot write the snapshots that would supersede the stopped replica.
+        limit_file_size(cluster, name)
+    cluster.run_bench(duration_s=0.1)
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+    cluster.signal_nodes(signal.SIGINT, stopped)
+    cluster.wait_for_status(lambda status: all(len(entry["members"]) == 2 for entry in status["ranges"]))
+    with pytest.raises(subprocess.TimeoutExpired):
+        cluster.processes[stopped].wait(2)
+    cluster.kill_nodes(*crashed)
+    limit_file_size(cluster, stopped, resource.RLIM_INFINITY)
+    wait_for_exits(cluster, stopped)
     cluster.start_nodes(*cluster.servers)
     assert (check_counts(cluster) >= steps).all()
 
