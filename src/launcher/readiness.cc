@@ -44,8 +44,12 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
     return error.get_status();
   }
   if (!response.store_status.is_ok()) return response.store_status;
+  // A server of the previous run may still be available in the map.
+  const auto has_returned = [&](const ServerStatus& server) {
+    return server.is_reachable && response.map.is_available(server.info.id);
+  };
   if (const RangeConfig* range = find_element(response.map.ranges, true, &RangeConfig::is_lost);
-      range != nullptr && std::ranges::count_if(response.map.servers, &ServerRecord::is_available) >= server_count) {
+      range != nullptr && std::ranges::count_if(response.servers, has_returned) >= server_count) {
     throw_error(StatusCode::kDataLoss, "the servers' files lack range {}", to_underlying(range->id));
   }
   const auto ready_count = std::ranges::count_if(response.servers, [&](const ServerStatus& server) {

@@ -130,7 +130,9 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
       server.fault = describe_connection_fault(map, servers, view, settings.failure_timeout, now);
   }
   const StoredReplicas stored_replicas = collect_stored_replicas(servers);
-  for (const RangeConfig& range : map.ranges) {
+  for (RangeConfig& range : response.map.ranges) {
+    // The map keeps a loss until returned files have been read. An operator who is told of it would discard them.
+    if (std::exchange(range.is_lost, false)) range.is_lost = !may_be_recovered(map, range, stored_replicas);
     std::string reason = describe_stall(map, range, servers, stored_replicas, settings.failure_timeout, now);
     if (reason.empty()) reason = progress.describe_stall(range);
     if (!reason.empty() || !map.is_stable(range)) response.is_healthy = false;

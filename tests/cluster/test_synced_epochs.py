@@ -1,8 +1,11 @@
 """With memory durability, a server that may be alive or that has stopped is not one of a range's two failures."""
 
+import numpy as np
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
-from harness import get_error, list_servers
+from harness import get_error, list_servers, run_chainps
+
+import chainps
 
 
 @pytest.mark.sanitized
@@ -16,6 +19,20 @@ def test_pause_and_two_crashes_lose_no_push(cluster):
     cluster.control_nodes("resume", "server-2")
     cluster.control_nodes("restart", "server-0", "server-1")
     assert (check_counts(cluster) >= steps).all()
+
+
+def test_up_waits_for_the_synced_files_of_ranges_that_were_reported_lost(cluster):
+    cluster.start(ranges=12)
+    cluster.control_nodes("kill", "server-1")
+    ids = np.arange(40_000)  # Their files take longer to read than 'up' takes to see the returned servers.
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 256).assign(ids, np.ones((len(ids), 256), np.float32))
+    cluster.control_nodes("kill", "server-0", "server-2")
+    cluster.wait_for_status(lambda status: all(entry["lost"] for entry in status["ranges"]))
+    run_chainps("down", "--data-dir", cluster.data_directory, expect_success=False)
+    cluster.start()
+    with chainps.connect(cluster.file) as client:
+        assert (client.get_table("item").pull(ids) == 1).all()
 
 
 def test_second_server_on_a_data_directory_is_refused(cluster):
