@@ -13,10 +13,13 @@ each push. The client remembers which jobs it has resumed. A write during a load
 
 A load also compares a checksum of the rows with that of the client's last save, if the client has changed none since.
 
-**Still open.** Direct pushes of a closed anonymous worker go unnoticed if the loading client has also pushed since its
-save, or has not saved. The servers would have to keep a record of each closed anonymous worker.
+Direct pushes, from Python or C++, are not counted there. Each range therefore records, per table, the last push of its
+two latest anonymous trainers. One of them is not the loader, which is all that the check needs. Copies, splits and data
+directories keep the record. A restore does not, so it reveals no direct anonymous push from before the checkpoint.
 
-**Cost.** One row of 4 bytes per trained table in each push of an anonymous worker, and one more table.
+**Cost.** One row of 4 bytes per trained table in each push of an anonymous worker, and one more table. 48 bytes per
+range and table that anonymous workers train, a field in `RangeSnapshot`, and two round trips per saved or loaded module.
 
-**Tests.** `tests/python/test_torch_writes.py`: `test_load_does_not_erase_*`,
+**Tests.** `tests/unit/range/range_state_test.cc`: `AnonymousPushesTest.*`, `*ThePushOfAClosedAnonymousWorker*`;
+`tests/python/test_torch_writes.py`: `test_load_does_not_erase_*`, `test_closed_anonymous_worker_*`,
 `test_tied_layer_does_not_bypass_the_check_of_a_load`.

@@ -110,13 +110,16 @@ class Client {
   /// Like pull(), with get_state_dim(spec) words of optimizer state per row. A tensor needs explicit `ids`.
   void pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout timeout = {});
 
-  // These three begin with sync(), so they reflect every push that was acknowledged to any worker.
+  // These four begin with sync(), so they reflect every push that was acknowledged to any worker.
   /// Returns the number of rows that were ever written.
   uint64_t count_rows(const Table& table, Timeout timeout = {});
   /// Returns the ids of those rows, in ascending order.
   std::vector<uint64_t> list_ids(const Table& table, Timeout timeout = {});
   /// Returns the workers that have pushed, except anonymous ones whose sessions have ended.
   std::vector<WorkerProgress> list_workers(Timeout timeout = {});
+  /// Returns anonymous workers that have pushed gradients to `table`, or to any table, with the step of that push. It
+  /// includes ended sessions, but only the latest two of each table in each range, and none from before a restore.
+  std::vector<WorkerProgress> list_anonymous_trainers(const std::optional<Table>& table = {}, Timeout timeout = {});
 
   /// Applies one optimizer step to each row, exactly once and atomically across tables and ranges. Returns when the
   /// push is acknowledged. Each table may appear once. The limit is 256 MiB of distinct ids and their values.

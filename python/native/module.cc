@@ -268,6 +268,7 @@ void bind_client(py::module_& module) {
       .def("count_rows", &Client::count_rows, WithoutGil())
       .def("list_ids", &call_list_ids)
       .def("list_workers", &Client::list_workers, WithoutGil())
+      .def("list_anonymous_trainers", &Client::list_anonymous_trainers, WithoutGil())
       .def("push", &call_push<&Client::push>)
       .def("assign", &call_push<&Client::assign>)
       .def("assign_optimizer_state", &call_push<&Client::assign_optimizer_state>)

@@ -116,6 +116,13 @@ void run_listing(ClientCore& core, std::string_view call_name, Timeout timeout, 
   run_command(core, call_name, deadline, std::move(command), std::move(tables));
 }
 
+std::vector<WorkerProgress> convert_steps(const std::map<WorkerId, uint64_t>& last_steps) {
+  std::vector<WorkerProgress> workers;
+  workers.reserve(last_steps.size());
+  for (const auto& [worker, step] : last_steps) workers.push_back({to_underlying(worker), step});
+  return workers;
+}
+
 }  // namespace
 
 const TableSpec& Table::get_spec() const { return handle_->record.spec; }
@@ -194,10 +201,19 @@ std::vector<uint64_t> Client::list_ids(const Table& table, Timeout timeout) {
 std::vector<WorkerProgress> Client::list_workers(Timeout timeout) {
   std::map<WorkerId, uint64_t> last_steps;
   run_listing(*core_, "list_workers", timeout, ListWorkersCommand{&last_steps});
-  std::vector<WorkerProgress> workers;
-  workers.reserve(last_steps.size());
-  for (const auto& [worker, step] : last_steps) workers.push_back({to_underlying(worker), step});
-  return workers;
+  return convert_steps(last_steps);
+}
+
+std::vector<WorkerProgress> Client::list_anonymous_trainers(const std::optional<Table>& table, Timeout timeout) {
+  const TableRecord* record = table ? &get_table_record(core_->get_cluster_id(), *table) : nullptr;
+  std::map<std::pair<TableId, WorkerId>, uint64_t> steps;
+  run_listing(*core_, "list_anonymous_trainers", timeout, ListAnonymousPushesCommand{&steps});
+  std::map<WorkerId, uint64_t> last_steps;
+  for (const auto& [key, step] : steps) {
+    const auto& [table_id, worker] = key;
+    if (record == nullptr || record->id == table_id) last_steps[worker] = std::max(last_steps[worker], step);
+  }
+  return convert_steps(last_steps);
 }
 
 void Client::push(const std::vector<TablePush>& pushes, const PushOptions& options) {

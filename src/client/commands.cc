@@ -53,6 +53,10 @@ struct CommandStarter {
     call->id = session.run_range_call<ListSessionsCall>(make_completion(call), *command.last_steps);
   }
 
+  void operator()(ListAnonymousPushesCommand command) const {
+    call->id = session.run_range_call<ListAnonymousPushesCall>(make_completion(call), *command.steps);
+  }
+
   Session& session;
   const std::shared_ptr<CallState>& call;
   const CompletionFactory& make_completion;

@@ -59,9 +59,13 @@ struct ListWorkersCommand {
   std::map<WorkerId, uint64_t>* last_steps;
 };
 
-using SessionCommand =
-    std::variant<PullCommand, PushCommand, PushPullCommand, PullAfterPushCommand, FlushCommand, SyncCommand,
-                 CloseCommand, TablesCommand, CountRowsCommand, ListIdsCommand, ListWorkersCommand>;
+struct ListAnonymousPushesCommand {
+  std::map<std::pair<TableId, WorkerId>, uint64_t>* steps;
+};
+
+using SessionCommand = std::variant<PullCommand, PushCommand, PushPullCommand, PullAfterPushCommand, FlushCommand,
+                                    SyncCommand, CloseCommand, TablesCommand, CountRowsCommand, ListIdsCommand,
+                                    ListWorkersCommand, ListAnonymousPushesCommand>;
 
 /// A call on its way to the I/O thread.
 struct Submission {

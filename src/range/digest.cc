@@ -11,7 +11,9 @@ constexpr size_t kBatchBytes = 64 * kKiB;
 constexpr size_t kBatchesPerSlice = 16;
 
 uint64_t hash_metadata(const RangeState& state) {
-  uint64_t digest = hash_encoded_value(state.take_snapshot(), 0);
+  RangeSnapshot snapshot = state.take_snapshot();
+  snapshot.anonymous_pushes.clear();  // A member that splits later also keeps more of those of the other part.
+  uint64_t digest = hash_encoded_value(snapshot, 0);
   for (const Buffer& staged : state.sessions.list_fragments()) {
     const Buffer fragment = state.sessions.get_fragment_filter().select_rows(staged);
     // The header's routing fields differ between replicas that received the entry in different epochs.

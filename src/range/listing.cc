@@ -20,8 +20,8 @@ Outcome list_rows(const TableSet& tables, const Arc& arc, const ListRowsRequest&
   return {ReplyCode::kOk, std::move(reply)};
 }
 
-Outcome list_sessions(const SessionTable& sessions, const Arc& arc) {
-  ListSessionsReply reply;
+Outcome list_sessions(const SessionTable& sessions, const TableSet& tables, const Arc& arc) {
+  ListSessionsReply reply{.anonymous_pushes = tables.list_anonymous_pushes()};
   for (const SessionRecord& record : sessions.list_records()) {
     reply.last_steps.push_back({record.worker, record.commit.step});
     if (record.is_open && !is_anonymous(record.worker) && arc.contains(get_home_position(record.worker)))

@@ -8,6 +8,6 @@ namespace chainps {
 /// Answers kListRows for the range with `arc`.
 Outcome list_rows(const TableSet& tables, const Arc& arc, const ListRowsRequest& request);
 /// Answers kListSessions.
-Outcome list_sessions(const SessionTable& sessions, const Arc& arc);
+Outcome list_sessions(const SessionTable& sessions, const TableSet& tables, const Arc& arc);
 
 }  // namespace chainps

@@ -35,6 +35,7 @@ std::optional<RangeSnapshot> decode_snapshot_message(const Buffer& message) {
 RangeState::RangeState(MemorySource& memory, const RangeSnapshot& snapshot) : tables(memory) {
   for (const TableRecord& record : snapshot.tables) tables.create_table(record);
   for (const TableId table : snapshot.dropped_tables) tables.drop_table(table);
+  for (const AnonymousPush& push : snapshot.anonymous_pushes) tables.restore_anonymous_push(push);
   sessions.restore_records(snapshot.sessions, snapshot.owner_floor, snapshot.deleted_session_bounds);
 }
 
@@ -89,7 +90,7 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
       return encode_reply(entry,
                           list_rows(tables, get_header<RequestHeader>(entry).arc, decode_body<ListRowsRequest>(entry)));
     case Operation::kListSessions:
-      return encode_reply(entry, list_sessions(sessions, get_header<RequestHeader>(entry).arc));
+      return encode_reply(entry, list_sessions(sessions, tables, get_header<RequestHeader>(entry).arc));
     default:
       return encode_reply(entry, outcome);
   }
@@ -98,7 +99,8 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
 RangeSnapshot RangeState::take_snapshot() const {
   RangeSnapshot snapshot{.sessions = sessions.list_records(),
                          .owner_floor = sessions.get_owner_floor(),
-                         .deleted_session_bounds = sessions.get_deleted_bounds()};
+                         .deleted_session_bounds = sessions.get_deleted_bounds(),
+                         .anonymous_pushes = tables.list_anonymous_pushes()};
   for (const auto& [id, table] : tables.get_tables()) snapshot.tables.push_back({id, table->get_spec()});
   snapshot.dropped_tables.assign(tables.get_dropped_tables().begin(), tables.get_dropped_tables().end());
   return snapshot;

@@ -11,12 +11,13 @@ namespace chainps {
 
 /// A range's state, apart from its rows and staged fragments.
 struct RangeSnapshot {
-  static constexpr std::array kEarlierFieldCounts = {4};
+  static constexpr std::array kEarlierFieldCounts = {4, 5};
   std::vector<TableRecord> tables;
   std::vector<TableId> dropped_tables;
   std::vector<SessionRecord> sessions;
   OwnerNumber owner_floor = 0;
   DeletedSessionBounds deleted_session_bounds;
+  std::vector<AnonymousPush> anonymous_pushes;
 };
 
 /// Decodes a kStreamBegin message of any format version. Returns nullopt if it is malformed.

@@ -51,6 +51,12 @@ void write_slice(const RequestHeader& fragment, const SectionSlice& slice, Missi
   }
 }
 
+/// Returns the header of `fragment`, or those of the fragments that it is the sum of.
+std::span<const RequestHeader> list_push_headers(const Buffer& fragment) {
+  const auto& header = get_header<RequestHeader>(fragment);
+  return header.is_merged() ? std::span(&header + 1, header.get_merged_count()) : std::span(&header, 1);
+}
+
 /// An empty table counts against the memory limit too, because every range has its own instance of thousands.
 std::shared_ptr<RowTable> allocate_table(const TableSpec& spec, MemorySource& memory) {
   return {new (memory.allocate(sizeof(RowTable))) RowTable(spec, memory), [&memory](RowTable* table) {
@@ -68,6 +74,7 @@ TableSet::TableSet(const TableSet& whole, const Arc& arc)
       tables_(whole.tables_),
       table_index_(whole.table_index_),
       dropped_tables_(whole.dropped_tables_),
+      anonymous_pushes_(whole.anonymous_pushes_),
       separation_(std::make_unique<RowSeparation>(memory_, arc)) {
   for (const auto& [id, table] : tables_) separation_->get_copy().create_table({id, table->get_spec()});
 }
@@ -108,6 +115,7 @@ void TableSet::drop_table(TableId table) {
     table_index_.erase(table);
   }
   dropped_tables_.insert(table);
+  anonymous_pushes_.drop_table(table);
   if (separation_) separation_->get_copy().drop_table(table);
 }
 
@@ -178,7 +186,11 @@ void TableSet::apply_fragment(const Buffer& fragment) {
   if (separation_) separation_->get_copy().apply_fragment(fragment);
   applied_bytes_ += fragment.size();
   prefetch_short_sections(fragment, tables_.size());
+  const std::span<const RequestHeader> pushes = list_push_headers(fragment);
   for_each_section_slice(*this, fragment, /*is_read=*/false, [&](const SectionSlice& slice) {
+    if (const SectionHeader& section = slice.section.header; section.has_gradients()) {
+      for (const RequestHeader& push : pushes) anonymous_pushes_.record_push({section.table, push.worker, push.step});
+    }
     const uint64_t previous_row_count = slice.table.get_row_count();
     write_slice(get_header<RequestHeader>(fragment), slice, missing_rows_);
     created_bytes_ += count_new_rows(slice.table, previous_row_count);

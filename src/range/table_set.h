@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 
+#include "range/anonymous_pushes.h"
 #include "range/outcome.h"
 #include "rows/row_table.h"
 
@@ -48,6 +49,9 @@ class TableSet {
   /// Returns the reply to the read sections of `request`.
   [[nodiscard]] Buffer answer_pull(const Buffer& request) const;
 
+  [[nodiscard]] std::vector<AnonymousPush> list_anonymous_pushes() const { return anonymous_pushes_.list_pushes(); }
+  void restore_anonymous_push(const AnonymousPush& push) { anonymous_pushes_.record_push(push); }
+
   [[nodiscard]] MemorySource& get_memory() const { return memory_; }
   [[nodiscard]] RowTable* find_table(TableId table) const;
   /// While is_shared(), the rows that are separated so far. Otherwise this set.
@@ -72,6 +76,7 @@ class TableSet {
   Tables tables_;
   boost::unordered_flat_map<TableId, RowTable*> table_index_;  // A binary search of tables_ mispredicts its branches.
   boost::container::flat_set<TableId> dropped_tables_;
+  AnonymousPushes anonymous_pushes_;  // Each part of a split keeps those of the whole.
   std::unique_ptr<RowSeparation> separation_;
   MissingRows missing_rows_ = MissingRows::kCreate;
   std::function<bool(const RequestHeader&)> fragment_filter_;

@@ -34,4 +34,14 @@ void ListSessionsCall::handle_success(const Reply& reply) {
   }
 }
 
+void ListAnonymousPushesCall::send_requests() { send_request(make_request({.operation = Operation::kListSessions})); }
+
+void ListAnonymousPushesCall::handle_success(const Reply& reply) {
+  const ListSessionsReply sessions = *decode_value<ListSessionsReply>(reply.body);
+  for (const auto& [table, worker, step] : sessions.anonymous_pushes) {
+    uint64_t& highest_step = steps_[{table, worker}];
+    highest_step = std::max(highest_step, step);
+  }
+}
+
 }  // namespace chainps

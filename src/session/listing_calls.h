@@ -53,4 +53,19 @@ class ListSessionsCall final : public RangeCall {
   std::map<WorkerId, uint64_t>& last_steps_;
 };
 
+/// Collects the highest step of each anonymous worker that a range still records for each table.
+class ListAnonymousPushesCall final : public RangeCall {
+ public:
+  using Steps = std::map<std::pair<TableId, WorkerId>, uint64_t>;
+
+  ListAnonymousPushesCall(Router& router, Completion completion, Steps& steps)
+      : RangeCall(router, std::move(completion)), steps_(steps) {}
+
+ private:
+  void send_requests() override;
+  void handle_success(const Reply& reply) override;
+
+  Steps& steps_;
+};
+
 }  // namespace chainps

@@ -39,10 +39,18 @@ struct ResolvedSession {
   Commit commit;
 };
 
+/// Gradients of an anonymous worker that a range has applied.
+struct AnonymousPush {
+  TableId table{};
+  WorkerId worker{};
+  uint64_t step = 0;
+};
+
 /// The sessions of which the range has a record. The step is 0 unless it knows a committed push.
 struct ListSessionsReply {
   std::vector<WorkerStep> last_steps;
-  std::vector<ResolvedSession> home_sessions;  // Of the workers whose home range this is.
+  std::vector<ResolvedSession> home_sessions;   // Of the workers whose home range this is.
+  std::vector<AnonymousPush> anonymous_pushes;  // Also of sessions that have ended.
 };
 
 }  // namespace chainps

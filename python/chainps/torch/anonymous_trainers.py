@@ -1,6 +1,7 @@
 """Counts the optimizer steps of anonymous workers, whose `last_step` the servers forget when their session ends.
 
-Without these counts, a load could not tell that it is about to erase such a worker's training.
+A load compares them to tell that it would erase such a worker's training. Unlike the servers' own record of the latest
+anonymous trainers, they are part of a checkpoint.
 """
 
 import dataclasses

@@ -69,7 +69,7 @@ def has_other_ranks() -> bool:
 
 def read_worker_steps(client: Client) -> dict[int, int]:
     """Returns once pulls reflect those steps."""
-    steps = _await_last_steps(client) | read_step_counts(client)
+    steps = _read_anonymous_steps(client) | _await_last_steps(client) | read_step_counts(client)
     client._native.sync(None)  # One range's report of a push does not mean that all have applied it.
     return steps
 
@@ -79,6 +79,12 @@ def read_cluster_steps(client: Client) -> dict[int, int]:
     return read_step_counts(client) | {
         worker: step for worker, step in _await_last_steps(get_auxiliary_client(client)).items() if step > 0
     }
+
+
+def _read_anonymous_steps(client: Client, table: Table | None = None) -> dict[int, int]:
+    """Returns steps of the latest anonymous trainers of `table`, or of any table, even if they have closed."""
+    workers = client._native.list_anonymous_trainers(None if table is None else table._native, None)
+    return {worker.worker_hash: worker.last_step for worker in workers}
 
 
 def _await_last_steps(client: Client) -> dict[int, int]:
@@ -122,8 +128,9 @@ def authorize_overwrite(table: Table, saved_steps: WorkerSteps) -> None:
             raise _make_conflict_error(table, f"the job in {min(job_tables)!r} has trained", advice)
         # The ranks of a process group run one program, and so return to a saved state together.
         if not has_other_ranks():
-            steps = _await_last_steps(auxiliary_client).items()
-            count = sum(worker != own_hash and step > saved_steps.get(worker, 0) for worker, step in steps)
+            steps = _await_last_steps(auxiliary_client)
+            steps = _read_anonymous_steps(auxiliary_client, table) | steps
+            count = sum(worker != own_hash and step > saved_steps.get(worker, 0) for worker, step in steps.items())
             if count := count or count_later_trainers(table, saved_steps) or int(has_foreign_changes(table)):
                 raise _make_conflict_error(table, f"may hold later pushes of other workers ({count})")
     if own_step == client._initial_step and own_step > saved_steps.get(own_hash, 0):

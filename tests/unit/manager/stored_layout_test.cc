@@ -74,6 +74,10 @@ TEST(StoredLayout, Version2) {
   EXPECT_EQ(describe_layout<RestoreRecord>(2), "{(8)881}");
 }
 
+TEST(StoredLayout, RangeSnapshotOfVersion3) {
+  EXPECT_EQ((describe_layout<RangeSnapshot, TableRecord>(3)), "{[*][4][{88{88}{88}1}]8{88}[{488}]}");
+}
+
 TEST(StoredLayout, MapOfVersion3) {
   EXPECT_EQ(describe_layout<ServerRecord>(3), "{{8[1][1][1][1]4418[8][8][8]}41[1]1}");
   EXPECT_EQ(describe_layout<RangeConfig>(3), "{4{88}8841[8][8][{88}][{8[8][8]}]({8[8]8})14[{8(8)}]8}");

@@ -155,6 +155,29 @@ TEST_F(RangeStateTest, ALateFenceDoesNotRecreateAClosedSession) {
   EXPECT_TRUE(state_.sessions.list_records().empty());
 }
 
+TEST_F(RangeStateTest, ThePushOfAClosedAnonymousWorkerRemainsInACopyAndInAPartOfASplit) {
+  stage_push(1);
+  state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 1), 0));
+  ASSERT_EQ(state_.sessions.get_record_count(), 0);
+  const RangeState copy(memory_, state_.take_snapshot());
+  const RangeState part(copy, RangeId{1}, Arc{});
+  ASSERT_EQ(part.tables.list_anonymous_pushes().size(), 1);
+  EXPECT_EQ(part.tables.list_anonymous_pushes().front().worker, worker_);
+}
+
+TEST(AnonymousPushesTest, KeepsTheLastPushOfEachOfTheTwoLatestAnonymousWorkers) {
+  AnonymousPushes pushes;
+  uint64_t step = 0;
+  for (const uint64_t owner : {1U, 2U, 2U, 3U, 3U})
+    pushes.record_push({kTable, WorkerId{kAnonymousWorkerBit | owner}, ++step});
+  pushes.record_push({kTable, WorkerId{4}, ++step});
+  ASSERT_EQ(pushes.list_pushes().size(), 2);
+  EXPECT_EQ(pushes.list_pushes().front().step, 3);
+  EXPECT_EQ(pushes.list_pushes().back().step, 5);
+  pushes.drop_table(kTable);
+  EXPECT_TRUE(pushes.list_pushes().empty());
+}
+
 TEST(TableSetTest, AssignmentOfFormatVersion1IsReplayedAsItWasApplied) {
   for (const auto& [kind, expected_value] :
        {std::pair{SectionKind::kAssign, 2.0F}, {SectionKind::kAssignVersion1, 0.0F}}) {
