@@ -306,9 +306,7 @@ def test_successful_exit_inside_the_client_block_sends_deferred_writes(cluster, 
 
 
 @pytest.mark.parametrize("size", [2, None, "dense"])
-@pytest.mark.parametrize(
-    "has_trained", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its push leaves no trace"))]
-)
+@pytest.mark.parametrize("has_trained", [False, True])
 def test_load_does_not_erase_the_direct_push_of_a_closed_anonymous_worker(empty_cluster, size, has_trained):
     with empty_cluster.connect() as client:
         model, layer = build_model(client, "item", is_dense=size == "dense")
@@ -318,12 +316,32 @@ def test_load_does_not_erase_the_direct_push_of_a_closed_anonymous_worker(empty_
         state = copy.deepcopy(model.state_dict())
         with empty_cluster.connect() as other_client:
             table, worker_hash = other_client.get_table(layer.weight.table.name), other_client._native.get_worker_hash()
-            table.push([0], torch.ones(1, table.dim))
+            table.push([0], torch.full((1, table.dim), 5))
         while worker_hash in (worker.worker_hash for worker in client._native.list_workers(None)):
             pass
         take_steps(model, int(has_trained))
         with pytest.raises(chainps.ConflictError, match="other workers"):
             model.load_state_dict(state)
+
+
+def test_closed_anonymous_worker_refuses_only_the_loads_that_predate_its_push_to_that_table(empty_cluster):
+    def push_and_close(name):
+        with empty_cluster.connect() as other_client:
+            other_client.create_table(name, 2, chainps.SGD(1)).push([0], torch.ones(1, 2))
+            worker_hash = other_client._native.get_worker_hash()
+        while worker_hash in (worker.worker_hash for worker in client._native.list_workers(None)):
+            pass
+
+    with empty_cluster.connect() as client:
+        push_and_close("item")
+        take_steps(model := build_model(client, "item")[0])
+        with pytest.raises(chainps.ConflictError, match="other workers"):
+            model.load_state_dict({"weight": torch.zeros(2, 2)})
+        state = copy.deepcopy(model.state_dict())
+        push_and_close("unrelated")
+        take_steps(model)
+        model.load_state_dict(state)
+        assert list_values(model(IDS)) == [0, 0, 1, 1]
 
 
 def test_read_does_not_publish_half_an_initialization(cluster, client, name):
@@ -465,8 +483,8 @@ def test_dense_assignment_after_a_prefetched_forward_pass_is_exact(client, name)
     assert list_values(model(IDS)) == [3] * 4
 
 
-@pytest.mark.xfail(strict=False, reason="a Dense uses prefetched values until its forward pass has written once")
-def test_first_assignment_in_a_prefetched_forward_pass_keeps_the_own_push(client, name):
+@pytest.mark.parametrize("reads_data", [False, True])
+def test_first_assignment_in_a_prefetched_forward_pass_keeps_the_own_push(client, name, reads_data):
     class WritingLayer(nn.Module):
         def __init__(self):
             super().__init__()
@@ -474,7 +492,7 @@ def test_first_assignment_in_a_prefetched_forward_pass_keeps_the_own_push(client
 
         def forward(self, increment):
             if increment:
-                self.weight.data = self.weight.data + increment
+                self.weight.data = (self.weight.data if reads_data else self.weight) + increment
             return self.weight.sum()
 
     layer = WritingLayer()
@@ -484,6 +502,7 @@ def test_first_assignment_in_a_prefetched_forward_pass_keeps_the_own_push(client
         optimizer.zero_grad()
         model(increment).neg().backward()
         model.prefetch()
+        model._prefetches[-1].future.result()
         optimizer.step()
     assert list_values(layer.weight) == [12]
 

@@ -123,7 +123,8 @@ class Dense(ServerModule):
         return Selection(self._store.select_parameters())
 
     def _get_write_count(self) -> int:
-        return self._store.write_count
+        """Counts the worker's pushes too, which an assignment in the forward pass would erase if it lacked them."""
+        return self._store.write_count + self.client._native.get_last_step()
 
     def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
         if not is_keeping_rows():
