@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "membership/stored_record.h"
 
 namespace chainps {
@@ -168,7 +169,7 @@ const TableRecord* TableCatalog::find_table(const std::string& name) const {
 }
 
 const TableRecord* TableCatalog::find_requested_table(const TableRequest& request) const {
-  if (request.action != TableAction::kDrop) return find_table(request.spec.name);
+  if (request.action != TableAction::kDrop || is_bug_seeded("drop_by_name")) return find_table(request.spec.name);
   const std::vector<const TableRecord*> tables = list_named_tables(request.spec.name);
   const auto table = std::ranges::find(tables, request.table, &TableRecord::id);
   return table == tables.end() ? nullptr : *table;
@@ -188,7 +189,8 @@ TableId TableCatalog::select_table_id(const TableSpec& spec) const {
 std::optional<CatalogChange> TableCatalog::plan_change(const TableRequest& request) const {
   const TableRecord* table = find_requested_table(request);
   const bool exists = table != nullptr && !is_dropped(*table);
-  if (request.action == TableAction::kCreate && !exists && count_drops(request.spec.name) <= request.drop_count) {
+  if (request.action == TableAction::kCreate && !exists &&
+      (count_drops(request.spec.name) <= request.drop_count || is_bug_seeded("creation_ignores_drops"))) {
     return CatalogChange{{select_table_id(request.spec), request.spec}};
   }
   if (request.action == TableAction::kDrop && exists) return CatalogChange{.table = *table, .is_drop = true};

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace chainps {
 
 std::vector<WorkerId> SessionExpiry::sweep_sessions(const SessionTable& sessions, const Arc& arc) {
@@ -11,7 +13,8 @@ std::vector<WorkerId> SessionExpiry::sweep_sessions(const SessionTable& sessions
   const auto relayed_clients = server_.clients.take_relayed_clients();
   for (const SessionRecord& record : sessions.list_deletable_records(arc)) {
     const ClientId client{record.owner};
-    if (server_.clients.is_connected(client) || relayed_clients.contains(client)) continue;
+    const bool is_connected = server_.clients.is_connected(client) && !is_bug_seeded("connected_session_expires");
+    if (is_connected || relayed_clients.contains(client)) continue;
     disconnected.emplace_back(*disconnection_times_.try_emplace(record.worker, now).first);
   }
   disconnection_times_ = {disconnected.begin(), disconnected.end()};

@@ -158,12 +158,8 @@ void inject_repairable_faults(FaultContext& context) {
 uint64_t run_seed(uint64_t seed, bool is_traced) {
   const SimulationOptions options = draw_options(Random(~seed));
   Simulation simulation(options, seed, is_traced);
-  // A bootstrap fault could then expire the anonymous session that loads the initial rows.
-  const bool expires_sessions = options.cluster.limits.disconnected_session_count == 0;
-  simulation.workload.get_history().had_expired_session = expires_sessions;
   FaultContext context(simulation);
-  if (!options.checks_latency && !expires_sessions && options.cluster.counter_origin == 0 &&
-      context.random.draw_boolean(10)) {
+  if (!options.checks_latency && options.cluster.counter_origin == 0 && context.random.draw_boolean(10)) {
     inject_bootstrap_faults(context);
   }
   simulation.start();

@@ -27,6 +27,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "durable_catch_up",
                             "early_suspicion",
                             "empty_disk",
+                            "expired_session",
                             "fragments_await_window",
                             "entry_committed_during_catch_up",
                             "entry_from_relay_cache",
@@ -45,6 +46,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "joiner_log_file_read",
                             "joiner_log_saved",
                             "joint_eviction",
+                            "late_manager_request",
                             "loss_withdrawn",
                             "manager_writes_map_back",
                             "map_recovered",
@@ -119,7 +121,8 @@ INSTANTIATE_TEST_SUITE_P(
                     "no_preview", "fused_read_skips_push", "lose_update", "double_update", "cut_from_first_range",
                     "restore_beyond_cut", "stop_drops_joiner_log", "catch_up_keeps_stale_entry",
                     "catch_up_keeps_stale_suffix", "catch_up_skips_queued_entry", "replay_log_has_gap",
-                    "oldest_cached_request", "no_synced_epoch"),
+                    "oldest_cached_request", "no_synced_epoch", "drop_by_name", "creation_ignores_drops",
+                    "connected_session_expires"),
     [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

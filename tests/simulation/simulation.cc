@@ -44,6 +44,12 @@ bool has_map_with_lost_range(const Buffer& frame) {
          std::ranges::any_of((update ? update->map : response->map).ranges, &RangeConfig::is_lost);
 }
 
+bool is_manager_request(const Buffer& frame) {
+  constexpr std::array kTypes{FrameType::kTableRequest, FrameType::kServerActionRequest, FrameType::kOpenSessionRequest,
+                              FrameType::kMapRequest};
+  return contains_value(kTypes, get_frame_type(frame));
+}
+
 bool is_idle(Cluster& cluster, const RangeConfig& range) {
   return cluster.is_repaired(range) && std::ranges::all_of(range.members, [&](ServerId member) {
            const RangeLog& log = *cluster.get_server(member).find_role(range)->get_log();
@@ -61,16 +67,13 @@ Simulation::Simulation(const SimulationOptions& options, uint64_t seed, bool is_
       workload(network, cluster.get_manager_addresses(), options.workload),
       checks_latency_(options.checks_latency) {
   network.set_observer(std::bind_front(&Simulation::observe_frame, this));
+  // Decoding every heartbeat is slow, and with the default limit nobody expires. An expiry then fails check_errors().
+  if (options.cluster.limits.disconnected_session_count < ServerLimits{}.disconnected_session_count)
+    network.set_send_observer(std::bind_front(&Simulation::observe_sent_frame, this));
 }
 
 void Simulation::start() {
-  Worker& loader = open_worker("");
-  wait_for_success(workload.create_table(loader, make_tracked_table_spec(workload.get_options().get_table_name(0))));
-  TrackedRows rows(workload.get_options().initial_row_count);
-  for (TrackedRow*& row : rows) row = workload.create_row();
-  wait_for_success(loader.push(rows));
-  wait_for_success(loader.close());
-  loader.crash();
+  while (!try_load_initial_rows()) record_probe("loader_expired");
 
   const uint64_t counter_origin = workload.get_history().initial_step = cluster.get_options().counter_origin;
   for (uint32_t index = 0; index < workload.get_options().worker_count; ++index) {
@@ -78,6 +81,25 @@ void Simulation::start() {
     if (counter_origin != 0) set_session_counters(name, counter_origin);
     workload.start_training(workload.start_worker(name));
   }
+}
+
+bool Simulation::try_load_initial_rows() {
+  Worker& loader = workload.start_worker("");
+  const auto try_call = [&](const Call& call) {
+    if (wait_for_call(call).code == StatusCode::kSuperseded) return false;  // check_errors() requires a cause.
+    wait_for_success(call);
+    return true;
+  };
+  const auto push_new_rows = [&] {
+    TrackedRows rows(workload.get_options().initial_row_count);
+    for (TrackedRow*& row : rows) row = workload.create_row();
+    return try_call(loader.push(rows));
+  };
+  const TableSpec spec = make_tracked_table_spec(workload.get_options().get_table_name(0));
+  const bool is_loaded = try_call(loader.get_record().get_open_call()) &&
+                         try_call(workload.create_table(loader, spec)) && push_new_rows() && try_call(loader.close());
+  loader.crash();
+  return is_loaded;
 }
 
 void Simulation::finish() {
@@ -155,7 +177,14 @@ void Simulation::observe_frame(const Host& source, const Host& destination, cons
   frame_monitor_.check_frame(frame);
   if (cluster.has_reported_loss() && has_map_with_lost_range(frame))
     workload.get_history().loss_notice_events.try_emplace(destination.address, workload.get_history().last_event);
+  if (is_manager_request(frame) && contains_value(cluster.get_manager_addresses(), destination.address))
+    manager_requests_.push_back(frame);
   if (awaited_frame_filter_ && awaited_frame_filter_(frame)) awaited_delivery_ = {&source, &destination};
+}
+
+void Simulation::observe_sent_frame(const VirtualLoop& sender, const Buffer& frame) {
+  if (get_frame_type(frame) != FrameType::kServerHeartbeat) return;
+  check_expired_workers(workload.get_history(), frame, [&] { return network.list_first_frames(sender); });
 }
 
 void Simulation::set_session_counters(const std::string& worker_name, uint64_t value) {
@@ -274,6 +303,7 @@ void Simulation::check_catalog(Worker& auditor) {
   for (const TableRecord* table : workload.get_tracked_tables()) {
     if (!contains_value(listed_tables, *table)) throw Violation("table catalog: '{}' is missing", table->spec.name);
   }
+  check_private_tables(workload.get_history(), listed_tables);
 }
 
 }  // namespace chainps::simulation

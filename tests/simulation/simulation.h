@@ -57,6 +57,9 @@ class Simulation {
   /// Call it when a rollback that no node can detect abandons log entries, whose indexes are then used again.
   void forget_delivered_frames() { frame_monitor_ = {}; }
 
+  /// The requests of workers and operators that managers have received, in order.
+  [[nodiscard]] const std::vector<Buffer>& get_manager_requests() const { return manager_requests_; }
+
   /// Summarizes the time, the type and the size of every delivered frame.
   [[nodiscard]] uint64_t get_event_hash() const { return event_hash_; }
 
@@ -69,6 +72,9 @@ class Simulation {
 
  private:
   void observe_frame(const Host& source, const Host& destination, const Buffer& frame);
+  void observe_sent_frame(const VirtualLoop& sender, const Buffer& frame);
+  /// Returns false if its anonymous session has expired.
+  bool try_load_initial_rows();
   void set_session_counters(const std::string& worker_name, uint64_t value);
   bool may_stay_unavailable(const RangeConfig& range);
   void wait_for_idle_replicas();
@@ -82,6 +88,7 @@ class Simulation {
   bool checks_latency_;
   FrameMonitor frame_monitor_;
   std::deque<Checkpointer> checkpointers_;
+  std::vector<Buffer> manager_requests_;
   uint64_t event_hash_ = 0;
   FrameFilter awaited_frame_filter_;
   std::optional<Delivery> awaited_delivery_;

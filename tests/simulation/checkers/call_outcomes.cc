@@ -13,6 +13,11 @@ bool may_be_superseded(const History& history, const Call& call) {
   });
 }
 
+bool was_reported_expired(const History& history, const Call& call) {
+  const auto report = history.expiry_events.find(call.worker->id);
+  return report != history.expiry_events.end() && report->second < call.end_event;
+}
+
 bool was_notified_of_loss(const History& history, const Call& call) {
   if (call.kind == CallKind::kTableRequest) return true;  // A manager answers it from its own map.
   const auto notice = history.loss_notice_events.find(call.worker->address);
@@ -26,7 +31,7 @@ bool is_status_justified(const History& history, const Call& call, bool was_loss
       return call.fused_push == nullptr;
     case StatusCode::kSuperseded:
       return may_be_superseded(history, call) ||
-             (call.worker->name.empty() ? history.had_expired_session : history.had_forgotten_worker);
+             (call.worker->name.empty() ? was_reported_expired(history, call) : history.had_forgotten_worker);
     case StatusCode::kResourceExhausted:
       return call.kind == CallKind::kPush && history.had_full_server;
     case StatusCode::kDataLoss:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "ring/cluster_map.h"
 #include "workload/history.h"
 
@@ -24,6 +26,13 @@ void check_latency(const History& history);
 /// The synced files of a confirmed checkpoint hold whole pushes: exactly those up to each named worker's recorded step,
 /// and all that were acknowledged before it started.
 void check_checkpoint(const History& history, const Checkpointer& checkpointer, const VirtualDisk& disk);
+
+/// A table that only one worker changes is as that worker's last call left it, whatever copies of requests ran later.
+void check_private_tables(const History& history, const std::vector<TableRecord>& listed_tables);
+/// A server thread that sends `heartbeat_frame` reports no anonymous worker as expired that is connected to it.
+/// `list_hellos` returns the first frame of each of its accepted connections. Records the reports in `history`.
+void check_expired_workers(History& history, const Buffer& heartbeat_frame,
+                           const std::function<std::vector<Buffer>()>& list_hellos);
 
 /// A call fails only for a reason that the injected faults justify.
 void check_errors(const History& history, bool was_loss_reported);

@@ -1,4 +1,5 @@
 #include "base/containers.h"
+#include "base/test_hooks.h"
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "faults/fault.h"
@@ -107,6 +108,27 @@ void roll_back_map(FaultContext& context) {
   context.simulation.wait_until("the map is written back", [&] { return store.records[kMapKey] != snapshot[kMapKey]; });
 }
 
+/// Managers receive copies of earlier requests, as from a connection that was stalled while its caller tried another.
+void repeat_manager_requests(FaultContext& context) {
+  Random& random = context.random;
+  std::map<FrameType, std::vector<Buffer>> requests_by_type;
+  for (const Buffer& request : context.simulation.get_manager_requests()) {
+    const auto table_request = decode_message<TableRequest>(request);
+    if (!table_request || table_request->action != TableAction::kGet)
+      requests_by_type[get_frame_type(request)].push_back(request);
+  }
+  for (const auto& [type, requests] : requests_by_type) {
+    for (uint64_t count = random.draw_integer(0, type == FrameType::kTableRequest ? 8 : 2); count > 0; --count) {
+      record_probe("late_manager_request");
+      const Task send_copy = [&context, address = random.draw_element(context.cluster.get_manager_addresses()),
+                              request = random.draw_element(requests)] {
+        context.simulation.raw_client.send_to_manager(address, request);
+      };
+      random.draw_boolean() ? send_copy() : context.schedule_undo(send_copy);
+    }
+  }
+}
+
 /// A manager must be able to describe any state without crashing.
 void request_status(FaultContext& context) {
   for (const std::string& address : context.cluster.get_manager_addresses())
@@ -123,6 +145,7 @@ std::vector<Fault> list_control_plane_faults() {
           {"restore_old_map", 3, restore_old_map},
           {"roll_back_to_stale_servers", 3, roll_back_to_stale_servers},
           {"roll_back_map", 3, roll_back_map},
+          {"repeat_manager_requests", 6, repeat_manager_requests},
           {"request_status", 4, request_status}};
 }
 

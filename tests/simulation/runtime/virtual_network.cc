@@ -44,6 +44,14 @@ std::vector<VirtualProcess*> VirtualNetwork::list_processes() const {
   return processes;
 }
 
+std::vector<Buffer> VirtualNetwork::list_first_frames(const VirtualLoop& loop) const {
+  std::vector<Buffer> frames;
+  for (const Socket& socket : sockets_) {
+    if (socket.loop == &loop && !socket.first_frame.empty()) frames.push_back(socket.first_frame);
+  }
+  return frames;
+}
+
 RuleId VirtualNetwork::add_rule(NetworkRule rule) {
   if (Tracer::is_enabled()) write_trace("add rule {}: {}", next_rule_id_, describe_rule(rule));
   for (uint64_t index = 0; rule.effect == RuleEffect::kStopProxy && index < sockets_.size(); index += 2) {
@@ -113,6 +121,7 @@ void VirtualNetwork::close_connection(ConnectionId connection) {
 bool VirtualNetwork::queue_frame(ConnectionId connection, Buffer frame) {
   CHAINPS_CHECK(is_valid_frame_size(frame.size()) && get_header<FrameHeader>(frame).size == frame.size());
   Socket& socket = get_socket(connection);
+  if (socket.loop != nullptr && send_observer_) send_observer_(*socket.loop, frame);
   if (socket.loop != nullptr) socket.unsent_frames.push_back(std::move(frame));
   return socket.unsent_frames.size() == 1;
 }
@@ -268,6 +277,7 @@ void VirtualNetwork::dispatch_packet(ConnectionId connection, const Packet& pack
       return handler.handle_open(connection);
     case PacketKind::kFrame:
       if (observer_) observer_(source, *socket.host, packet.frame);
+      if (is_accepted(connection) && socket.first_frame.empty()) socket.first_frame = packet.frame;
       // Copying this late also exposes a sender that modifies a frame after send_frame().
       return handler.handle_frame(connection, Buffer::copy_from(packet.frame.get_bytes()));
     case PacketKind::kClose:

@@ -28,6 +28,7 @@ struct NetworkOptions {
 class VirtualNetwork {
  public:
   using FrameObserver = std::function<void(const Host& source, const Host& destination, const Buffer& frame)>;
+  using SendObserver = std::function<void(const VirtualLoop& sender, const Buffer& frame)>;
 
   VirtualNetwork(Scheduler& scheduler, const NetworkOptions& options) : scheduler_(scheduler), options_(options) {}
 
@@ -39,6 +40,10 @@ class VirtualNetwork {
   void assign_address(const std::string& address, std::vector<Host*> hosts);
   /// `observer` sees every frame just before its receiver does.
   void set_observer(FrameObserver observer) { observer_ = std::move(observer); }
+  /// `observer` sees every frame when its sender queues it.
+  void set_send_observer(SendObserver observer) { send_observer_ = std::move(observer); }
+  /// Returns the first frame of each connection that `loop` has accepted, and that it has not closed or seen closing.
+  [[nodiscard]] std::vector<Buffer> list_first_frames(const VirtualLoop& loop) const;
   [[nodiscard]] std::vector<VirtualProcess*> list_processes() const;
 
   RuleId add_rule(NetworkRule rule);
@@ -84,6 +89,7 @@ class VirtualNetwork {
     ConnectionHandler* handler = nullptr;
     bool is_open = false;
     bool is_polled = false;  // Its loop will call deliver_packets().
+    Buffer first_frame;      // Of an accepted socket.
     std::vector<Buffer> unsent_frames;
     boost::container::devector<Packet> incoming_packets;
     PathStatistics statistics;  // Only the counts. Each packet is one segment.
@@ -114,6 +120,7 @@ class VirtualNetwork {
   std::map<RuleId, NetworkRule> rules_;
   uint64_t next_rule_id_ = 0;
   FrameObserver observer_;
+  SendObserver send_observer_;
 };
 
 }  // namespace chainps::simulation

@@ -143,7 +143,6 @@ TEST(SessionExpiry, WorkerThatReturnsGetsAnError) {
         scenario.cluster.restart_server(scenario.get_member(kHead));
         scenario.scheduler.run_for(2 * kExpiryDelay);
         worker.resume();
-        scenario.workload.get_history().had_expired_session = true;
         EXPECT_EQ(scenario.wait_for_call(worker.push({scenario.create_row()})).code, StatusCode::kSuperseded);
       },
       3);

@@ -41,6 +41,7 @@ struct WorkerRecord {
   std::string name;  // Empty: anonymous.
   Atomicity atomicity = Atomicity::kPush;
   std::vector<const Call*> calls;
+  WorkerId id{};  // Set once a call has ended.
 
   [[nodiscard]] const Call& get_open_call() const { return *calls.front(); }
   [[nodiscard]] bool shares_name_with(const WorkerRecord& other) const {
@@ -70,6 +71,12 @@ struct Call {
   }
 };
 
+/// A table name that one worker process creates and drops, one call at a time.
+struct PrivateTable {
+  const Call* last_change = nullptr;
+  std::optional<TableRecord> record;  // After `last_change`, if that has succeeded.
+};
+
 struct History {
   std::deque<WorkerRecord> workers;
   std::deque<Call> calls;
@@ -77,11 +84,13 @@ struct History {
   EventNumber last_event = 0;
   uint64_t initial_step = 0;  // The last step of a worker name that has never pushed.
   bool had_forgotten_worker = false;
-  bool had_expired_session = false;
   bool had_full_server = false;
   bool has_lost_range = false;
   /// By the address of a process: the last event before it first received a map with a lost range.
   std::map<std::string, EventNumber> loss_notice_events;
+  /// By anonymous worker: the last event before a server that it was disconnected from first reported it as expired.
+  std::map<WorkerId, EventNumber> expiry_events;
+  std::map<std::string, PrivateTable> private_tables;  // By name.
   /// Reads every row after all other calls have ended, so it is each row's last read. Null if a range is unavailable.
   const Call* final_pull = nullptr;
 };

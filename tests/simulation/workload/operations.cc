@@ -43,11 +43,22 @@ void drop_scratch_table(Workload& /*workload*/, Worker& worker) {
   worker.request_tables(TableAction::kDrop, {.name = kScratchTableName}, [](const TableRecord& /*table*/) {});
 }
 
-void push_scratch_rows(Workload& workload, Worker& worker) {
+/// Each creation has another definition, so it fails if a late copy of an earlier one has taken the name.
+void create_or_drop_private_table(Workload& workload, Worker& worker) {
+  const std::string name = "private-" + worker.get_record().address;
+  PrivateTable& table = workload.get_history().private_tables[name];
+  if (table.last_change != nullptr && !table.last_change->is_successful()) return;
+  const TableSpec spec{.name = name, .dim = static_cast<uint32_t>(worker.get_record().calls.size())};
+  const TableAction action = table.record ? TableAction::kDrop : TableAction::kCreate;
+  table.record.reset();
+  table.last_change = &worker.request_tables(action, spec, [&table, action](const TableRecord& record) {
+    if (action == TableAction::kCreate) table.record = record;
+  });
+}
+
+void write_scratch_rows(Workload& workload, Worker& worker, SectionKind kind) {
   Random& random = workload.get_random();
-  ScratchRows scratch_rows{
-      workload.get_scratch_table(),
-      random.draw_choice({SectionKind::kGradients, SectionKind::kAssign, SectionKind::kAssignState})};
+  ScratchRows scratch_rows{workload.get_scratch_table(), kind};
   if (scratch_rows.table != nullptr && get_section_dim(scratch_rows.table->spec, scratch_rows.kind) == 0) {
     scratch_rows.kind = SectionKind::kAssign;  // SGD has no state.
   }
@@ -56,13 +67,34 @@ void push_scratch_rows(Workload& workload, Worker& worker) {
   worker.push(workload.draw_rows_to_push(), scratch_rows);
 }
 
+void push_scratch_rows(Workload& workload, Worker& worker) {
+  write_scratch_rows(
+      workload, worker,
+      workload.get_random().draw_choice({SectionKind::kGradients, SectionKind::kAssign, SectionKind::kAssignState}));
+}
+
+void transform_scratch_rows(Workload& workload, Worker& worker) {
+  write_scratch_rows(workload, worker, SectionKind::kTransform);
+}
+
 }  // namespace
 
 const std::vector<WorkerOperation>& list_operations() {
   static const std::vector<WorkerOperation> operations{
-      {100, push_rows},          {100, pull_rows},        {3, push_no_rows},         {8, flush_pushes},
-      {3, sync_pushes},          {1, verify_replicas},    {2, overfill_push_window}, {4, create_tracked_table},
-      {6, create_scratch_table}, {1, drop_scratch_table}, {30, push_scratch_rows},   {60, push_and_pull_rows},
+      {100, push_rows},
+      {100, pull_rows},
+      {3, push_no_rows},
+      {8, flush_pushes},
+      {3, sync_pushes},
+      {1, verify_replicas},
+      {2, overfill_push_window},
+      {4, create_tracked_table},
+      {6, create_scratch_table},
+      {1, drop_scratch_table},
+      {30, push_scratch_rows},
+      {60, push_and_pull_rows},
+      {12, create_or_drop_private_table},
+      {15, transform_scratch_rows},
   };
   return operations;
 }

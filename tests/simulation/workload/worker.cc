@@ -43,7 +43,7 @@ Worker::Worker(VirtualNetwork& network, History& history, const SessionOptions& 
 
 const Call& Worker::request_tables(TableAction action, const TableSpec& spec, const TableHandler& handle_table) {
   Call& call = start_call(CallKind::kTableRequest);
-  call.uses_scratch_table = spec != make_tracked_table_spec(spec.name);
+  call.uses_scratch_table = spec != make_tracked_table_spec(spec.name) && !history_.private_tables.contains(spec.name);
   session_.request_tables(action, spec, [=, this, &call](const Status& status, const std::vector<TableRecord>& tables) {
     if (status.is_ok()) std::ranges::for_each(tables, handle_table);
     complete_call(call, status);
@@ -164,6 +164,7 @@ void Worker::complete_call(Call& call, const Status& status) {
   call.end_event = ++history_.last_event;
   call.end_time = scheduler_.get_time();
   --pending_call_count_;
+  record_.id = session_.get_worker();
   if (status.code == StatusCode::kSuperseded) is_open_ = false;
   if (call.kind == CallKind::kOpen && status.is_ok()) {
     is_open_ = true;

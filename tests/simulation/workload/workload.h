@@ -15,7 +15,9 @@ struct WorkloadOptions {
   uint32_t new_row_percent = 10;
   uint32_t max_scratch_dim = 9;
   Duration max_call_interval = 100ms;
-  uint64_t operation_mask = UINT64_MAX;  // Bit i enables element i of list_operations().
+  /// Bit i enables element i of list_operations(). The default omits private tables, whose frequent drops end
+  /// checkpoints, and transforms, whose wide rows fill the replay logs that scenarios rely on.
+  uint64_t operation_mask = (1 << 12) - 1;
   bool coalesce = true;
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
