@@ -12,8 +12,23 @@ generation, and registry updates name their cluster. A manager tells a live serv
 `kWrongCluster` for good.
 
 **Cost.** A manager that starts while etcd has no quorum knows no map, so `status` prefers another manager, and `chainps stop` needs
-one that has read etcd. Old servers that reach no manager still serve a worker that reaches none either. Preventing that needs a
-lease, and would stop training whenever the managers are down. `test_replaced_servers_that_reach_no_manager_serve_no_worker` shows it.
+one that has read etcd.
 
-**Tests.** `test_replaced_clusters.py::test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager`,
-`ManagerNodeTest.TakesNoMapFromAServerBeforeItHasReadTheStore`.
+**Servers that reach no manager** kept serving a worker that reached none either, because `restore` took silence for a stop. It now
+refuses while no last member of some range is known to have exited: by a refused connection, a crash verdict, an orderly stop or a
+removal. One suffices, because only a manager can take a member out of a chain, and an earlier epoch that still serves includes every
+later member. After powering off all three machines of a range, an operator must `remove` them or pass `--assume-stopped`.
+
+**What remains.** A firewall may cut off servers and a worker, and reset the others' connections. Compare three runs:
+
+1. The managers have crashed. Connected workers must keep training, for any length of time.
+2. The servers were killed, as the manual says before a restore. The restore must proceed.
+3. The firewall is in place, and an operator restores.
+
+The servers and the worker receive the same packets in 3 as in 1, and the managers and `restore` the same as in 2. So both clusters
+serve in 3. A lease would give up 1. Demanding `--assume-stopped` always would give up 2, and prove no more than the command itself.
+The same holds for a restore into an etcd that lacks the old map.
+
+**Tests.** In `test_replaced_clusters.py`: `test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager`,
+`test_restore_refuses_while_silent_servers_may_serve_a_worker`, and `test_replaced_servers_behind_a_resetting_firewall_serve_no_worker`,
+which is expected to fail. `ManagerNodeTest.TakesNoMapFromAServerBeforeItHasReadTheStore`.

@@ -57,12 +57,13 @@ void add_gather_command(CLI::App& app) {
 void add_restore_command(CLI::App& app) {
   const auto directory = std::make_shared<std::string>();
   const auto verifies_only = std::make_shared<bool>();
-  const auto run_restore = [directory, verifies_only](const ClusterArguments& arguments) {
+  const auto assumes_stopped = std::make_shared<bool>();
+  const auto run_restore = [directory, verifies_only, assumes_stopped](const ClusterArguments& arguments) {
     const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
     const CheckpointDirectory checkpoint(*directory);
     checkpoint.verify_ranges();  // Before the previous cluster is forgotten.
     if (*verifies_only) return print_checkpoint("Verified", checkpoint.get_manifest(), *directory);
-    prepare_restore(cluster, checkpoint, arguments.timeout);
+    prepare_restore(cluster, checkpoint, arguments.timeout, *assumes_stopped);
     fmt::print("The checkpoint is intact. Start the servers now.\n");
     std::fflush(stdout);
     finish_restore(cluster, arguments.timeout, load_new_cluster(cluster, checkpoint, arguments.timeout));
@@ -71,6 +72,8 @@ void add_restore_command(CLI::App& app) {
   CLI::App& command = add_cluster_command(app, "restore", "Replace a cluster whose servers are stopped by a checkpoint",
                                           run_restore, kCheckpointTimeout);
   command.add_flag("--verify-only", *verifies_only, "Check every file and change nothing; the servers may still run");
+  command.add_flag("--assume-stopped", *assumes_stopped,
+                   "State that the servers that do not answer are off; pushes to any that still run are lost");
   add_checkpoint_argument(command, *directory);
 }
 

@@ -195,7 +195,7 @@ void LocalCluster::start_nodes(const LocalClusterOptions& options,
   if (!options.is_temporary) LocalModel(data_directory_).write_checkpoint_history(cluster);
   // Invariant: no worker is admitted in ClusterPhase::kStarting, because any command may kill such a cluster.
   if (checkpoint) {
-    prepare_restore(cluster, *checkpoint, kCheckpointTimeout);
+    prepare_restore(cluster, *checkpoint, kCheckpointTimeout, /*assumes_stopped=*/true);
   } else if (!options.is_temporary) {
     EtcdClient etcd(cluster, kCheckpointTimeout);
     write_record(etcd, kOwnersKey, kOwnerDuringRestore);

@@ -1,5 +1,7 @@
 #include "manager/restore.h"
 
+#include <set>
+
 #include "base/error.h"
 #include "checkpoint_tools/load.h"
 #include "client/blocking_calls.h"
@@ -15,27 +17,63 @@ namespace {
 
 constexpr Duration kRestorePollInterval = 20ms;
 
-/// Returns one of `addresses` at which a process has the cluster's credentials.
-std::optional<std::string> find_running_node(const ClusterFile& cluster, const std::vector<std::string>& addresses) {
+struct ProbeResult {
+  std::optional<std::string> running_address;  // A process there has the cluster's credentials.
+  std::set<std::string> refusing_addresses;    // Complete only without a `running_address`.
+};
+
+ProbeResult probe_addresses(const ClusterFile& cluster, const std::vector<std::string>& addresses) {
   struct Probe final : ConnectionHandler {
-    void handle_open(ConnectionId connection) override { running_address = pending.at(connection); }
+    void handle_open(ConnectionId connection) override { result.running_address = pending.at(connection); }
     void handle_frame(ConnectionId /*connection*/, Buffer /*frame*/) override {}
-    void handle_close(ConnectionId connection, CloseReason /*reason*/) override { pending.erase(connection); }
+    void handle_close(ConnectionId connection, CloseReason reason) override {
+      if (reason == CloseReason::kRefused) result.refusing_addresses.insert(pending.at(connection));
+      pending.erase(connection);
+    }
 
     std::map<ConnectionId, std::string> pending;
-    std::optional<std::string> running_address;
+    ProbeResult result;
   } probe;
   EventLoop loop(cluster.read_credentials());
   for (const std::string& address : addresses) probe.pending[loop.open_connection({address}, probe)] = address;
-  while (!probe.pending.empty() && !probe.running_address) loop.run_iteration(1s);
-  return probe.running_address;
+  while (!probe.pending.empty() && !probe.result.running_address) loop.run_iteration(1s);
+  return probe.result;
+}
+
+/// Returns the members of the last epoch of `range` that had any.
+std::vector<ServerId> list_last_members(const RangeConfig& range) {
+  if (!range.members.empty() || range.former_members.empty()) return range.members;
+  const Epoch last_epoch = std::ranges::max(range.former_members, {}, &FormerMember::eviction_epoch).eviction_epoch;
+  std::vector<ServerId> members;
+  for (const FormerMember& former_member : range.former_members) {
+    if (former_member.eviction_epoch == last_epoch) members.push_back(former_member.server);
+  }
+  return members;
+}
+
+// Invariant: no range of the replaced cluster can still answer a worker, whose pushes would be lost. Without managers,
+// a range needs each of its last members, so the exit of one suffices. Silence does not show an exit.
+void check_ranges_have_stopped(const ClusterMap& map, const std::set<std::string>& refusing_addresses) {
+  const auto has_exited = [&](ServerId server) {
+    return map.has_crashed(server) || refusing_addresses.contains(map.find_server(server)->info.address);
+  };
+  std::set<ServerId> silent_servers;
+  for (const RangeConfig& range : map.ranges) {
+    const std::vector<ServerId> members = list_last_members(range);
+    if (std::ranges::none_of(members, has_exited)) silent_servers.insert(members.begin(), members.end());
+  }
+  if (silent_servers.empty()) return;
+  throw_error(StatusCode::kConflict,
+              "servers [{}] do not answer, and may still serve workers; stop them, or pass --assume-stopped if their "
+              "machines are off",
+              map.format_names({silent_servers.begin(), silent_servers.end()}));
 }
 
 /// Returns the addresses of the servers that have a manager's map but may not be listed in it. Managers need not run.
 std::vector<std::string> list_connected_servers(const ClusterFile& cluster) try {
   constexpr Duration kStatusTimeout = 10s;
   std::vector<std::string> addresses;
-  if (!find_running_node(cluster, cluster.managers)) return addresses;
+  if (!probe_addresses(cluster, cluster.managers).running_address) return addresses;
   const StatusResponse status = fetch_status(cluster, kStatusTimeout);
   if (status.map.version == kNoMapVersion) return addresses;
   addresses.reserve(status.servers.size());
@@ -81,7 +119,7 @@ ClusterMap read_stored_map(EtcdClient& etcd) {
 void wait_for_suspended_managers(const ClusterFile& cluster, Duration timeout) {
   std::optional<std::string> address;
   const auto are_all_suspended = [&] {
-    address = find_running_node(cluster, cluster.managers);
+    address = probe_addresses(cluster, cluster.managers).running_address;
     return !address;
   };
   if (poll_until(are_all_suspended, timeout, kRestorePollInterval)) return;
@@ -129,7 +167,8 @@ void wait_for_stored_owner(const ClusterFile& cluster, Duration timeout) {
 
 }  // namespace
 
-void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout) {
+void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout,
+                     bool assumes_stopped) {
   const Manifest& manifest = checkpoint.get_manifest();
   EtcdClient etcd(cluster, timeout);
   std::string token = require_stored_generation(etcd);
@@ -137,14 +176,16 @@ void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& chec
   std::vector<std::string> addresses = list_connected_servers(cluster);
   addresses.reserve(addresses.size() + map.servers.size());
   for (const ServerRecord& server : map.servers) addresses.push_back(server.info.address);
-  if (const auto address = find_running_node(cluster, addresses)) {
+  const ProbeResult probe = probe_addresses(cluster, addresses);
+  if (probe.running_address) {
     if (!is_generation_suspended(token) && read_record<OwnerNumber>(etcd, kOwnersKey) == kOwnerDuringRestore &&
         read_record<RestoreRecord>(etcd, RestoreRecord::kKey).checkpoint == manifest.id) {
       return;
     }
     throw_error(StatusCode::kConflict, "a restore replaces the cluster, so stop all servers first; one runs at {}",
-                *address);
+                *probe.running_address);
   }
+  if (!assumes_stopped) check_ranges_have_stopped(map, probe.refusing_addresses);
   token = advance_generation(etcd, token, /*is_suspended=*/true);
   wait_for_suspended_managers(cluster, timeout);
   map = read_stored_map(etcd);

@@ -8,8 +8,9 @@
 namespace chainps {
 
 /// Forgets the previous cluster and seeds the table catalog. etcd must be running, and the servers must be
-/// stopped, unless they already wait for this checkpoint.
-void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);
+/// stopped, unless they already wait for this checkpoint. With `assumes_stopped`, a silent server counts as stopped.
+void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout,
+                     bool assumes_stopped);
 
 /// Waits up to a day for the managers and servers to start, and loads them. Returns the id of the new cluster.
 ClusterId load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);

@@ -5,7 +5,7 @@ import re
 import shutil
 
 import pytest
-from harness import list_servers, wait_until
+from harness import list_servers, run_chainps, wait_until
 from test_etcd_members import back_up_directories, restore_directories, run_trainer, wait_for_log, wipe_directories
 
 import chainps
@@ -21,8 +21,8 @@ def start_and_save(cluster, *init_arguments):
     return cluster.directory / "checkpoint"
 
 
-def restore_checkpoint(cluster, checkpoint, servers):
-    command = ["chainps", "restore", checkpoint, "--cluster", cluster.source_file]
+def restore_checkpoint(cluster, checkpoint, servers, *options):
+    command = ["chainps", "restore", checkpoint, "--cluster", cluster.source_file, *options]
     restore = cluster.hosts["client"].start_process(*command, log_name="restore")
     wait_until(lambda: "Start the servers" in restore.log_file.read_text() or restore.poll() is not None)
     cluster.start_nodes(*servers)
@@ -73,7 +73,7 @@ def test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager(n
         old_table = survivor.get_table("table")
         cluster.pause_nodes(*old_servers)
         new_servers = add_servers(cluster)
-        restore_checkpoint(cluster, checkpoint, new_servers)
+        restore_checkpoint(cluster, checkpoint, new_servers, "--assume-stopped")
         assert run_trainer(cluster, 5) == 10
         cluster_id = cluster.wait_for_map()["cluster_id"]
 
@@ -91,8 +91,35 @@ def test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager(n
     assert run_trainer(cluster) == 10
 
 
-@pytest.mark.xfail(reason="servers hold no lease, so only a manager can tell them of a restore")
-def test_replaced_servers_that_reach_no_manager_serve_no_worker(namespace_cluster):
+def test_restore_refuses_while_silent_servers_may_serve_a_worker(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    with cluster.network.add_host("worker").enter_namespaces():
+        survivor = chainps.connect(cluster.file, "trainer")
+    with survivor:
+        table = survivor.get_table("table")
+        table.push([0], [[-1.0]])
+        cluster.network.partition_hosts("worker", *cluster.servers)
+        error = run_chainps("restore", checkpoint, "--cluster", cluster.source_file, expect_success=False).stderr
+        assert all(text in error for text in [*cluster.servers, "--assume-stopped"])
+        cluster.network.heal_links()
+        table.push([0], [[-1.0]])
+    assert run_trainer(cluster) == 7
+
+
+def test_restore_proceeds_if_one_member_of_each_range_has_exited(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    cluster.pause_nodes(*cluster.managers)
+    cluster.network.power_off_hosts("server-0", "server-1")
+    cluster.kill_nodes("server-2", *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    restore_checkpoint(cluster, checkpoint, add_servers(cluster))
+    assert run_trainer(cluster) == 5
+
+
+@pytest.mark.xfail(reason="a firewall that resets connections looks like the exit of the servers, which hold no lease")
+def test_replaced_servers_behind_a_resetting_firewall_serve_no_worker(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)
     with cluster.network.add_host("worker").enter_namespaces():
