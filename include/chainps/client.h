@@ -45,6 +45,7 @@ enum class WriteKind : uint8_t {
   /// Replaces each value by scale * value + offset, and keeps the optimizer state. For each id, `values` holds dim
   /// scales and then dim offsets. A tensor needs explicit `ids`. Of duplicate ids, the last is used.
   kTransform,
+  kAssignState,  // As for Client::assign_optimizer_state().
 };
 
 /// One table's part of a push.
@@ -132,6 +133,9 @@ class Client {
                       Completion completion = {});
   /// Like assign(), with get_state_dim(spec) values of optimizer state per row. The rows keep their values.
   void assign_optimizer_state(const std::vector<TablePush>& pushes, const PushOptions& options = {});
+  /// For language bindings: like assign(), but get_last_step() does not change, so no repeat is recognized. After a
+  /// timeout it may still be applied, before this client's later pushes.
+  void assign_without_step(const std::vector<TablePush>& pushes, Timeout timeout = {});
 
   /// Like push() followed by pull(), in one round trip and with half the messages. The rows reflect this push, but may
   /// show it before other workers can see it: see docs/guarantees.md. After an error the outputs are unspecified, and

@@ -58,6 +58,7 @@ class Table:
 
 class WriteKind:
     ASSIGN: WriteKind
+    ASSIGN_STATE: WriteKind
     TRANSFORM: WriteKind
 
 class Future:
@@ -101,6 +102,7 @@ class Client:
     def assign_optimizer_state(
         self, pushes: Sequence[Push], step: int | None, timeout: float | None, receipt: PushReceipt, /
     ) -> None: ...
+    def assign_without_step(self, pushes: Sequence[Push], timeout: float | None, /) -> None: ...
     def push_async(self, pushes: Sequence[Push], step: int | None, receipt: PushReceipt, /) -> Future: ...
     def push_pull(
         self,

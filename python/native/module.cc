@@ -102,6 +102,12 @@ void call_push(Client& client, const Pushes& pushes, std::optional<uint64_t> ste
   (client.*kMethod)(arguments, receipt.make_options(step, timeout));
 }
 
+void call_assign_without_step(Client& client, const Pushes& pushes, Timeout timeout) {
+  const std::vector<TablePush> arguments = convert_pushes(pushes);
+  const GilRelease release;
+  client.assign_without_step(arguments, timeout);
+}
+
 std::unique_ptr<OwningFuture> call_push_async(Client& client, const Pushes& pushes, std::optional<uint64_t> step,
                                               PushReceipt& receipt) {
   const std::vector<TablePush> arguments = convert_pushes(pushes);
@@ -240,6 +246,7 @@ void bind_tables(py::module_& module) {
   });
   py::enum_<WriteKind>(module, "WriteKind")
       .value("ASSIGN", WriteKind::kAssign)
+      .value("ASSIGN_STATE", WriteKind::kAssignState)
       .value("TRANSFORM", WriteKind::kTransform);
 }
 
@@ -272,6 +279,7 @@ void bind_client(py::module_& module) {
       .def("push", &call_push<&Client::push>)
       .def("assign", &call_push<&Client::assign>)
       .def("assign_optimizer_state", &call_push<&Client::assign_optimizer_state>)
+      .def("assign_without_step", &call_assign_without_step)
       .def("push_async", &call_push_async)
       .def("push_pull", &call_push_pull)
       .def("flush", &Client::flush, WithoutGil())

@@ -61,6 +61,7 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
 
 SectionKind select_section_kind(WriteKind kind, SectionKind default_kind) {
   if (kind == WriteKind::kDefault) return default_kind;
+  if (kind == WriteKind::kAssignState) return SectionKind::kAssignState;
   return kind == WriteKind::kAssign ? SectionKind::kAssign : SectionKind::kTransform;
 }
 

@@ -241,6 +241,12 @@ void Client::assign_optimizer_state(const std::vector<TablePush>& pushes, const 
   core_->await_call(start_push(*core_, pushes, SectionKind::kAssignState, options, deadline), deadline);
 }
 
+void Client::assign_without_step(const std::vector<TablePush>& pushes, Timeout timeout) {
+  const Deadline deadline = core_->begin_blocking_call(timeout);
+  PushWithoutStepCommand command{prepare_push(*core_, pushes, SectionKind::kAssign, {}).fragments};
+  run_command(*core_, "a write", deadline, std::move(command), collect_tables(pushes));
+}
+
 void Client::push_pull(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
                        const PushOptions& options) {
   const Deadline deadline = core_->begin_blocking_call(options.timeout);

@@ -15,6 +15,10 @@ struct CommandStarter {
     session.push(std::move(command.fragments), call->step, make_completion(call));
   }
 
+  void operator()(PushWithoutStepCommand& command) const {
+    call->id = session.push_without_step(std::move(command.fragments), make_completion(call));
+  }
+
   void operator()(PushPullCommand& command) const {
     command.pull->id = session.push_pull(std::move(command.fragments), call->step, make_completion(call),
                                          std::move(command.plan), make_completion(command.pull));

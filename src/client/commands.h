@@ -22,6 +22,10 @@ struct PushCommand {
   std::vector<Buffer> fragments;
 };
 
+struct PushWithoutStepCommand {
+  std::vector<Buffer> fragments;
+};
+
 /// The command of a push, which also starts the call `pull`.
 struct PushPullCommand {
   std::vector<Buffer> fragments;
@@ -63,9 +67,9 @@ struct ListAnonymousPushesCommand {
   std::map<std::pair<TableId, WorkerId>, uint64_t>* steps;
 };
 
-using SessionCommand = std::variant<PullCommand, PushCommand, PushPullCommand, PullAfterPushCommand, FlushCommand,
-                                    SyncCommand, CloseCommand, TablesCommand, CountRowsCommand, ListIdsCommand,
-                                    ListWorkersCommand, ListAnonymousPushesCommand>;
+using SessionCommand = std::variant<PullCommand, PushCommand, PushWithoutStepCommand, PushPullCommand,
+                                    PullAfterPushCommand, FlushCommand, SyncCommand, CloseCommand, TablesCommand,
+                                    CountRowsCommand, ListIdsCommand, ListWorkersCommand, ListAnonymousPushesCommand>;
 
 /// A call on its way to the I/O thread.
 struct Submission {

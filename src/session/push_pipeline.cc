@@ -103,6 +103,9 @@ void PushPipeline::advance_window() {
 
 bool PushPipeline::can_send_next_push() const {
   if (!is_active() || sent_count_ == pushes_.size()) return false;
+  // The last step is known only once all earlier pushes have their outcomes.
+  if (const Push& push = pushes_[sent_count_]; push.keeps_last_step && !push.fragments.empty() && sent_count_ > 0)
+    return false;
   // Invariant: a worker's pushes are applied in step order. Fragments that are applied on arrival have no commit to
   // order them, and a refusal, a retry or merging lets one overtake another.
   const bool is_serial =
@@ -115,6 +118,7 @@ void PushPipeline::send_push(Push& push) {
   // Until every range has resolved, one may still hold an aborted fragment with the sequence that this push reuses.
   CHAINPS_CHECK(is_open_ && !recovery_.has_pending_requests());
   push.sequence = ++last_sequence_;
+  if (push.keeps_last_step) push.step = router_.get_commit().step;
   renumber_misaligned_fragments(router_.get_routes(), push.fragments);
   // Only a head that receives a fragment directly can merge it.
   std::optional<Router::Batch> batch;

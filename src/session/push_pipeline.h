@@ -17,7 +17,7 @@ class PushPipeline {
   /// an error if the pipeline can never push again; the session must then call stop().
   PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, Atomicity atomicity, Completion handle_state);
 
-  /// `observer` receives the acknowledgement of each fragment.
+  /// `observer` receives the acknowledgement of each fragment. With `step` 0, the session keeps its last step.
   void submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion, ReplyObserver observer = {});
   /// Calls `completion` once every push submitted so far has completed.
   void await_pushes(Completion completion);
@@ -35,6 +35,7 @@ class PushPipeline {
     PushPipeline& pipeline;
     std::vector<Buffer> fragments;  // Empty if the entry only waits for its turn to report `outcome`.
     uint64_t step;
+    bool keeps_last_step = step == 0;
     Completion completion;
     ReplyObserver observer;
     uint64_t sequence = 0;       // 0 until the push is sent under the current ballot.

@@ -48,6 +48,11 @@ void Session::push(std::vector<Buffer> fragments, uint64_t step, Completion comp
   pipeline_->submit_push(std::move(fragments), step, std::move(completion));
 }
 
+CallId Session::push_without_step(std::vector<Buffer> fragments, Completion completion) {
+  return start_call(std::move(completion),
+                    [&](CallId call) { pipeline_->submit_push(std::move(fragments), 0, continue_call(call, {})); });
+}
+
 CallId Session::pull(PullPlan plan, Completion completion) {
   if (reporter_) reporter_->measure_pull(completion);
   const auto finish_pull = [this](CallId call) {

@@ -60,6 +60,8 @@ class Session {
   /// kOk means acknowledged. kResourceExhausted, kNotFound and kInvalidArgument mean that no row has changed (with
   /// Atomicity::kPush). After any other status the outcome is unknown.
   void push(std::vector<Buffer> fragments, uint64_t step, Completion completion);
+  /// Like push(), but the session keeps its last step. Finishing the call early does not withdraw the push.
+  CallId push_without_step(std::vector<Buffer> fragments, Completion completion);
   CallId pull(PullPlan plan, Completion completion);
   /// Pushes, and pulls rows that reflect the push, with shared requests where possible. Returns the pull, which
   /// completes after the push and fails if that does. Without `fragments`, the pull follows the earlier pushes.
