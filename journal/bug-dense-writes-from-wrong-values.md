@@ -14,7 +14,5 @@
 step, other ranks may then lack other workers' pushes to it, and a write that only rank 0 makes. A forward pass that
 uses a prefetch compares the parameters once more.
 
-**Open.** Ranks other than 0 still apply a skipped write to their copy.
-
 **Tests.** `tests/python/test_torch_dense_writes.py`; `test_job_progress.py`: `test_skipped_dense_write_*`;
-`test_torch_distributed.py`: `test_requested_pull_omits_*`, and `test_skipped_dense_write_*` as an expected failure.
+`test_torch_distributed.py`: `test_requested_pull_omits_*`.

@@ -31,7 +31,8 @@ class ProgressRecorder:
     was applied. A push is therefore sent only after its predecessor has completed.
     """
 
-    def __init__(self, client: _native.Client, make_assignment: Callable[[int], "_native.Push"]) -> None:
+    def __init__(self, client: _native.Client, make_assignment: Callable[[int, int], "_native.Push"]) -> None:
+        self.load_job_step = 0  # Of the last load. It is stored with the job step.
         self._client = client
         self._make_assignment = make_assignment
         self._acknowledged_job_step: int | None = None
@@ -55,7 +56,7 @@ class ProgressRecorder:
     def add_assignment(self, pushes: list["_native.Push"], job_step: int, step: int | None) -> None:
         if step != (last_step := self._client.get_last_step()):
             self._unacknowledged_push = _SentPush(job_step, _list_table_ids(pushes), step, last_step)
-        pushes.append(self._make_assignment(job_step))
+        pushes.append(self._make_assignment(job_step, self.load_job_step))
 
     def _get_unacknowledged_push(self) -> _SentPush | None:
         sent = self._unacknowledged_push
@@ -77,6 +78,8 @@ class PushWindow:
     applied_offset: int  # The servers already have the pushes and writes up to this one.
     # Rank 0 pushes some tables for all ranks, so for those the servers may have more pushes of the batch.
     applied_offsets_by_table: dict[str, int]
+    first_rank_offsets: tuple[int, dict[str, int]]  # The previous two fields of rank 0.
+    has_applied_load: bool  # Whether an earlier process has loaded a state in this batch, or in a later one.
     offset: int = 0  # Of the last push or write.
     _previous_offset: int = 0
     _is_new_push: bool = False  # Whether the last admitted push has advanced `offset`.
@@ -86,6 +89,17 @@ class PushWindow:
 
     def is_next_write_skipped(self, table_name: str) -> bool:
         return self.offset < max(self.applied_offset, self.applied_offsets_by_table.get(table_name, 0))
+
+    def follow_writes(self, table_name: str, write_count: int) -> bool:
+        """Takes the job steps of writes that rank 0 sends for all ranks. Returns whether that rank skips the first."""
+        applied_offset, offsets_by_table = self.first_rank_offsets
+        is_skipped = self.offset < max(applied_offset, offsets_by_table.get(table_name, 0))
+        for _ in range(write_count):
+            self._advance_offset(is_write=True)
+        return is_skipped
+
+    def mark_next_write_as_load(self) -> None:
+        self.recorder.load_job_step = self.base_step + self.offset + 1
 
     def admit_push(self, pushes: list["_native.Push"], step: int | None, timeout: float | None, is_write: bool) -> bool:
         """Returns whether to send `pushes`, after it has removed their applied parts and added their job step."""

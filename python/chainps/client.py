@@ -358,13 +358,20 @@ class Client:
                 window.release_refused_push()
             raise
 
-    def _send_write(self, send: Callable[..., None], push: "_native.Push") -> None:
-        """Sends a write to a parameter of chainps.torch with a method of `_native`. Returns when all workers see it."""
-        if self._admit_push(pushes := [push], None, None, is_write=True):
+    def _send_write(self, push: "_native.Push", *, has_job_step: bool) -> None:
+        """Sends a write to a parameter of chainps.torch. Returns when all workers see it."""
+        if not has_job_step:
+            self._assign_without_step([push])
+        elif self._admit_push(pushes := [push], None, None, is_write=True):
             last_step = self._native.get_last_step()
-            self._run_push(lambda receipt: send(pushes, None, None, receipt))
+            self._run_push(lambda receipt: self._native.assign(pushes, None, None, receipt))
             self._write_step_count += self._native.get_last_step() - last_step
-            self._native.flush(None)
+        self._native.flush(None)
+
+    def _assign_without_step(self, pushes: list["_native.Push"]) -> None:
+        """Uses this session, because the successor of a worker fences no other."""
+        self._update_count += 1
+        self._native.assign_without_step(pushes, None)
 
 
 def _close_abandoned_client(native: _native.Client) -> None:

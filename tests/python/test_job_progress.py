@@ -382,20 +382,6 @@ def test_write_before_the_backward_pass_is_applied_in_the_first_batch_after_a_re
     assert value == 77
 
 
-@pytest.mark.xfail(strict=True, reason="the job takes the load for one that the batch has made before")
-def test_load_that_only_the_repetition_of_a_batch_makes_takes_effect(cluster, name):
-    for is_restart in (False, True):
-        with cluster.connect(name) as client, chainps.torch.overwrite_server_rows():
-            model = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)
-            for batch in resume(client, {}).iterate_batches(BATCHES):
-                client.push({})
-                if is_restart:
-                    model.load_state_dict({"weight": torch.ones(1, 1)})
-                if is_restart or batch == 2:
-                    break
-    assert read_counts(cluster, name, 1) == [1]
-
-
 @pytest.mark.parametrize("uses_alias", [False, True])
 def test_skipped_dense_write_does_not_change_the_input_of_the_next_write(cluster, name, uses_alias):
     for crash_index in (2, None):
@@ -412,3 +398,144 @@ def test_skipped_dense_write_does_not_change_the_input_of_the_next_write(cluster
                 (alias if uses_alias else layer.weight.data).clamp_(max=1)
             value = model.tables["weight"].pull().item()
     assert value == 1
+
+
+def build_counter(client, name, is_dense):
+    """Returns a model with one weight of zero, and the layer that has that weight."""
+    if is_dense:
+        layer = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+        return Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)), layer
+    return (layer := Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)), layer
+
+
+def increment_counter(model):
+    model.zero_grad()
+    model(torch.tensor([0])).neg().sum().backward()
+    Optimizer(model).step()
+
+
+def load_counter(model, value):
+    with chainps.torch.overwrite_server_rows():
+        model.load_state_dict({key: torch.full((1, 1), value) for key, _ in model.named_parameters()})
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_read", [False, True])
+def test_write_to_a_frozen_module_is_applied_once_across_a_restart(cluster, name, is_dense, is_read):
+    for crash_index in (2, None):
+        with open_attempt(cluster, name) as client:
+            model, layer = build_counter(client, name, is_dense)
+            model.requires_grad_(False)
+            for batch in resume(client, {}).iterate_batches(range(5)):
+                if is_read:
+                    model(torch.tensor([0]))
+                client.push({})
+                layer.weight.add_(1)
+                if batch == crash_index:
+                    raise SimulatedCrashError
+            value = layer.weight.table.pull([0]).item()
+    assert value == 5
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_restart_before_the_first_periodic_save_repeats_a_write_before_the_backward_pass(cluster, name, is_dense):
+    for crash_index in (1, None):
+        with open_attempt(cluster, name) as client:
+            model, layer = build_counter(client, name, is_dense)
+            for batch in resume(client, {}).iterate_batches(range(3)):
+                model(torch.tensor([0]))
+                layer.weight.data.add_(10)
+                increment_counter(model)
+                if batch == crash_index:
+                    raise SimulatedCrashError
+            value = layer.weight.item()
+    assert value == 33
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_restart_between_epochs_makes_the_write_that_follows_the_complete_one(cluster, name, is_dense):
+    for crash_epoch in (1, None):
+        with open_attempt(cluster, name) as client:
+            model, layer = build_counter(client, name, is_dense)
+            job = resume(client, {})
+            for epoch in range(3):
+                for _ in job.iterate_batches(range(4), epoch=epoch):
+                    increment_counter(model)
+                if epoch == crash_epoch:
+                    raise SimulatedCrashError
+                layer.weight.data.mul_(0.5)
+            value = model(torch.tensor([0])).item()
+    assert value == 3.5
+
+
+def test_restart_in_a_later_stage_does_not_repeat_the_initialization_between_the_stages(cluster, name):
+    for crash_index in (1, None):
+        with open_attempt(cluster, name) as client:
+            model, _ = build_counter(client, name, is_dense=False)
+            for _ in resume(client, {}, name=f"{name} first").iterate_batches(range(2)):
+                increment_counter(model)
+            torch.nn.init.constant_(model.weight, 100)
+            for batch in resume(client, {}).iterate_batches(range(3)):
+                increment_counter(model)
+                if batch == crash_index:
+                    raise SimulatedCrashError
+    assert read_counts(cluster, name, 1) == [103]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_restart_completes_a_load_of_several_tables_and_repeats_none(cluster, name, is_dense):
+    for crash_index in (1, 2, None):
+        with open_attempt(cluster, name) as client:
+            models = [build_counter(client, f"{name} {index}", is_dense)[0] for index in range(2)]
+            for batch in resume(client, {}).iterate_batches(range(4)):
+                increment_counter(models[0])
+                if batch == 1:
+                    load_counter(models[0], 10.0)
+                if batch == crash_index:
+                    raise SimulatedCrashError
+                if batch == 1:
+                    load_counter(models[1], 20.0)
+            values = [model(torch.tensor([0])).item() for model in models]
+    assert values == [12, 20]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_load_that_only_the_repetition_of_a_batch_makes_is_refused(cluster, name, is_dense):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client:
+            model, _ = build_counter(client, name, is_dense)
+            for batch in resume(client, {}).iterate_batches(range(3)):
+                increment_counter(model)
+                if is_restart and batch == 1:
+                    with pytest.raises(chainps.ConflictError, match=r"job\.is_repeat"):
+                        load_counter(model, 10.0)
+                if not is_restart and batch == 2:
+                    break
+                if batch == 0:
+                    load_counter(model, 20.0)
+            assert model(torch.tensor([0])).item() == 22
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_load", [False, True])
+def test_superseded_worker_cannot_write_or_load(cluster, name, is_dense, is_load):
+    with cluster.connect(name) as client:
+        model, layer = build_counter(client, name, is_dense)
+        increment_counter(model)
+        with cluster.connect(name) as successor:
+            increment_counter(build_counter(successor, name, is_dense)[0])
+            with pytest.raises(chainps.SupersededError):
+                load_counter(model, 10.0) if is_load else layer.weight.data.mul_(0.5)
+            assert successor.get_table(layer.weight.table.name).pull([0]).item() == 2
+        with contextlib.suppress(chainps.SupersededError):
+            client.close()
+
+
+def test_write_outside_a_job_keeps_the_last_step_of_a_pending_push(cluster, name):
+    with cluster.connect(name) as client:
+        model = Dense(torch.nn.BatchNorm1d(1), client=client, name=name)
+        create_counters(client, name).push_async([0], [[-1]], step=7)
+        model(torch.tensor([[1.0], [3.0]]))
+        assert (client.last_step, model.tables["running_mean"].pull().item()) == (7, pytest.approx(0.2))
+    with cluster.connect(name) as client:
+        assert client.last_step == 7

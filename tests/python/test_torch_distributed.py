@@ -550,6 +550,64 @@ def repeat_dense_write(anonymous_client, rank, name):
     return output.item()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only rank 0 knows that the job has skipped the write")
 def test_skipped_dense_write_is_not_applied_to_the_replica_of_another_rank(run_ranks, name):
     assert run_ranks(repeat_dense_write, name) == [6] * RANK_COUNT
+
+
+def repeat_writes_before_the_push(anonymous_client, rank, name, is_wrapped):
+    """The first attempt ends between two writes to a Dense, which follow one to an embedding."""
+    for stop_index in (1, None):
+        with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+            layer = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+            model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+            embedding, tower = build_counters(client, name), nn.Linear(1, 1, bias=False)
+            nn.init.ones_(tower.weight)
+            wrapper = DistributedDataParallel(model if is_wrapped else tower)
+            for batch in resume(client, {}).iterate_batches(range(2 * RANK_COUNT)):
+                model.zero_grad()
+                embedding.weight.data.add_(1)
+                layer.weight.data.add_(8)
+                if batch // RANK_COUNT == stop_index:
+                    break
+                layer.weight.data.mul_(0.5)
+                output = wrapper(torch.tensor([0]) if is_wrapped else model(torch.tensor([0])))
+                output.mul(-2).sum().backward()
+                Optimizer(model).step()
+        distributed.barrier()
+    return output.item()
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_every_rank_skips_the_same_dense_writes_of_an_interrupted_batch(run_ranks, name, is_wrapped):
+    assert run_ranks(repeat_writes_before_the_push, name, is_wrapped) == [7] * RANK_COUNT
+
+
+def average_into_frozen_modules(anonymous_client, rank, name):
+    """Returns the outputs of two frozen modules, and of an evaluator of a third that is trained and written to."""
+    for stop_index in (1, None):
+        with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+            layers = [nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=index == 0) for index in range(3)]
+            frozen_dense, model, evaluator = (
+                Dense(layer, client=client, name=f"{name} {index > 0}", optimizer=chainps.SGD(1))
+                for index, layer in enumerate(layers)
+            )
+            frozen_embedding, wrapper = (
+                build_counters(client, name).requires_grad_(False),
+                DistributedDataParallel(model),
+            )
+            for batch in resume(client, {}).iterate_batches(range(3 * RANK_COUNT)):
+                model.zero_grad()
+                wrapper(torch.tensor([0])).neg().sum().backward()
+                Optimizer(model).step()
+                for layer in (*layers[:2], frozen_embedding):
+                    layer.weight.data.add_(10)
+                if batch // RANK_COUNT == stop_index:
+                    break
+            distributed.barrier()
+            outputs = [module(torch.tensor([0])).item() for module in (frozen_dense, frozen_embedding, evaluator)]
+            distributed.barrier()
+    return outputs
+
+
+def test_equal_writes_of_the_ranks_to_frozen_modules_are_applied_once(run_ranks, name):
+    assert run_ranks(average_into_frozen_modules, name) == [[30, 30, 33]] * RANK_COUNT

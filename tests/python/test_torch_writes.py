@@ -73,9 +73,9 @@ def test_edit_keeps_a_push_that_follows_its_read(cluster, client, name, edit, ex
 def test_write_is_one_push_that_keeps_the_optimizer_state(client, name, is_dense, monkeypatch):
     model, layer = build_model(client, name, is_dense, chainps.Adam())
     take_steps(model, 3)
-    expected_state, admit_push, push_counts = layer.weight.table.pull_optimizer_state([0]), type(client)._admit_push, []
+    expected_state, send_write, push_counts = layer.weight.table.pull_optimizer_state([0]), type(client)._send_write, []
     monkeypatch.setattr(
-        type(client), "_admit_push", lambda *args, **kwargs: push_counts.append(1) or admit_push(*args, **kwargs)
+        type(client), "_send_write", lambda *args, **kwargs: push_counts.append(1) or send_write(*args, **kwargs)
     )
     values = torch.randn(2, 2)
     layer.weight.data.copy_(values)
@@ -512,9 +512,9 @@ def test_dense_edit_that_timed_out_is_not_sent_again(cluster, client, name, monk
     take_steps(model)
     send_write = type(client)._send_write
 
-    def send_write_and_time_out(*arguments):
+    def send_write_and_time_out(*arguments, **options):
         monkeypatch.undo()
-        send_write(*arguments)
+        send_write(*arguments, **options)
         raise chainps.TimeoutError("timed out")
 
     monkeypatch.setattr(type(client), "_send_write", send_write_and_time_out)
@@ -596,3 +596,14 @@ def test_dense_write_before_the_first_backward_pass_is_exact_with_bfloat16(clust
         model(IDS)
         layer.weight.data.mul_(2)
         assert list_values(model.state_dict()["module.weight"]) == [2 + 2**-11] * 4
+
+
+def test_dense_with_row_wise_adagrad_loads_an_earlier_state(empty_cluster):
+    with empty_cluster.connect() as client:
+        model = Dense(nn.Embedding(30, 10), client=client, name="head", optimizer=chainps.RowWiseAdagrad())
+        states = []
+        for _ in range(2):
+            Optimizer(model).step(lambda: model(torch.arange(30)).sum().backward())
+            states.append(copy.deepcopy(model.state_dict()))
+        model.load_state_dict(states[0])
+        assert model(torch.arange(30)).equal(states[0]["module.weight"])

@@ -3,7 +3,11 @@
 import numpy as np
 import torch
 
+from chainps.initializers import Uniform
 from chainps.table import Rows
+
+# All zeros. By its seed, src/safetensors/header.cc recognizes a tensor that holds the words of integers.
+INTEGER_INITIALIZER = Uniform(0, 0, seed=0x696E743634)
 
 _MAX_VALUE = torch.finfo(torch.float32).max
 _WORDS_PER_INTEGER = 4

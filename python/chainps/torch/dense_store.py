@@ -1,6 +1,8 @@
 """Keeps the parameters and buffers of a local module consistent with tensors on the servers."""
 
 import contextlib
+import dataclasses
+import weakref
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
@@ -11,10 +13,10 @@ from numpy.typing import NDArray
 from torch import distributed
 from torch.nn.modules.module import register_module_parameter_registration_hook
 
-from chainps.client import FIRST_AUXILIARY_STEP, Client
+from chainps.client import FIRST_AUXILIARY_STEP, Client, Updates, _make_pushes
 from chainps.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
-from chainps.torch.buffers import decode_buffer, encode_buffer
+from chainps.torch.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
 from chainps.torch.load_policy import WorkerSteps, has_other_ranks, read_cluster_steps
 from chainps.torch.module import run_eagerly
@@ -23,9 +25,12 @@ from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
-from chainps.torch.writes import EditKind, edit_rows, overwrite_rows
+from chainps.torch.writes import EditKind, edit_rows, follow_edit, load_once, overwrite_rows
 
 _CHECKSUM_MODULUS = 1 << 32
+
+# The store that has taken the last step, by the id() of its client and its name.
+_stepping_stores: "weakref.WeakValueDictionary[tuple[int, str], DenseStore]" = weakref.WeakValueDictionary()
 
 
 class DenseStore:
@@ -113,12 +118,15 @@ class DenseStore:
 
     def pull_parameters(self) -> None:
         self.publish_writes()
-        if self._client._is_bfloat16:  # A write or a saved state must not start from rounded values.
-            self._client._native.flush(None)
-            values = self._pull(self._auxiliary_tables, self._parameter_keys)
-            self.set_parameters({self.tables[key]: array for key, array in values.items()})
-        else:
-            self.set_parameters(self._client.pull(self.select_parameters()))
+        values = self._pull_exact_values(self._parameter_keys)
+        self.set_parameters({self.tables[key]: array for key, array in values.items()})
+
+    def _pull_exact_values(self, keys: list[str]) -> dict[str, Rows]:
+        """A write or a saved state must start from unrounded values that include the client's pushes."""
+        if not self._client._is_bfloat16 or not keys:
+            return self._pull(self.tables, keys)
+        self._client._native.flush(None)
+        return self._pull(self._auxiliary_tables, keys)
 
     def invalidate_parameters(self, parameters: Iterable[DenseParameter]) -> None:
         """Makes their next use pull, unless several ranks must start an equal write from equal values."""
@@ -132,6 +140,7 @@ class DenseStore:
 
     def finish_push(self, key: str) -> None:
         self._stepped_keys.add(key)
+        _stepping_stores[id(self._client), self._name] = self
         self._shared_write_keys.discard(key)
         if self._write_flags is not None:
             self._write_flags.set_flag(key, False)
@@ -177,6 +186,8 @@ class DenseStore:
         """Returns whether a pull may include a write of the first rank, which this rank would then apply again."""
         if self._write_flags is None or key in self._stepped_keys:
             return False
+        if _stepping_stores.get((id(self._client), self._name), self) is not self:
+            return False  # This module is an evaluator. The writes are those of the module that trains its tensors.
         is_changed = not np.array_equal(pulled_values.ravel(), self._known_values[key].ravel())
         return is_changed and self._write_flags.read_flag(key)
 
@@ -193,8 +204,8 @@ class DenseStore:
         """Call it when a state dictionary takes the parameters, which must have been pulled."""
         self._saved_keys = set(self.parameters)
         for key in self.parameters:
-            rows = self._split_blocks(key, self._known_values[key])[1]
-            record_saved_rows(self.tables[key], range(len(rows)), rows)
+            table, values = self.tables[key], self._known_values[key]
+            record_saved_rows(table, None if table.shape else range(len(values)), np.ascontiguousarray(values))
 
     def pull_aliased_parameters(self) -> None:
         """Call it after a step. A read or write of an alias such as `parameter.data` cannot trigger the pull."""
@@ -211,7 +222,7 @@ class DenseStore:
     @torch.inference_mode(False)
     def pull_buffers(self) -> None:
         with self._lock:
-            for key, values in self._pull(self._auxiliary_tables, self._buffer_keys).items():
+            for key, values in self._pull_exact_values(self._buffer_keys).items():
                 buffer = self._module.get_buffer(key)
                 buffer.data = decode_buffer(values, buffer)
                 self._known_values[key] = encode_buffer(buffer)
@@ -221,7 +232,8 @@ class DenseStore:
         with self._lock:
             if values := {key: self._read_local(key) for key in self._buffer_keys if self._is_modified(key)}:
                 if not any(parameter.is_written_by_other_rank() for parameter in self.parameters.values()):
-                    self._assign(self._auxiliary_tables, values)
+                    pushes = _make_pushes(self._prepare_assignment(self.tables, values), "values", None)
+                    self._client._assign_without_step(pushes)
                 self._known_values |= values
 
     def publish_writes(self, keys: Iterable[str] | None = None, kind: EditKind | None = None) -> None:
@@ -230,7 +242,11 @@ class DenseStore:
         With the `kind` of an operation, it is sent even if it has changed nothing, so that it always takes a job step.
         """
         with self._lock:
-            keys = [key for key in keys or self.tables if not self._is_written_by_other_rank(key)]
+            keys = list(keys or self.tables)
+            for key in keys:
+                if key in self.parameters and self._phase == Phase.TRAINING and self._is_written_by_other_rank(key):
+                    self._follow_write(key, kind)
+            keys = [key for key in keys if not self._is_written_by_other_rank(key)]
             if values := {key: self._read_local(key) for key in keys if kind or self._is_modified(key)}:
                 if self._phase == Phase.TRAINING:
                     self._edit_tensors(values, kind or EditKind.ASSIGNMENT)
@@ -244,26 +260,42 @@ class DenseStore:
                 self._known_values |= values
                 self.write_count += 1
 
+    def _follow_write(self, key: str, kind: EditKind | None) -> None:
+        """Keeps this rank's copy equal to that of the first rank, which sends the same write unless a job skips it."""
+        if not (is_modified := self._is_modified(key)) and kind is None:
+            return
+        table, known_values = self.tables[key], self._known_values[key]
+        if follow_edit(table, -(-known_values.size // table.dim)):
+            self._copy_in_place(key, known_values)  # They include the write's first run.
+        elif is_modified:
+            self._shared_write_keys.add(key)
+            self._known_values[key] = self._read_local(key)
+
     def load_tensors(self, tensors: Mapping[str, torch.Tensor], authorize: Callable[[Table], None]) -> None:
         """Overwrites the servers' tensors, in any phase. The caller then copies the same values to the module."""
         with self._lock:
             self.enter_phase(Phase.READING)
-            self._client._native.sync(None)
             values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
-            current_values = self._pull(self._auxiliary_tables, list(values))
-            if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
-                authorize(self.tables[changed_keys[0]])
-            self._phase = Phase.TRAINING
-            self._loaded_steps = read_cluster_steps(self._client) if has_other_ranks() else None
-            for key in changed_keys:
-                overwrite_rows(self.tables[key], *self._split_blocks(key, values[key]))
+            load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, authorize))
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
             self._known_values |= values
             self.write_count += 1
 
+    def _write_differences(self, values: Mapping[str, Rows], authorize: Callable[[Table], None]) -> None:
+        self._client._native.sync(None)
+        current_values = self._pull(self._auxiliary_tables, list(values))
+        if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
+            authorize(self.tables[changed_keys[0]])
+        self._phase = Phase.TRAINING
+        self._loaded_steps = read_cluster_steps(self._client) if has_other_ranks() else None
+        for key in changed_keys:
+            overwrite_rows(self.tables[key], *self._split_blocks(key, values[key]))
+
     def _open_tensor(self, key: str, shape: tuple[int, ...], settings: TableSettings) -> None:
         name = f"{self._name}.{key}" if self._name else key
+        if not ((tensor := self._get_tensor(key)).is_floating_point() or tensor.is_complex()):
+            settings = dataclasses.replace(settings, default_initializer=INTEGER_INITIALIZER)
         try:
             table = settings.open_tensor(name, shape)
             if not settings.create and table.count_rows() == 0:
@@ -316,7 +348,7 @@ class DenseStore:
         for key, new_values in values.items():
             ids, rows = self._split_blocks(key, new_values)
             if key in self._buffer_keys:  # The words of an integer change together.
-                overwrite_rows(self.tables[key], ids, rows)
+                overwrite_rows(self.tables[key], ids, rows, is_load=False)
                 continue
             old_values = np.where(new_values == self._round_known_values(key), new_values, self._known_values[key])
             self._known_values[key] = new_values  # An edit that times out is still applied, and must not be sent again.
@@ -327,18 +359,17 @@ class DenseStore:
             try:
                 edit_rows(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind)
                 if is_skipped:  # The operation has started from values that included its first run.
-                    values[key] = self._pull_in_place(key)
+                    values[key] = self._pull(self._auxiliary_tables, [key])[key]
+                    self._copy_in_place(key, values[key])
             except BaseException:
                 self.parameters[key].__class__ = StaleParameter
                 self.write_count += 1
                 raise
 
-    def _pull_in_place(self, key: str) -> Rows:
-        """Returns the values of a parameter on the servers, and copies them to it and its aliases."""
-        values = self._pull(self._auxiliary_tables, [key])[key]
+    def _copy_in_place(self, key: str, values: Rows) -> None:
+        """Copies `values` to a parameter and its aliases."""
         with torch._C.DisableTorchFunctionSubclass():
             torch.Tensor.data.__get__(self.parameters[key]).copy_(torch.from_numpy(values))  # type: ignore[attr-defined]
-        return values
 
     def _split_blocks(self, key: str, values: Rows) -> tuple[NDArray[np.int64], Rows]:
         """Returns the ids and rows of a tensor. The last row may end with padding."""
@@ -396,10 +427,13 @@ class DenseStore:
         return {key: rows[tables[key]].reshape(self._known_values[key].shape) for key in keys}
 
     def _assign(self, tables: Mapping[str, Table], values: Mapping[str, Rows], step: int | None = None) -> None:
+        updates = self._prepare_assignment(tables, values)
+        next(iter(updates)).client.assign(updates, step)
+
+    def _prepare_assignment(self, tables: Mapping[str, Table], values: Mapping[str, Rows]) -> Updates:
         for key in values:
             forget_saved_rows(self.tables[key])
-        updates = {tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
-        next(iter(updates)).client.assign(updates, step)
+        return {tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
 
 
 def _list_empty(tables: Mapping[str, Table]) -> list[str]:

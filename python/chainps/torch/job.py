@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -92,8 +92,7 @@ class Job:
         self.is_new = record is None
         self.epoch = self._first_epoch = self._record.epoch
         self._has_finished_batch = False
-        has_trained = record is not None and (record.epoch > 0 or record.next_batch_index > 0)
-        self._trained_table_names = set(self._record.table_names if has_trained else [])
+        self._has_later_pushes = workers[0][1] > self._record.client_step  # Such as those of the program's next stage.
         self.batch_index = self._record.next_batch_index
         self.is_repeat = self.is_padding = False
         if self.is_new:
@@ -173,10 +172,13 @@ class Job:
         self._check_equal_batches(epoch, batches)
         self._begin_epoch(epoch, batches, is_first_call)
         if self._record.next_batch_index >= batches.batch_count:
+            # The program may have been interrupted before a write that follows the epoch.
+            if self._record.schedules and not self._has_later_pushes:
+                self._begin_training(p for p in self._list_parameters() if p.table.name in self._record.table_names)
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
-        self._continue_training()
+        self._begin_training(self._list_parameters())
         base_step, is_save_due = schedule.base_step, False
         loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
         if prefetch is not None:
@@ -196,6 +198,8 @@ class Job:
                 self.is_padding,
                 applied_offset,
                 offsets_by_table,
+                find_applied_offsets(self._earlier_schedules, group.start),
+                group.start < self._record.load_end_index,
             )
             with self._open_window(window):
                 yield batch
@@ -211,14 +215,12 @@ class Job:
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
 
-    def _continue_training(self) -> None:
-        """In a job that has trained, a batch's write is no initialization, even before this process's backward pass."""
-        table_names, self._trained_table_names = self._trained_table_names, set()
-        for parameter in self._list_parameters():
-            if parameter.requires_grad and parameter.table.name in table_names:
-                parameter.enter_phase(Phase.TRAINING)
-                if (group := parameter.process_group or find_wrapper_group()) is not None:
-                    parameter.share_writes(group)
+    def _begin_training(self, parameters: Iterable[ServerParameter]) -> None:
+        """A batch's write is no initialization, even before this process's backward pass, or to a frozen module."""
+        for parameter in parameters:
+            parameter.enter_phase(Phase.TRAINING)
+            if (group := parameter.process_group or find_wrapper_group()) is not None:
+                parameter.share_writes(group)
 
     @contextlib.contextmanager
     def _open_window(self, window: PushWindow) -> Iterator[None]:
@@ -273,6 +275,7 @@ class Job:
         self._earlier_schedules = self._select_schedules(boundaries[0])
         self._record.next_batch_index = boundaries[0]
         self._record.table_names = sorted({parameter.table.name for parameter in self._list_parameters()})
+        self._record.client_step = self._client._native.get_last_step()
         self._record.schedules = [*self._earlier_schedules, schedule]
         self._ranks.broadcast_result(self._write_snapshot)
         return schedule
@@ -297,13 +300,16 @@ class Job:
         if self._store.version == 1:
             self._convert_record(record, client_steps)
             self._store.write_snapshot(record, state)  # From now on, other pushes of the workers cannot affect it.
-        stored_steps = self._store.read_last_steps(len(schedule.worker_ids))
+        stored_steps, load_steps = self._store.read_last_steps(len(schedule.worker_ids))
+        record.load_end_index = max(record.load_end_index, schedule.find_group(max(load_steps)).stop)
         schedule.last_steps = list(map(max, schedule.last_steps, stored_steps))
         return record, state
 
     def _convert_record(self, record: JobRecord, client_steps: dict[str, int]) -> None:
         """Upgrades a record of format version 1, whose progress is the workers' `last_step`."""
         last_schedule = record.schedules[-1]
+        record.load_end_index = last_schedule.boundaries[-1]  # That version has not recorded its loads.
+        record.client_step = last_schedule.last_steps[0]
         for rank, worker_id in enumerate(last_schedule.worker_ids):
             if client_steps[worker_id] < last_schedule.last_steps[rank]:
                 raise ConflictError(

@@ -69,6 +69,8 @@ class JobRecord:
     batching: dict[str, Any] = dataclasses.field(default_factory=dict)  # The arguments that define the batches.
     table_names: list[str] = dataclasses.field(default_factory=list)  # Of the tables that the job trains.
     schedules: list[Schedule] = dataclasses.field(default_factory=list)  # The last is that of the saving ranks.
+    load_end_index: int = 0  # The epoch's batches from this one on have loaded no state.
+    client_step: int = 0  # The `last_step` of rank 0 at the save.
 
     @classmethod
     def decode(cls, content: bytes) -> Self:

@@ -22,7 +22,8 @@ _ROW_BYTES = _DIM * _BYTES_PER_VALUE
 
 # The table holds byte strings, each in consecutive rows from the id `region << 32`. Region 0 is the header: the format
 # version, the slot of the latest save, and the sizes of its record and state. Slot s has the regions 2s+1 and 2s+2.
-# Region 5 has a row for each rank, with the job step of its last push. Version 1 used the client's last step instead.
+# Region 5 has a row for each rank, with the job steps of its last push and of its last load. Version 1 used the
+# client's last step instead.
 _HEADER = struct.Struct("<4Q")
 _PROGRESS_REGION = 5
 _STEP_BYTES = 24
@@ -54,12 +55,16 @@ class JobStore:
     def read_state(self) -> bytes:
         return self._read_region(2 * self._slot + 2, self._state_size)
 
-    def read_last_steps(self, rank_count: int) -> list[int]:
-        """Returns each rank's job step, which includes all pushes that were acknowledged before the call."""
+    def read_last_steps(self, rank_count: int) -> tuple[list[int], list[int]]:
+        """Returns each rank's job step, and that of its last load, with all pushes acknowledged before the call."""
         self.table.client.sync()
         content = self._read_region(_PROGRESS_REGION, rank_count * _ROW_BYTES)
-        starts = range(0, len(content), _ROW_BYTES)
-        return [int.from_bytes(content[start : start + _STEP_BYTES], "little") for start in starts]
+
+        def decode_steps(offset: int) -> list[int]:
+            starts = range(offset, len(content), _ROW_BYTES)
+            return [int.from_bytes(content[start : start + _STEP_BYTES], "little") for start in starts]
+
+        return decode_steps(0), decode_steps(_STEP_BYTES)
 
     def write_snapshot(self, record: JobRecord, state: bytes) -> None:
         """Is atomic: it fills the unused slot, and then selects that with one assignment."""
@@ -80,10 +85,11 @@ class JobStore:
             self.table.assign(ids[part], _encode_rows(content[part.start * _ROW_BYTES : part.stop * _ROW_BYTES]))
 
 
-def make_progress_assignment(table: Table, rank: int, job_step: int) -> "_native.Push":
+def make_progress_assignment(table: Table, rank: int, job_step: int, load_job_step: int) -> "_native.Push":
     """Returns the part of a push that stores its `job_step` in the job's `table`."""
     ids = np.array([(_PROGRESS_REGION << 32) + rank], np.uint64)
-    return table._native, ids, _encode_rows(job_step.to_bytes(_STEP_BYTES, "little")), _native.WriteKind.ASSIGN
+    content = b"".join(step.to_bytes(_STEP_BYTES, "little") for step in (job_step, load_job_step))
+    return table._native, ids, _encode_rows(content), _native.WriteKind.ASSIGN
 
 
 def list_training_jobs(client: Client, table_name: str) -> list[str]:

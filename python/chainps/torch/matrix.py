@@ -32,7 +32,7 @@ from chainps.torch.sessions import (
     split_requests,
 )
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
-from chainps.torch.writes import EditKind, edit_rows, overwrite_rows
+from chainps.torch.writes import EditKind, edit_rows, load_once, overwrite_rows
 
 _MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bits.
 
@@ -84,12 +84,15 @@ class TableMatrix:
             with self.edit_rows(range(self.shape[0]), EditKind.ASSIGNMENT) as rows:
                 rows[:] = self._compute_default_rows(np.arange(len(rows)))
         elif self.phase != Phase.INITIALIZING:
-            table = self.get_exact_table()
-            ids = table.list_ids().view(np.int64)
-            if self.phase == Phase.READING and (ids != self._padding_id).any():
-                raise make_ambiguous_write_error(table.name)
-            for part in split_requests(len(ids), table.dim):
-                self.overwrite_rows(ids[part], self._compute_default_rows(ids[part]))
+            load_once(self.table, self._reset_stored_rows)
+
+    def _reset_stored_rows(self) -> None:
+        table = self.get_exact_table()
+        ids = table.list_ids().view(np.int64)
+        if self.phase == Phase.READING and (ids != self._padding_id).any():
+            raise make_ambiguous_write_error(table.name)
+        for part in split_requests(len(ids), table.dim):
+            self.overwrite_rows(ids[part], self._compute_default_rows(ids[part]))
 
     def can_materialize(self, row_count: int) -> bool:
         """Returns whether `row_count` rows can be addressed by index and copied into this process."""
@@ -152,6 +155,9 @@ class TableMatrix:
                 self._published_rows = None
 
     def load_rows(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
+        load_once(self.table, lambda: self._write_differences(ids, rows, saved_steps))
+
+    def _write_differences(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
         """Writes only the differences, so that an untrained row still takes no memory on the servers."""
         table, is_changed = self.get_exact_table(), np.empty(len(ids), bool)
         is_stored = _test_stored(table, ids)

@@ -15,7 +15,7 @@ from chainps.table import Rows, Table
 from chainps.torch.load_policy import WorkerSteps, authorize_overwrite
 from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_requests
 from chainps.torch.stored_rows import StoredRows, convert_to_rows
-from chainps.torch.writes import assign_states, keep_state_after_overwrite
+from chainps.torch.writes import assign_states, keep_state_after_overwrite, load_once
 
 # In `worker_steps`, because torch.distributed.checkpoint could not load an earlier state that lacks a new key.
 _VALUES_CHECKSUM_KEY = -(1 << 62)
@@ -84,7 +84,7 @@ def load_optimizer_state(table: Table, state: Mapping[str, Any]) -> None:
         return
     saved = StoredRows.convert_entry(key, state.get("rows"), state_dim)
     saved_ids, saved_rows = saved.ids.numpy(force=True), convert_to_rows(key, saved.values)
-    _assign_saved_states(saved_ids, saved_rows, table, dict(state["worker_steps"]))
+    load_once(table, lambda: _assign_saved_states(saved_ids, saved_rows, table, dict(state["worker_steps"])))
     if (checksum := dict(state["worker_steps"]).get(_VALUES_CHECKSUM_KEY)) is not None:
         keep_state_after_overwrite(table, functools.partial(_restore_linear_terms, saved_ids, saved_rows, checksum))
 

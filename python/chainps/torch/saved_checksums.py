@@ -13,7 +13,7 @@ from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_req
 
 
 class _SavedRows(NamedTuple):
-    ids: range | NDArray[np.int64]  # All rows of a matrix, or those that were stored.
+    ids: range | NDArray[np.int64] | None  # All rows of a matrix, those that were stored, or None for a tensor.
     checksum: int
     last_step: int
 
@@ -21,7 +21,7 @@ class _SavedRows(NamedTuple):
 _saved_rows: weakref.WeakKeyDictionary[Client, dict[int, _SavedRows]] = weakref.WeakKeyDictionary()  # By table id.
 
 
-def record_saved_rows(table: Table, ids: range | NDArray[np.int64], rows: Rows) -> None:
+def record_saved_rows(table: Table, ids: range | NDArray[np.int64] | None, rows: Rows) -> None:
     saved = _SavedRows(ids, zlib.crc32(rows.data), table.client._native.get_last_step())
     _saved_rows.setdefault(table.client, {})[table._native.get_id()] = saved
 
@@ -37,6 +37,8 @@ def has_foreign_changes(table: Table) -> bool:
     if saved is None or saved.last_step != table.client._native.get_last_step():
         return False
     exact_table, checksum = rebind_table(table, get_auxiliary_client(table.client)), 0
+    if saved.ids is None:  # Its blocks would include padding, which an optimizer may change.
+        return zlib.crc32(exact_table.pull().data) != saved.checksum
     if not isinstance(saved.ids, range) and exact_table.count_rows() != len(saved.ids):
         return True
     for part in split_requests(len(saved.ids), table.dim):

@@ -1,4 +1,4 @@
-"""Writes that are not training steps. They use other sessions, so they neither advance `last_step` nor round values."""
+"""Initializations and exact reads. They use other sessions, so they neither advance `last_step` nor round values."""
 
 import contextlib
 import random

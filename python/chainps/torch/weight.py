@@ -14,11 +14,12 @@ from chainps._native import find_distinct_ids
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
+from chainps.torch.load_policy import find_loading_steps, is_keeping_rows
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors
-from chainps.torch.writes import EditKind, get_edit_kind
+from chainps.torch.writes import EditKind, follow_edit, get_edit_kind, load_once
 
 aten = torch.ops.aten
 
@@ -298,6 +299,10 @@ def _edit_rows(view: WeightView, ids: range, kind: EditKind) -> Iterator[torch.T
         distributed.barrier(group)  # The rows include every rank's pushes.
     if group is not None and group.rank() != 0:
         view.matrix.write_count += 1
+        if find_loading_steps() is None:
+            follow_edit(view.matrix.table, len(ids))
+        elif not is_keeping_rows():
+            load_once(view.matrix.table, lambda: None)
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
     else:

@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 
 from chainps import _native
 from chainps.client import Client
+from chainps.errors import ConflictError
 from chainps.table import Rows, Table
 from chainps.torch.saved_checksums import forget_saved_rows
-from chainps.torch.sessions import get_auxiliary_client, split_requests
+from chainps.torch.sessions import split_requests
 
 
 class EditKind(enum.Enum):
@@ -39,9 +40,32 @@ def get_edit_kind(operator_name: str) -> EditKind:
     return _EDIT_KINDS.get(operator_name.removeprefix("_foreach_"), EditKind.ASSIGNMENT)
 
 
-def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows) -> None:
+def load_once(table: Table, load: Callable[[], None]) -> None:
+    """Calls `load`, which overwrites rows or their optimizer state, unless a job's batch has already done that.
+
+    Invariant: a load takes one job step, after its writes. Their number depends on the rows, so with a step for each
+    a repeated batch would number its later writes differently. An interrupted load is safe to repeat.
+    """
+    if (window := table.client._get_push_window()) is None:
+        load()
+        return
+    if not window.is_next_write_skipped(table.name):
+        load()
+        table.client._native.sync(None)  # A checkpoint that has the job step then also has the writes.
+        window.mark_next_write_as_load()
+    elif not window.has_applied_load and not window.is_padding:
+        raise ConflictError(
+            f"job {window.job_name!r} repeats a batch that did not overwrite {table.name!r} the first time, and the "
+            "servers have later pushes; load or reset it outside the loop, or only if job.is_repeat is False"
+        )
+    no_rows = np.empty((0, table.dim), np.float32)
+    _send_transform(table, np.empty(0, np.int64), no_rows, no_rows)
+
+
+def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load: bool = True) -> None:
+    """With `is_load`, call it inside `load_once`."""
     for part in split_requests(len(ids), table.dim):
-        _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part])
+        _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part], is_load=is_load)
     if restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id()):
         restore_state(table)
 
@@ -54,11 +78,16 @@ def edit_rows(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, 
         _send_transform(table, ids[part][indices], *_fit_transform(old_rows[part][indices], rows[part][indices], kind))
 
 
+def follow_edit(table: Table, row_count: int) -> bool:
+    """Call it instead of `edit_rows` if rank 0 sends the edit. Returns whether a job has already applied it."""
+    window = table.client._get_push_window()
+    return window is not None and window.follow_writes(table.name, len(list(split_requests(row_count, table.dim))))
+
+
 def assign_states(table: Table, ids: NDArray[np.int64], states: Rows) -> None:
-    client = _select_client(table)
-    client._send_write(
-        client._native.assign_optimizer_state, (table._native, ids.view(np.uint64), np.ascontiguousarray(states), None)
-    )
+    """Call it inside `load_once`."""
+    push = (table._native, ids.view(np.uint64), np.ascontiguousarray(states), _native.WriteKind.ASSIGN_STATE)
+    table.client._send_write(push, has_job_step=False)
 
 
 def keep_state_after_overwrite(table: Table, restore_state: Callable[[Table], None]) -> None:
@@ -84,14 +113,13 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
     return np.where(is_finite, scales, np.float32(0)), np.where(is_finite, offsets, rows)
 
 
-def _send_transform(table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows) -> None:
-    client, coefficients = _select_client(table), np.concatenate([scales, offsets], axis=1)
-    if len(ids) > 0 or client is table.client:
+def _send_transform(
+    table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows, *, is_load: bool = False
+) -> None:
+    """A job numbers the edits of a batch with its pushes. Other writes must not advance `last_step`."""
+    has_job_step = not is_load and table.client._get_push_window() is not None
+    if len(ids) > 0 or has_job_step:
         forget_saved_rows(table)
+        coefficients = np.concatenate([scales, offsets], axis=1)
         push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
-        client._send_write(client._native.assign, push)
-
-
-def _select_client(table: Table) -> Client:
-    """A job numbers the writes of a batch with its pushes. Other writes must not advance `last_step`."""
-    return table.client if table.client._get_push_window() else get_auxiliary_client(table.client)
+        table.client._send_write(push, has_job_step=has_job_step)
