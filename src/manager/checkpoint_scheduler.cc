@@ -56,6 +56,12 @@ void CheckpointScheduler::poll_history(const std::stop_token& stop_token) {
     status_handler_({history.latest_directory, (get_unix_time_s() - history.latest_unix_time_s) * 1s});
   }
 
+  // etcd may have applied a swap that it did not confirm. No other manager would take that checkpoint.
+  const PeriodicCheckpoint* own =
+      find_element(history.checkpoints, unconfirmed_directory_, &PeriodicCheckpoint::directory);
+  if (own != nullptr && own->state == kStarted)
+    return take_checkpoint(std::exchange(unconfirmed_directory_, {}), stop_token);
+
   Duration delay = cluster_.checkpoint_interval_s * 1s;
   if (!history.checkpoints.empty() && history.checkpoints.back().state == kFailed)
     delay = std::min(delay, kMaxDelayAfterFailure);
@@ -64,6 +70,8 @@ void CheckpointScheduler::poll_history(const std::stop_token& stop_token) {
   record_start(history, directory);
   if (etcd_.compare_and_swap(CheckpointHistory::kKey, result.value, encode_record(history)).status.is_ok()) {
     take_checkpoint(directory, stop_token);
+  } else {
+    unconfirmed_directory_ = directory;
   }
 }
 
@@ -77,9 +85,12 @@ void CheckpointScheduler::take_checkpoint(const std::string& directory, const st
   }
   const auto history = update_record<CheckpointHistory>(
       etcd_, CheckpointHistory::kKey, [&](CheckpointHistory& value) { record_outcome(value, directory, manifest); });
+  const std::filesystem::path latest_path = history.latest_directory;
   std::vector<std::string> obsolete_directories;
   for (const PeriodicCheckpoint& checkpoint : history.checkpoints) {
-    if (checkpoint.state == kExpired || checkpoint.state == kFailed)
+    // A restore may use a backup that was copied to the path of an expired checkpoint.
+    const bool is_latest = contains_value(latest_path, std::filesystem::path(checkpoint.directory).filename());
+    if ((checkpoint.state == kExpired || checkpoint.state == kFailed) && !is_latest)
       obsolete_directories.push_back(checkpoint.directory);
   }
   if (!stop_token.stop_requested()) remove_checkpoints(cluster_, obsolete_directories);

@@ -26,6 +26,7 @@ class CheckpointScheduler {
   StatusHandler status_handler_;
   EtcdClient etcd_;
   std::string stored_history_;
+  std::string unconfirmed_directory_;  // Of the last start record whose swap failed or timed out.
   TimePoint change_time_ = std::chrono::steady_clock::now();
   std::jthread thread_;
 };
