@@ -13,6 +13,7 @@
 #include "cli/options.h"
 #include "cli/termination.h"
 #include "launcher/cluster_directory.h"
+#include "launcher/etcd_supervision.h"
 #include "launcher/local_cluster.h"
 #include "os/file.h"
 
@@ -53,7 +54,9 @@ void report_stop(const StopOutcome& outcome) {
 }
 
 /// The nodes may end with this process, so it does not exit before the model is saved or discarded.
-void stop_on_signal(LocalCluster& cluster) {
+void stop_on_signal(LocalCluster& cluster, bool is_detached) {
+  const std::jthread etcd_supervision =
+      supervise_etcd_members(cluster.get_cluster_file_path().parent_path(), is_detached);
   std::optional<StopOutcome> outcome;
   while (!outcome) {
     TerminationSignals().wait_for_signal();
@@ -110,7 +113,7 @@ void run_detached(const UpArguments& arguments) {
   detach_process();
   const char ready = 0;
   if (write(writer, &ready, 1) != 1) throw_errno("cannot report that the cluster serves");
-  stop_on_signal(cluster);
+  stop_on_signal(cluster, /*is_detached=*/true);
 }
 
 void run_up(const UpArguments& arguments) {
@@ -118,7 +121,7 @@ void run_up(const UpArguments& arguments) {
     run_detached(arguments);
   } else {
     LocalCluster cluster = start_cluster(arguments);
-    stop_on_signal(cluster);
+    stop_on_signal(cluster, /*is_detached=*/false);
   }
 }
 

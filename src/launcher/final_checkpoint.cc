@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "checkpoint_tools/save.h"
+#include "client/blocking_calls.h"
 #include "launcher/cluster_directory.h"
 #include "launcher/local_model.h"
 #include "launcher/node_processes.h"
@@ -15,6 +16,18 @@ namespace {
 /// Without progress, if a signal has reached the launcher or a server. A scheduler sends SIGKILL about 30 s after
 /// SIGTERM.
 constexpr Duration kSignalledTimeout = 8s;
+constexpr Duration kStatusTimeout = 2s;
+
+/// Whether a server has exited, and the managers report that they cannot change the map.
+bool is_map_blocked(const std::filesystem::path& data_directory, const ClusterRecord& record) try {
+  const auto has_exited = [](const LocalNode& node) {
+    return node.role == NodeRole::kServer && !is_running(node.process);
+  };
+  return std::ranges::any_of(record.nodes, has_exited) &&
+         !fetch_status(ClusterFile::read(data_directory / kClusterFileName), kStatusTimeout).store_status.is_ok();
+} catch (const Error&) {
+  return false;
+}
 
 /// Resumes paused nodes, and restarts the dead ones that a checkpoint may need.
 void restart_required_nodes(const std::filesystem::path& data_directory, ClusterRecord& record, bool is_detached) {
@@ -23,8 +36,9 @@ void restart_required_nodes(const std::filesystem::path& data_directory, Cluster
       record.nodes, [](const LocalNode& node) { return node.role == NodeRole::kEtcd && !is_running(node.process); });
   // Invariant: a server that has saved its memory is never restarted here. It would outdate its files, and a scheduler
   // that is ending the job gives the new process no SIGTERM before its SIGKILL.
-  const bool restarts_servers = record.options.durability == Durability::kDisk ||
-                                (restarts_etcd && count_stop_markers(data_directory, record) == 0);
+  const bool restarts_servers =
+      record.options.durability == Durability::kDisk ||
+      (count_stop_markers(data_directory, record) == 0 && (restarts_etcd || is_map_blocked(data_directory, record)));
   for (LocalNode& node : record.nodes) {
     if (is_running(node.process)) {
       send_signal(node.process, SIGCONT);
@@ -41,12 +55,10 @@ bool has_running_role(const ClusterRecord& record, NodeRole role) {
 
 }  // namespace
 
-std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem::path& data_directory,
-                                                           ClusterRecord& record,
-                                                           const std::filesystem::path& output_directory,
-                                                           bool is_detached,
-                                                           const std::function<void()>& before_publication) {
-  if (!has_running_role(record, NodeRole::kServer)) return std::nullopt;
+FinalCheckpoint take_final_checkpoint(const std::filesystem::path& data_directory, ClusterRecord& record,
+                                      const std::filesystem::path& output_directory, bool is_detached,
+                                      const std::function<void()>& before_publication) {
+  if (!has_running_role(record, NodeRole::kServer)) return {};
   const size_t initial_marker_count = count_stop_markers(data_directory, record);
   const bool is_launcher = record.launcher == get_current_process();
   std::stop_source cancellation;
@@ -68,26 +80,27 @@ std::optional<std::filesystem::path> take_final_checkpoint(const std::filesystem
                       is_launcher || initial_marker_count > 0 ? kSignalledTimeout : kCheckpointTimeout,
                       cancellation.get_token(), before_publication);
     };
-    if (!record.options.is_temporary) return LocalModel(data_directory).save_model(output_directory, save_to);
+    if (!record.options.is_temporary) return {LocalModel(data_directory).save_model(output_directory, save_to)};
     save_to(output_directory);
-    return absolute(output_directory);
+    return {absolute(output_directory)};
   } catch (const Error& error) {
     const StatusCode code = error.get_code();
-    const bool is_stalled =
-        code == StatusCode::kTimeout || code == StatusCode::kUnavailable || code == StatusCode::kDataLoss;
-    const bool is_stopping = cancellation.stop_requested() || !has_running_role(record, NodeRole::kServer) ||
-                             (is_stalled && count_stop_markers(data_directory, record) > 0) ||
-                             (is_launcher && is_stalled && code != StatusCode::kDataLoss);
+    const bool is_stalled = code == StatusCode::kTimeout || code == StatusCode::kUnavailable;
+    // A lost range may return with the files of its crashed servers, and then needs the state of the live ones too.
+    const bool has_lost_range = code == StatusCode::kDataLoss;
+    const bool is_stopping = has_lost_range || cancellation.stop_requested() ||
+                             !has_running_role(record, NodeRole::kServer) ||
+                             (is_stalled && (is_launcher || count_stop_markers(data_directory, record) > 0));
     if (is_stopping && !record.options.is_temporary) {
       stop_servers(record.nodes);
-    } else if (code != StatusCode::kDataLoss) {
+    } else if (!has_lost_range) {
       throw_error(
           code,
           "the final checkpoint failed, so the cluster keeps running: {}. Fix the cause and try again. 'chainps "
           "down' can also write to another directory with --output, or delete the model with --discard",
           error.what());
     }
-    return std::nullopt;
+    return {.has_lost_range = has_lost_range};
   }
 }
 

@@ -56,22 +56,22 @@ ProcessId ask_launcher_to_stop(const ClusterRecord& record) {
 
 /// Says what became of the model of a stopped cluster that has taken no final checkpoint in this stop.
 StopOutcome describe_unsaved_model(const fs::path& data_directory, const ClusterRecord& record,
-                                   const fs::path& output_directory) {
+                                   const fs::path& output_directory, bool has_lost_range) {
   const LocalModel model(data_directory);
   std::string location = "the cluster had no model to save";
   StopOutcome outcome;
   if (is_resumable(data_directory, record)) {
-    if (record.options.durability == Durability::kMemory && count_stop_markers(data_directory, record) == 0) {
+    const size_t server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
+    const size_t saved_count =
+        record.options.durability == Durability::kDisk ? server_count : count_stop_markers(data_directory, record);
+    if (has_lost_range || saved_count == 0 || server_count - saved_count >= record.options.replica_count) {
       return {.status = {StatusCode::kDataLoss,
-                         "the servers crashed while some ranges were on disk; the next 'chainps up' recovers the model "
-                         "if those files hold all of it. Otherwise " +
+                         "all servers of a range may have crashed; the next 'chainps up' recovers the model if the "
+                         "servers' files hold all of it. Otherwise " +
                              model.describe_loss()}};
     }
-    const size_t server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
-    const bool has_every_range =
-        record.options.durability == Durability::kDisk || count_stop_markers(data_directory, record) == server_count;
     location = outcome.warning =
-        has_every_range
+        saved_count == server_count
             ? "there is no final checkpoint; the next 'chainps up' recovers the model from the servers' files"
             : "there is no final checkpoint, and only some servers saved their replicas; the next 'chainps "
               "up' recovers the model from their files, or says what is lost";
@@ -317,20 +317,22 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
   const bool needs_checkpoint = record.options.is_temporary
                                     ? record.phase == ClusterPhase::kStarted && !options.output_directory.empty()
                                     : has_unsaved_model(data_directory_, record);
-  StopOutcome outcome;
+  FinalCheckpoint checkpoint;
   if (needs_checkpoint && !options.discards_model) {
     // The launcher waits for `lock`, and then completes the stop if this process has been killed. One that would not
     // save the model must not be asked yet.
     const auto delegate_stop = [&] {
       if (!record.options.is_temporary && is_at_original_path(data_directory_, record)) ask_launcher_to_stop(record);
     };
-    outcome.checkpoint =
+    checkpoint =
         take_final_checkpoint(data_directory_, record, options.output_directory, !stops_on_destruction_, delegate_stop);
   }
   const ProcessId launcher = ask_launcher_to_stop(record);
   end_nodes(record, options.discards_model);
   stops_on_destruction_ = false;
-  if (!outcome.checkpoint) outcome = describe_unsaved_model(data_directory_, record, options.output_directory);
+  StopOutcome outcome{.checkpoint = checkpoint.directory};
+  if (!outcome.checkpoint)
+    outcome = describe_unsaved_model(data_directory_, record, options.output_directory, checkpoint.has_lost_range);
   lock = {};
   wait_for_exit(launcher);
   return outcome;

@@ -248,6 +248,8 @@ std::string format_local_restore_command(const std::filesystem::path& data_direc
              kEncryptionNames.at(to_underlying(defaults.encryption)));
   add_option("durability", kDurabilityNames.at(to_underlying(options.durability)),
              kDurabilityNames.at(to_underlying(defaults.durability)));
+  add_option("checkpoint-interval", options.checkpoint_interval_s, defaults.checkpoint_interval_s);
+  if (options.shuffles_tokens) command += " --shuffle-tokens";
   return command;
 }
 

@@ -4,7 +4,6 @@ import time
 
 import numpy as np
 import pytest
-from harness import kill_processes, list_pids, wait_until
 
 import chainps
 
@@ -43,13 +42,3 @@ def test_servers_that_start_far_apart_stay_within_their_memory(namespace_cluster
     deadline = time.monotonic() + 15
     while time.monotonic() < deadline:
         assert all((server["allocated_bytes"] or 0) <= 64 << 20 for server in cluster.get_status()["servers"])
-
-
-@pytest.mark.xfail(reason="only down restarts the etcd members of a local cluster", strict=False)
-def test_local_cluster_restarts_an_etcd_member_that_has_ended(cluster):
-    cluster.start()
-    directory = cluster.data_directory / "etcd" / "etcd-0"
-    pids = wait_until(lambda: list_pids(directory))
-    kill_processes(pids)
-    time.sleep(5)
-    assert list_pids(directory)

@@ -391,3 +391,50 @@ def test_second_stop_of_a_local_cluster_saves_after_a_failure(cluster):
     local_cluster.stop()
     cluster.start()
     assert push_row(cluster) == 2
+
+
+def test_local_cluster_restarts_an_etcd_member_that_has_ended(cluster):
+    cluster.start()
+    pids = read_node_pids(cluster)
+    cluster.control_nodes("kill", "etcd-1")
+    kill_processes([pids["etcd-0"]])
+    wait_until(lambda: read_node_pids(cluster)["etcd-0"] != pids["etcd-0"])
+    assert [member["running"] for member in cluster.get_status()["etcd_members"]] == [True, False, True]
+    cluster.control_nodes("restart", "etcd-1")
+    assert push_row(cluster) == 1
+    cluster.stop()
+    assert not list_pids(cluster.data_directory)
+
+
+def test_down_saves_after_a_restart_of_etcd_while_a_server_is_down(cluster):
+    cluster.start(servers=4)
+    push_row(cluster)
+    cluster.control_nodes("kill", "etcd-0", "etcd-1", "etcd-2")
+    cluster.control_nodes("kill", "server-0")
+    cluster.control_nodes("restart", "etcd-0", "etcd-1", "etcd-2")
+    cluster.wait_for_status(lambda status: "server-0" in (status["etcd_error"] or ""))
+    cluster.stop()
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_down_lets_the_live_servers_save_although_a_range_is_lost(cluster):
+    cluster.start(servers=4)
+    push_row(cluster)
+    cluster.control_nodes("pause", *(f"{role}-{index}" for role in ("manager", "server") for index in range(3)))
+    cluster.control_nodes("kill", "server-0", "server-1", "server-2")
+    cluster.control_nodes("resume", "manager-0", "manager-1", "manager-2")
+    cluster.wait_for_status(lambda status: any(entry["lost"] for entry in status["ranges"]))
+    assert "model is lost" in run_down(cluster, expect_success=False).stderr
+    assert list(cluster.data_directory.glob("servers/server-3/*.stopped"))
+
+
+def test_down_fails_if_three_servers_crashed_after_another_had_stopped(cluster):
+    cluster.start(servers=4)
+    push_row(cluster)
+    pid = read_node_pids(cluster)["server-0"]
+    os.kill(pid, signal.SIGINT)
+    wait_until(lambda: has_exited(pid))
+    cluster.wait_for_status(lambda status: status["healthy"])
+    crash_cluster(cluster)
+    assert "model is lost" in run_down(cluster, expect_success=False).stderr
