@@ -13,6 +13,7 @@ pytest.importorskip("torch", minversion="2.3")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, resume
+from chainps.torch.job_store import JobStore
 
 BATCH_COUNT = 12
 BATCHES = range(BATCH_COUNT)
@@ -539,3 +540,55 @@ def test_write_outside_a_job_keeps_the_last_step_of_a_pending_push(cluster, name
         assert (client.last_step, model.tables["running_mean"].pull().item()) == (7, pytest.approx(0.2))
     with cluster.connect(name) as client:
         assert client.last_step == 7
+
+
+@pytest.mark.parametrize("is_superseded_in_resume", [False, True])
+def test_resume_of_a_superseded_worker_saves_nothing(cluster, name, is_superseded_in_resume, monkeypatch):
+    def start_successor():
+        successor = stack.enter_context(cluster.connect(name))
+        table, batches = create_counters(successor, name), resume(successor, {}).iterate_batches(BATCHES)
+        table.push([next(batches)], [[-1]])
+        return table, batches
+
+    def open_after_successor(client, job_name):
+        monkeypatch.undo()
+        successors.append(start_successor())
+        return JobStore.open_for_writing(client, job_name)
+
+    with contextlib.suppress(chainps.SupersededError), contextlib.ExitStack() as stack:
+        predecessor = stack.enter_context(cluster.connect(name))
+        successors = [] if is_superseded_in_resume else [start_successor()]
+        if is_superseded_in_resume:
+            monkeypatch.setattr(JobStore, "open_for_writing", open_after_successor)
+        with contextlib.suppress(chainps.SupersededError):
+            next(resume(predecessor, {}).iterate_batches(BATCHES))
+        ((table, batches),) = successors
+        table.push([next(batches)], [[-1]])
+    with cluster.connect(name) as client:
+        for batch in resume(client, {}).iterate_batches(BATCHES):
+            create_counters(client, name).push([batch], [[-1]])
+    assert read_counts(cluster, name) == [1] * BATCH_COUNT
+
+
+def test_repeated_batches_do_not_update_the_buffers_of_a_dense_again(cluster, name):
+    for crash_index in (3, None):
+        with open_attempt(cluster, name) as client:
+            model = Dense(torch.nn.BatchNorm1d(1, momentum=None), client=client, name=name)
+            for batch in resume(client, {}).iterate_batches(range(5)):
+                if batch == crash_index:
+                    raise SimulatedCrashError
+                Optimizer(model).step(lambda: model(torch.tensor([[-1.0], [1.0]]) + batch).sum().backward())  # noqa: B023
+    assert (model.module.num_batches_tracked, model.module.running_mean.item()) == (5, pytest.approx(2))
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_write_to_a_frozen_module_after_a_step_is_no_initialization_outside_a_job(cluster, name, is_dense):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            model, _ = build_counter(client, f"{name} trained", is_dense)
+            average, layer = build_counter(client, name, is_dense)
+            average.requires_grad_(False)
+            increment_counter(model)
+            layer.weight.add_(1)
+            value = average(torch.tensor([0])).item()
+    assert value == 2

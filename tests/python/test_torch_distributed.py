@@ -611,3 +611,51 @@ def average_into_frozen_modules(anonymous_client, rank, name):
 
 def test_equal_writes_of_the_ranks_to_frozen_modules_are_applied_once(run_ranks, name):
     assert run_ranks(average_into_frozen_modules, name) == [[30, 30, 33]] * RANK_COUNT
+
+
+def write_after_load_and_evaluation(client, rank, name, is_dense, is_wrapped):
+    """Halves a loaded weight before the first backward pass, and adds 1 to a frozen one after each of two steps."""
+    layers = [nn.Embedding(1, 1) if is_dense else build_counters(client, f"{name} {index}") for index in range(2)]
+    model, average = (
+        Dense(layer, client=client, name=f"{name} {index}", optimizer=chainps.SGD(1)) if is_dense else layer
+        for index, layer in enumerate(layers)
+    )
+    average.requires_grad_(False)
+    for layer in layers:
+        layer.load_state_dict({"weight": torch.full((1, 1), 8.0)})
+    nn.init.ones_((tower := nn.Linear(1, 1, bias=False)).weight)
+    wrapper = DistributedDataParallel(model) if is_wrapped else nn.Sequential(model, DistributedDataParallel(tower))
+    model(ids := torch.tensor([0]))
+    distributed.barrier()
+    time.sleep(0.2 * rank)  # Rank 1 reads the result of rank 0, unless the write orders them.
+    layers[0].weight.data.mul_(0.5)
+    client.flush()
+    distributed.barrier()
+    for _ in range(2):
+        model.zero_grad()
+        wrapper(ids).neg().sum().backward()
+        Optimizer(model).step()
+        time.sleep(0.2 * rank)
+        layers[1].weight.add_(1)
+    return [read_rows_of_all_ranks(layer.weight.table, [0]) for layer in layers]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_equal_writes_to_loaded_and_frozen_modules_are_applied_once(run_ranks, name, is_dense, is_wrapped):
+    assert run_ranks(write_after_load_and_evaluation, name, is_dense, is_wrapped) == [[[6], [10]]] * RANK_COUNT
+
+
+def average_on_first_rank(anonymous_client, rank, name):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        wrapper = DistributedDataParallel(build_counters(client, name))
+        average = build_counters(client, f"{name} average").requires_grad_(False) if rank == 0 else None
+        for _ in resume(client, {}).iterate_batches(range(2 * RANK_COUNT)):
+            Optimizer(wrapper).step(lambda: wrapper(torch.tensor([0])).sum().backward())
+            if average is not None:
+                average.weight.add_(1)
+        return read_rows_of_all_ranks(client.get_table(f"{name} average"), [0])
+
+
+def test_write_to_a_module_that_only_one_rank_has_waits_for_no_other(run_ranks, name):
+    assert run_ranks(average_on_first_rank, name) == [[2]] * RANK_COUNT

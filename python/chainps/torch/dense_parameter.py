@@ -38,6 +38,9 @@ class DenseParameter(ServerParameter):
     def __reduce_ex__(self, protocol: Any) -> Any:
         return self.__deepcopy__({}).__reduce_ex__(protocol)
 
+    def get_phase(self) -> Phase:
+        return self.store.phase
+
     def enter_phase(self, phase: Phase) -> None:
         self.store.enter_phase(phase)
         if phase == Phase.TRAINING:

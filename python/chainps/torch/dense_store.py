@@ -56,7 +56,7 @@ class DenseStore:
         self._name = name
         self._session_name = f"{name}.*"  # An embedding may have the same name, and must not advance the steps.
         self._client = settings.client
-        self._phase = Phase.INITIALIZING if settings.create else Phase.READING
+        self.phase = Phase.INITIALIZING if settings.create else Phase.READING
         self._lock = self._client._deferred_write_lock  # Any thread may flush the client.
         self._client._run_deferred_write(("dense", name))  # That of another module with these tensors.
         self._parameter_keys = [key for key, _ in module.named_parameters()]
@@ -99,11 +99,11 @@ class DenseStore:
                 )
 
     def enter_phase(self, phase: Phase) -> None:
-        if phase > self._phase:
-            if self._phase == Phase.READING:
+        if phase > self.phase:
+            if self.phase == Phase.READING:
                 self.publish_buffers()  # Those that a direct call of a layer has changed.
             self.publish_writes()
-            self._phase = phase
+            self.phase = phase
             if phase == Phase.TRAINING:
                 self._created_values = {}
         while self._hook_handles:
@@ -152,7 +152,7 @@ class DenseStore:
         """Runs in each flush and sync of the client, after which reads must reflect all acknowledged pushes."""
         with contextlib.suppress(NotFoundError):  # A write to a dropped tensor is void.
             self.publish_writes()
-        if self._phase != Phase.INITIALIZING:
+        if self.phase != Phase.INITIALIZING:
             self.invalidate_parameters(self.parameters.values())
 
     @torch.inference_mode(False)  # Inference tensors could not be trained later.
@@ -219,18 +219,24 @@ class DenseStore:
             storage = self.parameters[key].untyped_storage()
         return torch._C._storage_Use_Count(storage._cdata) > 2  # The parameter and `storage` are two users.
 
-    @torch.inference_mode(False)
     def pull_buffers(self) -> None:
         with self._lock:
-            for key, values in self._pull_exact_values(self._buffer_keys).items():
-                buffer = self._module.get_buffer(key)
-                buffer.data = decode_buffer(values, buffer)
-                self._known_values[key] = encode_buffer(buffer)
+            self._set_buffers(self._pull_exact_values(self._buffer_keys))
+
+    @torch.inference_mode(False)
+    def _set_buffers(self, values_by_key: Mapping[str, Rows]) -> None:
+        for key, values in values_by_key.items():
+            buffer = self._module.get_buffer(key)
+            buffer.data = decode_buffer(values.copy(), buffer)
+            self._known_values[key] = encode_buffer(buffer)
 
     def publish_buffers(self) -> None:
         """Assigns the buffers that have changed. Statistics are not additive, so the last writer's values remain."""
         with self._lock:
             if values := {key: self._read_local(key) for key in self._buffer_keys if self._is_modified(key)}:
+                if (window := self._client._get_push_window()) is not None and window.is_next_push_skipped():
+                    self._set_buffers({key: self._known_values[key] for key in values})  # They include this batch.
+                    return
                 if not any(parameter.is_written_by_other_rank() for parameter in self.parameters.values()):
                     pushes = _make_pushes(self._prepare_assignment(self.tables, values), "values", None)
                     self._client._assign_without_step(pushes)
@@ -244,11 +250,11 @@ class DenseStore:
         with self._lock:
             keys = list(keys or self.tables)
             for key in keys:
-                if key in self.parameters and self._phase == Phase.TRAINING and self._is_written_by_other_rank(key):
+                if key in self.parameters and self._is_written_by_other_rank(key):
                     self._follow_write(key, kind)
             keys = [key for key in keys if not self._is_written_by_other_rank(key)]
             if values := {key: self._read_local(key) for key in keys if kind or self._is_modified(key)}:
-                if self._phase == Phase.TRAINING:
+                if self.phase == Phase.TRAINING:
                     self._edit_tensors(values, kind or EditKind.ASSIGNMENT)
                 else:
                     initialize_once(
@@ -287,7 +293,7 @@ class DenseStore:
         current_values = self._pull(self._auxiliary_tables, list(values))
         if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
             authorize(self.tables[changed_keys[0]])
-        self._phase = Phase.TRAINING
+        self.phase = Phase.TRAINING
         self._loaded_steps = read_cluster_steps(self._client) if has_other_ranks() else None
         for key in changed_keys:
             overwrite_rows(self.tables[key], *self._split_blocks(key, values[key]))
@@ -334,7 +340,7 @@ class DenseStore:
             self._created_values |= new_values
         if len(new_values) == len(values):
             return
-        if self._phase == Phase.READING:
+        if self.phase == Phase.READING:
             self._known_values |= values  # The write is refused once, and the next pull undoes it.
             self.pull_buffers()
             raise make_ambiguous_write_error(self._name)
@@ -380,9 +386,11 @@ class DenseStore:
     def _is_written_by_other_rank(self, key: str) -> bool:
         """Includes buffers: the wrapper's broadcast modifies them, with values that rank 0 may have replaced since."""
         parameters = [self.parameters[key]] if key in self.parameters else self.parameters.values()
+        if self.phase != Phase.TRAINING:
+            return False
         if key in self.parameters and self.writer_group is not None and self.writer_group.rank() != 0:
             return True
-        return self._phase == Phase.TRAINING and any(parameter.is_written_by_other_rank() for parameter in parameters)
+        return any(parameter.is_written_by_other_rank() for parameter in parameters)
 
     def has_unpublished_writes(self) -> bool:
         return any(map(self._is_modified, self.parameters))

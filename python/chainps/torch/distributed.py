@@ -37,6 +37,7 @@ class _Report:
     norms: dict[_Key, list[float]] = dataclasses.field(default_factory=dict)  # One for each of NORM_ORDERS.
     last_steps: dict[int, int] = dataclasses.field(default_factory=dict)  # Of the clients that push next, by hash.
     keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
+    frozen_keys: list[_Key] = dataclasses.field(default_factory=list)  # Of all that need no gradient.
 
 
 class _GradientExchange:
@@ -72,7 +73,8 @@ class _GradientExchange:
         trainable_parameters = [parameter for parameter in list_live_parameters() if parameter.requires_grad]
         # The newest comes first, because ranks collect the garbage of earlier models at different times.
         other_parameters = _index_parameters([p for p in reversed(trainable_parameters) if p.process_group is None])
-        report = _Report(keys=list(other_parameters))
+        frozen_parameters = _index_parameters([p for p in reversed(list_live_parameters()) if not p.requires_grad])
+        report = _Report(keys=list(other_parameters), frozen_keys=list(frozen_parameters))
         for key, parameter in self._wrapped_parameters.items():
             if rows := parameter.get_gradient_rows():
                 report.gradients[key] = (rows.ids, rows.values.float().numpy(force=True))
@@ -92,6 +94,9 @@ class _GradientExchange:
                 _set_average_gradient(parameter, gradients, len(reports))
                 self._enter_lockstep(parameter)
                 parameter.backward_group = self._wrapper.process_group
+        for key, parameter in frozen_parameters.items():  # The ranks may update them, as with a moving average.
+            if not self._wrapper._join_config.enable and all(key in report.frozen_keys for report in reports):
+                self._enter_lockstep(parameter)
         common_keys = set(other_parameters).intersection(*(report.keys for report in reports))
         for key, parameter in other_parameters.items():
             norms = [report.norms[key] for report in reports if key in report.norms]
@@ -243,11 +248,16 @@ def _prepare_wrapper(wrapper: Any, name: str, module: torch.nn.Module) -> None:
 
 
 def _publish_initial_writes(parameters: list[ServerParameter], group: "distributed.ProcessGroup") -> None:
-    """Lets the initialization of rank 0 take precedence, as the wrapper's broadcast does."""
+    """Lets the initialization of rank 0 take precedence, as the wrapper's broadcast does. Later writes are common."""
     if group.rank() == 0:
         for client in {parameter.table.client for parameter in parameters}:
             client.flush()
-    distributed.barrier(group)
+    phases_by_rank = [[parameter.get_phase() for parameter in parameters]] * group.size()
+    distributed.all_gather_object(phases_by_rank, phases_by_rank[0], group)
+    for parameter, phases in zip(parameters, zip(*phases_by_rank, strict=True), strict=True):
+        if Phase.TRAINING in phases:  # Possibly only one rank has loaded a state.
+            parameter.enter_phase(Phase.TRAINING)
+        parameter.share_writes(group)
 
 
 def _disable_reducer(wrapper: Any, parameters: list[ServerParameter]) -> None:

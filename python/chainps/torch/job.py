@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -73,6 +73,7 @@ class Job:
         check_replicated_objects(self._objects)
         client._native.flush(None)  # An earlier attempt with this client may have a push in flight.
         client._native.forget_timed_out_pushes()
+        client._assign_without_step([])  # Raises in a superseded worker, before that fences its successor's saves.
         workers = self._ranks.gather_values((client.worker_id, client._initial_step))
         self._worker_ids = [worker_id for worker_id, _ in workers]
         if len(set(self._worker_ids)) < len(workers):
@@ -81,6 +82,7 @@ class Job:
         self._end_abandoned_batches()
 
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
+        self._confirm_worker_ids()
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
         self._record = record or JobRecord()
         self._earlier_schedules = self._record.schedules
@@ -174,7 +176,7 @@ class Job:
         if self._record.next_batch_index >= batches.batch_count:
             # The program may have been interrupted before a write that follows the epoch.
             if self._record.schedules and not self._has_later_pushes:
-                self._begin_training(p for p in self._list_parameters() if p.table.name in self._record.table_names)
+                self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
@@ -215,11 +217,13 @@ class Job:
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
 
-    def _begin_training(self, parameters: Iterable[ServerParameter]) -> None:
+    def _begin_training(self, parameters: list[ServerParameter]) -> None:
         """A batch's write is no initialization, even before this process's backward pass, or to a frozen module."""
+        common_names = set.intersection(*self._ranks.gather_values({parameter.table.name for parameter in parameters}))
         for parameter in parameters:
             parameter.enter_phase(Phase.TRAINING)
-            if (group := parameter.process_group or find_wrapper_group()) is not None:
+            group = parameter.process_group or find_wrapper_group()
+            if group is not None and parameter.table.name in common_names:
                 parameter.share_writes(group)
 
     @contextlib.contextmanager
@@ -320,6 +324,16 @@ class Job:
             last_schedule.last_steps[rank] = client_steps[worker_id]
         for schedule in record.schedules:
             schedule.convert_client_steps()
+
+    def _confirm_worker_ids(self) -> None:
+        """Raises SupersededError unless each rank still holds its id after rank 0 has opened the job's session.
+
+        Invariant: the progress that a process saves is final. A successor that connects later also opens the job's
+        session later, so it trains only after this process has lost the ability to save.
+        """
+        self._ranks.gather_values(None)
+        self._client._assign_without_step([])
+        self._ranks.gather_values(None)
 
     def _fence_worker(self, worker_id: str) -> int:
         """Returns the final step of a former rank. Opening its session stops its pushes, even if it still runs."""

@@ -76,9 +76,8 @@ def read_worker_steps(client: Client) -> dict[int, int]:
 
 def read_cluster_steps(client: Client) -> dict[int, int]:
     """Like `read_worker_steps`, without waiting for other ranks. The result changes with any worker's step."""
-    return read_step_counts(client) | {
-        worker: step for worker, step in _await_last_steps(get_auxiliary_client(client)).items() if step > 0
-    }
+    steps = _read_anonymous_steps(client) | _await_last_steps(get_auxiliary_client(client))
+    return read_step_counts(client) | {worker: step for worker, step in steps.items() if step > 0}
 
 
 def _read_anonymous_steps(client: Client, table: Table | None = None) -> dict[int, int]:

@@ -59,7 +59,7 @@ class TableMatrix:
         self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
         self._published_ids = np.empty(0, np.int64)  # The rows that this module's initialization stores.
         self._draft: Rows | None = None
-        self.loaded_copy: tuple[WorkerSteps, Rows] | None = None  # Valid until a lookup, a save or any worker's step.
+        self.loaded_copy: tuple[WorkerSteps, Rows] | None = None  # Valid until a save or any worker's step.
 
     def initialize_rows(self, weight: torch.Tensor) -> None:
         """Gives the values of `weight` to the rows that the servers do not store."""
@@ -171,6 +171,11 @@ class TableMatrix:
         # therefore edits its own copy, as with torch.nn. Equal edits then assign equal values, and so count once.
         if has_other_ranks() and self.is_bounded and np.array_equal(ids, np.arange(min(len(ids) + 1, self.shape[0]))):
             self.loaded_copy = (read_cluster_steps(self.table.client), rows.copy())
+
+    def check_loaded_copy(self, ids: NDArray[np.int64], rows: Rows) -> None:
+        """Discards the copy if a lookup has returned other `rows`, so that later reads are no older."""
+        if self.loaded_copy is not None and not np.array_equal(self.loaded_copy[1][ids], rows):
+            self.loaded_copy = None
 
     def _get_loaded_rows(self) -> Rows | None:
         if self.loaded_copy is not None:

@@ -18,7 +18,12 @@ from chainps.torch.gradient import GradientRows
 from chainps.torch.load_policy import is_keeping_rows, read_worker_steps
 from chainps.torch.module import get_common_client, run_eagerly
 from chainps.torch.optimizer_state import OptimizerStateWatcher, load_optimizer_state, save_optimizer_state
-from chainps.torch.parameter import Phase, ServerParameter, select_server_parameters
+from chainps.torch.parameter import (
+    Phase,
+    ServerParameter,
+    begin_training_of_frozen_parameters,
+    select_server_parameters,
+)
 from chainps.torch.writes import forget_loaded_state
 
 # Options of torch.optim that a push cannot carry. Other keys of a group, such as "name", are the program's own.
@@ -98,6 +103,7 @@ class Optimizer(torch.optim.Optimizer):
             with torch.enable_grad():
                 loss = None if closure is None else closure()
             self._check_state()
+            begin_training_of_frozen_parameters(self.client)
             self._push_gradients(step, timeout)
         except BaseException:
             # GradScaler deletes its attributes only after a return, and would multiply the next scale by this one.

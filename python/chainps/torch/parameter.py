@@ -10,6 +10,7 @@ from typing import Any
 import torch
 from torch import distributed
 
+from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Ids, Table
 from chainps.torch.gradient import GradientRows, ServerGradient
@@ -84,12 +85,15 @@ class ServerParameter(torch.nn.Parameter):
         """Under DistributedDataParallel all ranks compute the same update, and only the first sends it."""
         return self.process_group is not None and self.process_group.rank() != 0
 
+    def get_phase(self) -> Phase:
+        raise NotImplementedError
+
     def enter_phase(self, phase: Phase) -> None:
         """Advances to `phase`, unless it has passed."""
         raise NotImplementedError
 
     def share_writes(self, group: "distributed.ProcessGroup") -> None:
-        """Declares that all ranks of `group` train this parameter in lockstep, and so make the same writes."""
+        """Declares that all ranks of `group` make the same writes to this parameter in the phase TRAINING."""
 
     def make_zero_gradient(self) -> GradientRows:
         raise NotImplementedError
@@ -109,6 +113,13 @@ _parameter_numbers = itertools.count()
 def list_live_parameters() -> list[ServerParameter]:
     """Returns the server parameters of this process, in the order of their construction."""
     return list(_live_parameters.values())
+
+
+def begin_training_of_frozen_parameters(client: Client) -> None:
+    """Call it in a step. No backward pass ends the initialization of a parameter such as a moving average."""
+    for parameter in list_live_parameters():
+        if parameter.table.client is client and parameter.get_phase() != Phase.TRAINING and not parameter.requires_grad:
+            parameter.enter_phase(Phase.TRAINING)
 
 
 def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]:

@@ -36,6 +36,7 @@ def initialize_once(
             with contextlib.closing(client._open_session(f"initializer/{name}")) as session:
                 session.sync()
                 initialize(session)
+                session.sync()  # A checkpoint that has a later push of any worker then also has these values.
             return
         except SupersededError:
             time.sleep(random.SystemRandom().uniform(0, backoff_s))  # Workers often seed `random` equally.

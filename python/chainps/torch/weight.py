@@ -183,7 +183,7 @@ class TableWeight(WeightView, ServerParameter):
     ) -> torch.Tensor:
         """Returns the pulled `rows` of distinct `ids`, or those at `indices`. Their gradient flows to this weight."""
         self.matrix.enter_phase(Phase.READING)
-        self.matrix.loaded_copy = None
+        self.matrix.check_loaded_copy(ids, rows)
         self.is_read = True
         return _AttachRows.apply(self, ids, rows, padding_index, indices)  # type: ignore[no-any-return, no-untyped-call]
 
@@ -197,6 +197,9 @@ class TableWeight(WeightView, ServerParameter):
             if self.matrix.row_count is None or ((ids >= 0) & (ids <= self.matrix.row_count - 1)).all():
                 return self.attach_rows(ids, self.table.pull(ids))[torch.from_numpy(indices.reshape(index.shape))]
         return super().__getitem__(index)
+
+    def get_phase(self) -> Phase:
+        return self.matrix.phase
 
     def enter_phase(self, phase: Phase) -> None:
         self.matrix.enter_phase(phase)
@@ -293,7 +296,7 @@ def _get_edit_kind(operator: Operator, args: tuple[Any, ...]) -> EditKind:
 @contextlib.contextmanager
 def _edit_rows(view: WeightView, ids: range, kind: EditKind) -> Iterator[torch.Tensor]:
     # Under DistributedDataParallel every rank makes the same write, which must be applied once.
-    group = view.matrix.writer_group
+    group = view.matrix.writer_group if view.matrix.phase == Phase.TRAINING else None
     if group is not None:
         view.matrix.table.client.flush()
         distributed.barrier(group)  # The rows include every rank's pushes.
