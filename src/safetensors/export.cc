@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cmath>
+#include <cstring>
+
 #include "base/error.h"
 #include "rows/row_initializer.h"
 #include "safetensors/header.h"
@@ -34,21 +37,33 @@ SafetensorsHeader plan_export(const CheckpointDirectory& checkpoint) {
       throw_error(StatusCode::kConflict, "the tensor key {:?} is reserved, or is needed by two tables", key);
     }
   };
-  // The ids come first, so that every tensor is aligned.
+  // The integers come first, so that every tensor is aligned.
   for (const auto& [id, spec] : checkpoint.get_manifest().tables) {
     if (is_exported(spec) && spec.tensor_shape.empty())
       add_tensor(spec.name + kIdsSuffix, "I64", sizeof(int64_t), {row_counts[id]});
+    if (is_exported(spec) && is_integer_tensor(spec))
+      add_tensor(spec.name, "I64", sizeof(int64_t), {spec.tensor_shape.begin(), spec.tensor_shape.end() - 1});
   }
   for (const auto& [id, spec] : checkpoint.get_manifest().tables) {
     if (!is_exported(spec)) continue;
     if (spec.tensor_shape.empty()) {
       add_tensor(spec.name + kValuesSuffix, "F32", sizeof(float), {row_counts[id], spec.dim});
-    } else {
+    } else if (!is_integer_tensor(spec)) {
       add_tensor(spec.name, "F32", sizeof(float), spec.tensor_shape);
     }
     header.tables.push_back(spec);
   }
   return header;
+}
+
+std::vector<uint16_t> convert_to_words(std::span<const std::byte> values) {
+  std::vector<uint16_t> words(values.size() / sizeof(float));
+  for (size_t index = 0; index < words.size(); ++index) {
+    float value = 0;
+    std::memcpy(&value, &values[index * sizeof(float)], sizeof(float));
+    words[index] = static_cast<uint16_t>(std::fmin(std::fmax(value, 0.0F), float{UINT16_MAX}));
+  }
+  return words;
 }
 
 /// Merges consecutive writes.
@@ -127,6 +142,11 @@ class ExportWriter {
   }
 
   void write_block(const TableSpec& spec, uint64_t id, std::span<const std::byte> block) {
+    std::vector<uint16_t> words;
+    if (is_integer_tensor(spec)) {
+      words = convert_to_words(block);
+      block = std::as_bytes(std::span(words));
+    }
     const auto [begin, end] = header_.tensors.at(spec.name).data_offsets;
     if (id > (end - begin) / block.size()) return;
     const uint64_t offset = begin + id * block.size();

@@ -81,6 +81,14 @@ std::string SafetensorsHeader::encode() const {
   return std::string(reinterpret_cast<const char*>(&length), sizeof(length)) + text;
 }
 
+bool is_integer_tensor(const TableSpec& spec) {
+  constexpr uint64_t kIntegerSeed = 0x696e'7436'34;  // "int64"
+  // Releases up to 0.2.0 set no such initializer, so only the counter of batch normalization can be recognized.
+  const bool is_batch_counter = spec.tensor_shape.size() == 1 && ("." + spec.name).ends_with(".num_batches_tracked");
+  return !spec.tensor_shape.empty() && spec.tensor_shape.back() == kWordsPerInteger &&
+         (is_batch_counter || spec.initializer == Initializer::make_uniform(0, 0, kIntegerSeed));
+}
+
 uint64_t count_tensor_bytes(const std::vector<uint64_t>& shape, uint64_t element_bytes) {
   uint64_t byte_count = element_bytes;
   for (const uint64_t extent : shape) {

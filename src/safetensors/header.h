@@ -36,6 +36,13 @@ struct SafetensorsHeader {
   [[nodiscard]] std::string encode() const;
 };
 
+/// A tensor for which is_integer_tensor() holds has this many elements per integer, in its last dimension.
+inline constexpr uint64_t kWordsPerInteger = sizeof(int64_t) / sizeof(uint16_t);
+
+/// Whether `spec` is an integer buffer of a PyTorch module, whose elements are the 16-bit words of 64-bit integers. See
+/// python/chainps/torch/buffers.py.
+bool is_integer_tensor(const TableSpec& spec);
+
 /// Saturates at UINT64_MAX.
 uint64_t count_tensor_bytes(const std::vector<uint64_t>& shape, uint64_t element_bytes);
 

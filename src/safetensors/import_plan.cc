@@ -19,7 +19,9 @@ bool has_element_size(const TensorEntry& tensor, size_t element_bytes) {
 }
 
 std::vector<uint64_t> get_dense_shape(const TensorEntry& tensor) {
-  return tensor.shape.empty() ? std::vector<uint64_t>{1} : tensor.shape;
+  std::vector<uint64_t> shape = tensor.shape;
+  if (tensor.dtype == "I64") shape.push_back(kWordsPerInteger);
+  return shape.empty() ? std::vector<uint64_t>{1} : shape;
 }
 
 class ImportPlanner {
@@ -40,8 +42,9 @@ class ImportPlanner {
       const std::string stem = key.substr(0, key.rfind('.'));
       const ImportSource sparse_source{stem, stem + kValuesSuffix, stem + kIdsSuffix};
       const auto ids = tensors_.find(stem + kIdsSuffix);
-      const bool has_pair =
-          ids != tensors_.end() && has_integer_dtype(ids->second) && tensors_.contains(sparse_source.values_key);
+      const bool has_pair = ids != tensors_.end() && has_integer_dtype(ids->second) &&
+                            tensors_.contains(sparse_source.values_key) &&
+                            find_element(reader_.get_header().tables, ids->first, &TableSpec::name) == nullptr;
       if (has_pair && key == sparse_source.ids_key) continue;
       const ImportSource source = has_pair && key == sparse_source.values_key ? sparse_source : ImportSource{key, key};
       if (!sources_.emplace(source.name, source).second) {
@@ -70,11 +73,21 @@ class ImportPlanner {
   /// State dicts have counters and placeholders. A tensor that is evidently meant for a table is never skipped.
   [[nodiscard]] std::optional<std::string> find_skip_reason(const ImportSource& source) const {
     const TensorEntry& values = tensors_.at(source.values_key);
-    if (source.ids_key || find_element(existing_tables_, source.name, &TableSpec::name) != nullptr) return std::nullopt;
+    if (source.ids_key || find_element(existing_tables_, source.name, &TableSpec::name) != nullptr ||
+        has_integer_table(source, source.name)) {
+      return std::nullopt;
+    }
     if (source.name != source.values_key) return fmt::format("it is tied to {:?}, and has no table", source.values_key);
     if (has_integer_dtype(values)) return fmt::format("its dtype is {:?}", values.dtype);
     if (count_tensor_bytes(values.shape, 1) == 0) return "it has no elements";
     return std::nullopt;
+  }
+
+  /// Whether `source` has 64-bit integers, and the table exists or is exported as an integer tensor.
+  [[nodiscard]] bool has_integer_table(const ImportSource& source, const std::string& table_name) const {
+    const TableSpec* spec = find_element(existing_tables_, table_name, &TableSpec::name);
+    if (spec == nullptr) spec = find_element(reader_.get_header().tables, source.name, &TableSpec::name);
+    return tensors_.at(source.values_key).dtype == "I64" && spec != nullptr && is_integer_tensor(*spec);
   }
 
   /// Both KEY and TABLE may contain '=', so KEY is the longest prefix that names a tensor.
@@ -95,24 +108,25 @@ class ImportPlanner {
       reject_tensor(reader_, source.name,
                     fmt::format("would overwrite tensor {:?} in table {:?}", entry->second, table_name));
     }
-    check_source(source);
+    check_source(source, has_integer_table(source, table_name));
     const TableSpec* existing_spec = find_element(existing_tables_, table_name, &TableSpec::name);
     const TableSpec spec = existing_spec != nullptr ? *existing_spec : define_table(source, table_name);
     if (const Status status = validate_table_spec(spec); !status.is_ok()) {
       reject_tensor(reader_, source.name, fmt::format("cannot become table {:?}: {}", table_name, status.message));
     }
     check_shape(source, spec);
-    plan_.imports.push_back(
-        {source, spec, existing_spec == nullptr, count_tensor_bytes(tensors_.at(source.values_key).shape, 1)});
+    plan_.imports.push_back({source, spec, existing_spec == nullptr,
+                             count_tensor_bytes(get_dense_shape(tensors_.at(source.values_key)), 1)});
   }
 
-  void check_source(const ImportSource& source) const {
+  void check_source(const ImportSource& source, bool is_integer) const {
     const TensorEntry& values = tensors_.at(source.values_key);
-    if (get_value_bytes(values.dtype) == 0) {
+    const size_t element_bytes = is_integer ? sizeof(int64_t) : get_value_bytes(values.dtype);
+    if (element_bytes == 0) {
       reject_tensor(reader_, source.values_key,
                     fmt::format("has dtype {:?}; expected F64, F32, F16 or BF16", values.dtype));
     }
-    if (!has_element_size(values, get_value_bytes(values.dtype))) {
+    if (!has_element_size(values, element_bytes)) {
       reject_tensor(reader_, source.values_key, "has data_offsets that contradict its shape");
     }
     if (!source.ids_key) return;

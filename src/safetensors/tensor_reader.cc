@@ -107,13 +107,15 @@ void TensorReader::read_ids(const std::string& key, uint64_t first_index, std::s
 
 void TensorReader::read_values(const std::string& key, uint64_t first_index, std::span<float> output) const {
   const std::string& dtype = header_.tensors.at(key).dtype;
-  const size_t value_bytes = get_value_bytes(dtype);
+  const size_t value_bytes = dtype == "I64" ? sizeof(uint16_t) : get_value_bytes(dtype);
   CHAINPS_CHECK(value_bytes > 0);
   const Buffer bytes = read_bytes(key, first_index * value_bytes, output.size() * value_bytes);
   if (dtype == "F64") {
     convert_elements<double>(bytes, output, [](double value) { return static_cast<float>(value); });
   } else if (dtype == "F32") {
     convert_elements<float>(bytes, output, std::identity());
+  } else if (dtype == "I64") {
+    convert_elements<uint16_t>(bytes, output, [](uint16_t word) { return static_cast<float>(word); });
   } else if (dtype == "F16") {
     convert_elements<uint16_t>(bytes, output, decode_float16);
   } else {

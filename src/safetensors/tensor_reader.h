@@ -22,6 +22,7 @@ class TensorReader {
   [[nodiscard]] const SafetensorsHeader& get_header() const { return header_; }
 
   void read_ids(const std::string& key, uint64_t first_index, std::span<uint64_t> output) const;
+  /// The elements of an I64 tensor are read as kWordsPerInteger 16-bit words each.
   void read_values(const std::string& key, uint64_t first_index, std::span<float> output) const;
 
  private:

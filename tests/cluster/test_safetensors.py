@@ -238,12 +238,42 @@ def test_import_assigns_a_tied_weight_to_the_tables_of_both_names(cluster, tmp_p
     assert 'Skipped "third.weight"' in output
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="an integer buffer is exported as float32 words")
-def test_exported_batch_normalization_loads_into_torch(cluster, tmp_path):
+def make_module_with_integers(seed):
+    module = torch.nn.BatchNorm1d(3)
+    generator = torch.Generator().manual_seed(seed)
+    module.register_buffer("indexes", torch.randint(-(2**62), 2**62, (3, 50), generator=generator))
+    module.register_buffer("mask", torch.tensor([seed == 1, True]))
+    module.register_buffer("corners", torch.full((4,), seed + 0.5))
+    return module
+
+
+def test_exported_integer_buffers_load_into_torch_and_import_again(cluster, tmp_path):
     cluster.start()
     with chainps.connect(cluster.file) as client:
-        chainps.torch.Dense(torch.nn.BatchNorm1d(2), client=client, name="norm")(torch.randn(4, 2)).sum().backward()
+        dense = chainps.torch.Dense(make_module_with_integers(1), client=client, name="norm")
+        dense(torch.randn(4, 3)).sum().backward()
+        chainps.torch.Optimizer(dense).step()
+        expected = {key.removeprefix("module."): value.clone() for key, value in dense.state_dict().items()}
+        assert expected["num_batches_tracked"] == 1
+    cluster.run_command("checkpoint", "--output", tmp_path / "checkpoint")
+    run_chainps("export", tmp_path / "checkpoint", "--output", tmp_path / "export")
+    local = torch.nn.ModuleDict({"norm": make_module_with_integers(2)})
+    local.load_state_dict(safetensors.torch.load_file(tmp_path / "export/model.safetensors"))
+    torch.testing.assert_close(dict(local["norm"].state_dict()), expected, rtol=0, atol=0)
+
+    with chainps.connect(cluster.file) as client:
+        for table in client.list_tables():
+            client.drop_table(table.name)
+        assert "Skipped" not in cluster.run_command("import", tmp_path / "export").stdout
+        dense = chainps.torch.Dense(make_module_with_integers(3), client=client, name="norm", create=False)
+        torch.testing.assert_close(dict(dense.module.state_dict()), expected, rtol=0, atol=0)
+
+
+def test_batch_counter_of_an_earlier_release_is_exported_as_an_integer(cluster, tmp_path):
+    cluster.start()
+    with chainps.connect(cluster.file) as client:
+        client.create_tensor("norm.num_batches_tracked", (4,)).assign(None, [5, 1, 0, 0])
     cluster.run_command("checkpoint", "--output", tmp_path / "checkpoint")
     run_chainps("export", tmp_path / "checkpoint", "--output", tmp_path / "export")
     state = safetensors.torch.load_file(tmp_path / "export/model.safetensors")
-    torch.nn.ModuleDict({"norm": torch.nn.BatchNorm1d(2)}).load_state_dict(state)
+    assert state["norm.num_batches_tracked"].tolist() == 65_541
