@@ -1,18 +1,36 @@
-# Load on slow links evicts healthy servers (open)
+# Load on slow links evicted healthy servers
 
 Found by an independent, model-run check of the core: 120 workers saturate links of 50 Mbit/s, and evictions cascade.
 
-**Cause.** TCP's retransmission timeouts silence a chain link for over 1 s, which the managers take for a cut. At the first
-eviction all twelve links had been silent for 0.5 to 1.3 s, with pings pending for 1.1 to 1.9 s. The copies then add load.
+**Causes.** Switching off one mechanism at a time isolated them. Each figure is one run of 30 s on a busy machine.
 
-**Attempts.** Both multiplied the link timeout by ten under overload. Unchanged, one run of 30 s had 21 evictions.
+| Switched off | Calls | Evictions |
+|---|---|---|
+| Nothing | 1 | 30 |
+| Evictions for links and slowness | 1,293 | 0 |
+| The clients' timeouts | 2,989 | 0 |
+| Both, the heads' refusals after a stall, and the replacement of stalled connections | 3,230 | 0 |
 
-| Overload means | Evictions in each run |
-|---|---|
-| Most links that are heard lag by 200 ms | 5, 15, 9 (the last in 15 s) |
-| Over a quarter of the links deliver frames both ways while a ping waits 200 ms longer than that | 0, 1, 7 |
+1. Clients resent requests that were only queued, after 500 ms and after each refusal of a stalled head. The links then carried duplicates.
+2. Silence was measured in whole frames, and the pings of both ends wait behind a link's backlog. A link that delivered bytes all the time was
+   therefore silent at one end or both. This showed with 300 workers, or with pushes of 4 MiB.
+3. At 20 Mbit/s, TCP's retransmission timeouts do silence a link for over 1 s.
 
-Neither was kept. The rule for slow servers also evicted, and the run without evictions still had a call of 29 s, so the links carry
-little useful traffic. Clients that resend large requests while the originals are queued are the next suspect.
+**Fix.** One notion, the backlog of a link that still delivers: see Congestion in docs/architecture.md. Two earlier attempts, which only
+lengthened the link timeout under overload, left up to 15 evictions, because they kept causes 1 and 2.
 
-**Test.** `test_saturated_links_evict_no_server`, which is expected to fail.
+| Load | Calls | Evictions |
+|---|---|---|
+| 120 workers, 128 KiB, 50 Mbit/s | 3,207 | 0 |
+| 300 workers | 3,311 | 0 |
+| 16 workers, 4 MiB | 66 | 0 |
+| 120 workers, 20 Mbit/s, three runs | 508, 991, 1,028 | 2, 0, 0 |
+
+The two evictions began with a silence of 137 ms at a load average of 143 on 32 cores. The longer timeout for the heartbeats of a congested server
+was added after that run.
+
+**Cost.** A cut link of a congested server stalls its ranges for 5 s instead of 1 s, and a silent congested server for 500 ms instead of 100.
+A link with a round trip of over 100 ms also counts as congested. A worker that is cut off from a head, with over 256 KiB in that socket, changes to a
+gateway after about 1 s instead of 500 ms. `MapNotice` and `LinkPing` each have another field.
+
+**Tests.** `test_saturated_links_evict_no_server`, `LinkBacklogTest`, `CongestedRouterTest`, and the cases on congestion in `failure_detector_test.cc`.

@@ -69,6 +69,8 @@ void LinkSet::handle_frame(ConnectionId connection, Buffer frame) {
   const auto ping = decode_message<LinkPing>(frame);
   if (!ping) {
     observer_.handle_link_frame(link, std::move(frame));
+  } else if (ping->is_receipt) {
+    record_probe("link_receipt");
   } else if (!ping->is_answer) {
     link.send_frame(encode_message(LinkPing{.is_answer = true}));
   } else if (const auto ping_time = std::exchange(link.unanswered_ping_time_, std::nullopt)) {
@@ -93,7 +95,8 @@ void LinkSet::broadcast_frame(const Buffer& frame) {
 
 void LinkSet::handle_tick(Duration pause) {
   const TimePoint now = transport_.get_time();
-  const Duration elapsed = std::min(now - std::exchange(tick_time_, now), kThroughputTimeConstant);
+  const TimePoint previous_tick_time = std::exchange(tick_time_, now);
+  const Duration elapsed = std::min(now - previous_tick_time, kThroughputTimeConstant);
   for (const auto& [key, link] : links_) {
     link->recent_bytes_ -= link->recent_bytes_ * (elapsed / 1us) / (kThroughputTimeConstant / 1us);
     if (!is_acquired(link)) {
@@ -104,15 +107,36 @@ void LinkSet::handle_tick(Duration pause) {
     link->last_frame_time_ = std::min(now, link->last_frame_time_ + pause);
     if (auto& ping_time = link->unanswered_ping_time_) {
       ping_time = std::min(now, *ping_time + pause);
-      transport_.expect_input(link->connection_);
-      link->path_.record_unanswered_ping(now - *ping_time, transport_.get_path_statistics(link->connection_));
+      monitor_unanswered_ping(*link, previous_tick_time);
     } else if (link->is_open_) {
       ping_time = now;
+      link->received_bytes_.reset();
       link->send_frame(encode_message(LinkPing{}));
     }
   }
   std::erase_if(
       links_, [](const auto& item) { return !is_acquired(item.second) && item.second->connection_ == ConnectionId{}; });
+}
+
+// Invariant: a link that delivers bytes is silent at neither end, or the managers would take a backlog for a cut. The
+// pings of both ends wait behind that backlog, so its receiver counts incomplete frames, and tells the sender.
+void LinkSet::monitor_unanswered_ping(Link& link, TimePoint previous_tick_time) {
+  const PathStatistics statistics = transport_.get_path_statistics(link.connection_);
+  transport_.expect_input(link.connection_);
+  link.path_.record_unanswered_ping(transport_.get_time() - *link.unanswered_ping_time_, statistics);
+  const std::optional<uint64_t> previous_bytes = std::exchange(link.received_bytes_, statistics.received_bytes);
+  if (!previous_bytes || *previous_bytes == statistics.received_bytes) return;
+  link.last_frame_time_ = std::max(link.last_frame_time_, previous_tick_time);
+  link.send_frame(encode_message(LinkPing{.is_receipt = true}));
+}
+
+Duration LinkSet::get_backlog() const {
+  const TimePoint now = transport_.get_time();
+  Duration backlog{};
+  for (const auto& [key, link] : links_) {
+    if (is_acquired(link)) backlog = std::max(backlog, link->get_lag(now) - (now - link->last_frame_time_));
+  }
+  return backlog;
 }
 
 bool LinkSet::has_newly_silent_link() const {
@@ -128,8 +152,7 @@ std::vector<LinkReport> LinkSet::build_reports() const {
   std::vector<LinkReport> reports;
   for (const auto& [key, link] : links_) {
     if (!is_acquired(link)) continue;
-    const Duration lag = std::max(link->round_trip_, now - link->unanswered_ping_time_.value_or(now));
-    reports.push_back({key.peer, now - link->last_frame_time_, lag,
+    reports.push_back({key.peer, now - link->last_frame_time_, link->get_lag(now),
                        link->recent_bytes_ / (kThroughputTimeConstant / 1s), link->is_closed_, link->path_.get_delay(),
                        link->path_.get_loss_ppm(now)});
   }

@@ -36,6 +36,10 @@ class Link {
  private:
   friend class LinkSet;
 
+  [[nodiscard]] Duration get_lag(TimePoint now) const {
+    return std::max(round_trip_, now - unanswered_ping_time_.value_or(now));
+  }
+
   Transport& transport_;
   std::optional<Endpoint> endpoint_;  // Of a downstream link.
   ConnectionId connection_{};
@@ -44,6 +48,7 @@ class Link {
   bool is_closed_ = false;  // Unlike !is_open_, false during the first attempt to connect.
   TimePoint last_frame_time_;
   std::optional<TimePoint> unanswered_ping_time_;
+  std::optional<uint64_t> received_bytes_;  // At the last tick, if the same ping was unanswered then.
   Duration round_trip_{};
   uint64_t recent_bytes_ = 0;  // Sent and received. Decays exponentially.
   PathMonitor path_;           // Of `connection_`.
@@ -76,6 +81,8 @@ class LinkSet final : public ConnectionHandler {
   /// Pings, reconnects and closes unused links. This thread did not run for the last `pause`.
   void handle_tick(Duration pause);
   [[nodiscard]] std::vector<LinkReport> build_reports() const;
+  /// The longest time that frames wait in a link. A link that delivers nothing is broken, so its silence is deducted.
+  [[nodiscard]] Duration get_backlog() const;
   /// Whether a peer has been silent for longer than its pings explain, but not for long.
   [[nodiscard]] bool has_newly_silent_link() const;
 
@@ -95,6 +102,7 @@ class LinkSet final : public ConnectionHandler {
   std::shared_ptr<Link>& find_or_create_link(const Key& key);
   void connect_link(ServerId peer, Link& link);
   void disconnect_link(Link& link);
+  void monitor_unanswered_ping(Link& link, TimePoint previous_tick_time);
 
   Transport& transport_;
   LinkObserver& observer_;

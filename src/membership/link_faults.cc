@@ -15,6 +15,8 @@ namespace {
 /// The time constant of LinkHealth::smoothed_lag. One stall of under two seconds does not make a link slow.
 constexpr Duration kLagTimeConstant = 4s;
 constexpr Duration kLinkFaultRetention = 15s;
+constexpr Duration kMaxCongestion = 2s;
+constexpr int kCongestedTimeoutFactor = 10;
 /// A lower throughput does not explain any lag.
 constexpr uint64_t kMinSaturatedBytesPerSecond = 4 * kMiB;
 
@@ -82,7 +84,7 @@ std::optional<Link> find_witnessed_fault(const std::vector<Link>& links, const F
       return (is_reverse || (other.peer == link.peer && other.reporter != link.reporter)) &&
              is_confirming(other.health);
     };
-    if (is_faulty(link.health) && std::ranges::any_of(links, is_second_witness)) return link;
+    if (is_faulty(link) && std::ranges::any_of(links, is_second_witness)) return link;
   }
   return std::nullopt;
 }
@@ -128,6 +130,17 @@ void merge_link_reports(ServerView& server, TimePoint now) {
   }
 }
 
+/// Whether both ends of one of its links hear each other, while their pings wait.
+bool has_congested_link(const ServerViews& servers, const ServerView& server) {
+  const auto has_backlog = [](const LinkHealth& health) { return health.lag - health.silence >= kMinCongestedBacklog; };
+  return std::ranges::any_of(server.links, [&](const auto& entry) {
+    const auto peer = servers.find(entry.first);
+    if (!has_backlog(entry.second) || peer == servers.end()) return false;
+    const auto reverse = peer->second.links.find(server.info.id);
+    return reverse != peer->second.links.end() && has_backlog(reverse->second);
+  });
+}
+
 }  // namespace
 
 void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoint now) {
@@ -144,6 +157,10 @@ void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoin
       if (const auto peer = servers.find(peer_id); peer != servers.end()) peer->second.link_fault_times[id] = now;
     }
   }
+  for (auto& [id, server] : servers) {
+    const int sign = has_congested_link(servers, server) ? 1 : -1;
+    server.congestion = std::clamp<Duration>(server.congestion + sign * kHeartbeatInterval, 0s, kMaxCongestion);
+  }
 }
 
 std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const ServerViews& servers,
@@ -158,7 +175,11 @@ std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const Serve
   const auto get_rank = [&](const ServerView* server) { return get_eviction_rank(map, witnesses, *server); };
 
   // If only one direction is cut, the sending end still receives frames but gets no answer to its ping.
-  const auto is_silent = [&](const LinkHealth& health) { return health.silence >= link_timeout; };
+  // A congested network drops TCP's retransmissions too, and an eviction would only add a copy to its load.
+  const auto is_silent = [&](const Link& link) {
+    const bool is_congested = link.reporter->is_congested() || link.peer->is_congested();
+    return link.health.silence >= (is_congested ? kCongestedTimeoutFactor * failure_timeout : link_timeout);
+  };
   const auto is_unanswered = [&](const LinkHealth& health) {
     return std::max(health.silence, health.lag) >= failure_timeout;
   };
@@ -171,7 +192,7 @@ std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const Serve
   const auto is_slow = [&](const LinkHealth& health) {
     return std::min(health.smoothed_lag, health.lag) >= lag_limit && !is_saturated(health);
   };
-  const auto link = find_witnessed_fault(links, is_slow, is_slow);
+  const auto link = find_witnessed_fault(links, [&](const Link& other) { return is_slow(other.health); }, is_slow);
   if (!link) return {};
   const auto [kept_end, evicted_end] = std::ranges::minmax({link->reporter, link->peer}, {}, get_rank);
   if (!can_replace_slow_server(map, links, evicted_end, lag_limit)) return {};

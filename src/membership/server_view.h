@@ -54,6 +54,7 @@ struct ServerView {
   std::optional<TimePoint> long_gap_time;         // When a silence of at least the minimum timeout last ended.
   std::optional<TimePoint> silent_eviction_time;  // Earlier heartbeats no longer show that it is alive.
   std::map<ServerId, LinkHealth> links;
+  Duration congestion{};  // Grows while one of its links delivers behind a backlog, and falls otherwise.
   std::map<ServerId, TimePoint> link_fault_times;  // By peer, for recent faults that either end reported.
   // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
   TimePoint quarantine_start;
@@ -65,6 +66,8 @@ struct ServerView {
   StopNotice stop;  // The most advanced.
   TimePoint stop_notice_time;
 
+  /// The end of a pause or cut looks like congestion too, but only for a heartbeat or two.
+  [[nodiscard]] bool is_congested() const { return congestion >= 4 * kHeartbeatInterval; }
   [[nodiscard]] bool is_available() const { return state && chainps::is_available(*state); }
   [[nodiscard]] bool has_reported() const { return std::ranges::all_of(threads, &ThreadView::has_reported); }
   [[nodiscard]] bool is_disconnected() const { return std::ranges::all_of(threads, &ThreadView::is_disconnected); }

@@ -174,7 +174,7 @@ DeliveryState Socket::get_delivery_state() const {
 PathStatistics Socket::get_path_statistics() const {
   const tcp_info info = read_tcp_info(descriptor_);
   return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups, info.tcpi_rtt * 1us,
-          info.tcpi_notsent_bytes};
+          info.tcpi_notsent_bytes, info.tcpi_bytes_received};
 }
 
 HostPort Socket::get_local_address() const {

@@ -137,7 +137,7 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
   } else if (decode_message<ClientHeartbeat>(frame)) {
     // The answer shows the client that it can reach this thread, as any queued frame does.
     if (transport_.get_queued_bytes(connection) == 0) {
-      transport_.send_frame(connection, encode_message(MapNotice{map_.version}));
+      transport_.send_frame(connection, encode_message(MapNotice{map_.version, links_.get_backlog()}));
     }
   } else {
     return make_malformed_status(frame);

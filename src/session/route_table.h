@@ -34,6 +34,8 @@ class RouteTable {
     /// Set by a probe or a failed connection, until the next frame. Once it has passed, requests avoid this peer.
     std::optional<TimePoint> silence_deadline;
     bool has_aborted_handshake = false;  // Since a connection last opened.
+    Duration link_backlog{};             // As last reported, if that was a sign of congestion.
+    TimePoint backlog_report_time;
   };
 
   /// The connection state of a RangeGroup.

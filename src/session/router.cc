@@ -18,6 +18,7 @@ constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMaxTimeout = 5s;
 /// A timeout causes no duplicate while its connection has more than this queued.
 constexpr size_t kMaxQueuedBytes = 256 * kKiB;
+constexpr Duration kMaxCongestedBacklog = 1min;
 /// A request that is overdue by this much makes the client poll for a newer map.
 constexpr Duration kSubscriptionThreshold = 50ms;
 /// A request that is overdue by this much makes the client probe the members.
@@ -272,8 +273,8 @@ void Router::delay_request(PendingRequest& request, Duration delay) {
   timer_.fire_within(delay);
 }
 
-void Router::schedule_retry(PendingRequest& request) {
-  delay_request(request, kRefusalBackoff.draw_delay(transport_, request.refusal_count++));
+void Router::schedule_retry(PendingRequest& request, Duration min_delay) {
+  delay_request(request, min_delay + kRefusalBackoff.draw_delay(transport_, request.refusal_count++));
   map_fetcher_.schedule_poll();
 }
 
@@ -302,11 +303,36 @@ void Router::handle_deadline(PendingRequest& request) {
   if (request.is_in_flight()) {
     const ConnectionId connection = request.entry_point.connection;
     if (routes_.try_abort_handshake(connection)) return handle_close(connection, CloseReason::kBroken);
-    if (transport_.get_queued_bytes(connection) > kMaxQueuedBytes) return restart_timeout(request);
+    const size_t unsent_bytes = transport_.get_path_statistics(connection).unsent_bytes;
+    if (transport_.get_queued_bytes(connection) + unsent_bytes > kMaxQueuedBytes) return restart_timeout(request);
+    // A duplicate would wait behind the original and lengthen the backlog, until the links carry only duplicates.
+    // The request may still have been lost, so it is resent once it is kMaxTimeout older than the backlog explains.
+    const Duration backlog = estimate_chain_backlog(request);
+    if (backlog > Duration{} && transport_.get_time() - request.send_time < backlog + kMaxTimeout) {
+      record_probe("request_waits_for_backlog");
+      request.has_probed = false;  // The next deadline needs a new report.
+      return restart_timeout(request);
+    }
     record_probe("request_timed_out");
     ++request.timeout_count;
   }
   transmit_request(request);
+}
+
+void Router::record_link_backlog(RouteTable::Peer& peer, Duration backlog) const {
+  if (backlog < kMinCongestedBacklog) return;
+  peer.link_backlog = std::min(backlog, kMaxCongestedBacklog);
+  peer.backlog_report_time = transport_.get_time();
+}
+
+Duration Router::estimate_chain_backlog(const PendingRequest& request) {
+  const auto& members = routes_.get_route(request.range_index).members;
+  Duration result{};
+  for (const RouteTable::Peer* member : members) {
+    const Duration backlog = std::ssize(members) * member->link_backlog;
+    if (transport_.get_time() - member->backlog_report_time < kMinTimeout + backlog) result = std::max(result, backlog);
+  }
+  return result;
 }
 
 Duration Router::get_tolerated_latency() const { return std::min(2 * smoothed_latency_, kMinTimeout); }

@@ -92,9 +92,12 @@ class Router final : private ConnectionHandler {
   /// Returns the frame to send.
   Buffer prepare_transmission(PendingRequest& request, const RouteTable::EntryPoint& entry_point);
   void delay_request(PendingRequest& request, Duration delay);
-  void schedule_retry(PendingRequest& request);
+  void schedule_retry(PendingRequest& request, Duration min_delay = {});
   void restart_timeout(PendingRequest& request);
   void handle_deadline(PendingRequest& request);
+  void record_link_backlog(RouteTable::Peer& peer, Duration backlog) const;
+  /// The time that `request` may wait in its chain according to the members' recent reports, or 0 without congestion.
+  [[nodiscard]] Duration estimate_chain_backlog(const PendingRequest& request);
   /// The usual latency is no sign of a failure, and polls and probes would add to the load that causes it.
   [[nodiscard]] Duration get_tolerated_latency() const;
   void handle_timer();

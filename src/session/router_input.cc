@@ -8,6 +8,8 @@
 namespace chainps {
 namespace {
 
+constexpr Duration kMaxRetryDelay = 1s;
+
 bool is_valid_result(const PendingRequest& request, std::span<const std::byte> body) {
   switch (request.operation) {
     case Operation::kPull:
@@ -43,6 +45,7 @@ void Router::handle_frame(ConnectionId connection, Buffer frame) {
     map_fetcher_.record_reply(connection);
     if (handle_reply(connection, frame)) return;
   } else if (const auto notice = decode_message<MapNotice>(frame)) {
+    record_link_backlog(routes_.get_peer(connection), notice->link_backlog);
     return map_fetcher_.handle_announcement(connection, notice->version);
   } else if (const auto update = decode_message<MapUpdate>(frame)) {
     return handle_map_update(connection, update->map);
@@ -109,7 +112,8 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
   const std::span<const std::byte> body = get_body<ReplyHeader>(frame);
   switch (code) {
     case ReplyCode::kRetry:
-      if (request.is_in_flight()) schedule_retry(request);
+      // A head refuses the entries that a congested link holds up. Prompt retries would take that link's bandwidth.
+      if (request.is_in_flight()) schedule_retry(request, std::min(estimate_chain_backlog(request), kMaxRetryDelay));
       return true;
     case ReplyCode::kApplying:
       if (request.is_in_flight()) transmit_request(request);

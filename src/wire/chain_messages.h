@@ -23,6 +23,7 @@ struct LinkHello {
 struct LinkPing {
   static constexpr FrameType kType = FrameType::kLinkPing;
   bool is_answer = false;
+  bool is_receipt = false;  // It only shows that the sender receives bytes, and is neither a ping nor an answer.
 };
 
 inline constexpr LogIndex kFirstBatch{0};

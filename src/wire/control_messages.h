@@ -49,11 +49,15 @@ struct ConnectionError {
   Status status;
 };
 
+/// A server thread whose chain links have at least this backlog is congested.
+inline constexpr Duration kMinCongestedBacklog = 100ms;
+
 /// A server's answer to a hello, and to a request of an old epoch. Maps are not broadcast, because thousands of
 /// clients that react at the same instant delay the requests that a failover has already stalled.
 struct MapNotice {
   static constexpr FrameType kType = FrameType::kMapNotice;
   MapVersion version{};
+  Duration link_backlog{};  // In the answer to a ClientHeartbeat: see LinkSet::get_backlog().
 };
 
 /// Answered with a MapUpdate if the receiver's map is newer than `known_version`. Otherwise a server sends a client

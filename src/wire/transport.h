@@ -53,6 +53,7 @@ struct PathStatistics {
   uint32_t lost_segment_count = 0;  // Falls again if a retransmission turns out to have been needless.
   Duration round_trip{};            // Smoothed. Unlike a ping, it does not include the queues of the two ends.
   uint32_t unsent_bytes = 0;        // In the socket.
+  uint64_t received_bytes = 0;      // Includes those of an incomplete frame.
 };
 
 /// Totals for the thread of an event loop. Their difference is the time for which it has waited for a CPU.

@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 import chainps
 
@@ -13,7 +12,6 @@ WORKER_COUNT = 120
 LOAD_DURATION_S = 15
 
 
-@pytest.mark.xfail(reason="a link that TCP's retransmission timeouts silence for 1 s is taken for broken", strict=False)
 def test_saturated_links_evict_no_server(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(servers=6, spares=2, thread_count=1)

@@ -233,6 +233,27 @@ TEST_F(FailureDetectorTest, EvictsTheEndWithMoreBrokenLinks) {
   EXPECT_THAT(run_for(2s), ElementsAre(2));
 }
 
+TEST_F(FailureDetectorTest, ASilentLinkOfACongestedServerGetsFiveSeconds) {
+  slow = {1, 2, 3, 4, 5, 6};
+  cut_link(2, 3);
+  cut_link(3, 2);
+  EXPECT_THAT(run_for(4900ms), IsEmpty());
+  EXPECT_THAT(run_for(200ms), ElementsAre(testing::AnyOf(2, 3)));
+}
+
+TEST_F(FailureDetectorTest, AShortBacklogDelaysNoEvictionAfterACut) {
+  cut_link(2, 3);
+  EXPECT_THAT(run_for(850ms), IsEmpty());
+  slow = {2, 3};
+  EXPECT_THAT(run_for(150ms), ElementsAre(testing::AnyOf(2, 3)));
+}
+
+TEST_F(AdaptiveTimeoutTest, ACongestedServerGetsTheFailureTimeout) {
+  slow = {1, 2, 3, 4, 5, 6};
+  EXPECT_THAT(run_for(2s), IsEmpty());
+  EXPECT_EQ(measure_timeout(2), 500ms);
+}
+
 TEST_F(FailureDetectorTest, EvictsAPersistentlySlowServer) {
   slow = {4};
   EXPECT_THAT(run_for(2s), IsEmpty());

@@ -18,6 +18,7 @@ class FakeTransport : public Transport {
     SendMode mode = SendMode::kBatched;
     size_t queued_bytes = 0;
     bool is_open = false;
+    PathStatistics path;
   };
 
   struct SentFrame {
@@ -84,6 +85,7 @@ class FakeTransport : public Transport {
   }
   void remove_pending_request() override { --pending_request_count; }
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override { return connections.at(id).queued_bytes; }
+  [[nodiscard]] PathStatistics get_path_statistics(ConnectionId id) const override { return connections.at(id).path; }
   [[nodiscard]] TimePoint get_time() const override { return time_; }
   uint64_t generate_random() override { return random_value_++; }
   TimerId create_timer(std::function<void()> callback) override {

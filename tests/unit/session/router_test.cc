@@ -103,6 +103,53 @@ TEST_F(RouterTest, PollsForAMapButQueuesNoDuplicateBehindABacklog) {
   EXPECT_THAT(polled_roles, ElementsAre('m', 's'));
 }
 
+TEST_F(RouterTest, QueuesNoDuplicateBehindTheBacklogOfItsSocket) {
+  pull_rows({lower_id_});
+  transport_.connections.at(take_request(kPull).connection).path.unsent_bytes = kMiB;
+  transport_.advance_time(2s);
+  expect_no_request();
+}
+
+class CongestedRouterTest : public RouterTest {
+ protected:
+  void answer_probes_for(Duration duration, Duration link_backlog) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
+      transport_.advance_time(10ms);
+      for (const auto& probe : transport_.take_frames(FrameType::kClientHeartbeat))
+        send_message(probe.address, MapNotice{map_.version, link_backlog});
+    }
+  }
+};
+
+TEST_F(CongestedRouterTest, ResendsOnlyOnceTheBacklogHasEnded) {
+  pull_rows({lower_id_});
+  take_request(kPull);
+  answer_probes_for(3s, 100ms);
+  expect_no_request();
+  answer_probes_for(1400ms, 0ms);
+  take_request(kPull);
+}
+
+TEST_F(CongestedRouterTest, ResendsARequestThatIsMuchOlderThanTheBacklog) {
+  pull_rows({lower_id_});
+  take_request(kPull);
+  answer_probes_for(7900ms, 1s);
+  expect_no_request();
+  answer_probes_for(1s, 1s);
+  take_request(kPull);
+}
+
+TEST_F(CongestedRouterTest, RepeatsARefusedRequestAfterTheBacklog) {
+  pull_rows({lower_id_});
+  const Request request = take_request(kPull);
+  answer_probes_for(200ms, 100ms);
+  send_reply(request, ReplyCode::kRetry);
+  transport_.advance_time(300ms);
+  expect_no_request();
+  transport_.advance_time(10ms);
+  take_request(kPull);
+}
+
 TEST_F(RouterTest, DividesAPullAfterASplit) {
   pull_rows({find_id(1), find_id(0), find_id(1)});
   const Request original = take_request(kPull);
