@@ -36,6 +36,8 @@ ServerId resolve_server(const ClusterMap& map, const std::string& name_or_id) {
 void run_server_action(ServerAction action, const ServerArguments& arguments, const ClusterArguments& target) {
   const ClusterFile cluster = ClusterFile::read(target.cluster_file);
   const ClusterMap map = fetch_status(cluster, target.timeout).map;
+  if (map.version == kNoMapVersion)
+    throw_error(StatusCode::kUnavailable, "no manager knows the cluster map yet; see 'chainps status'");
   ServerActionRequest request{.action = action, .accepts_data_loss = arguments.accepts_data_loss};
   for (const std::string& server : arguments.servers) request.servers.push_back(resolve_server(map, server));
   if (action == ServerAction::kRemove) {

@@ -46,6 +46,7 @@ std::string format_copies(const StatusResponse& response) {
 
 std::string format_summary(const StatusResponse& response) {
   const ClusterMap& map = response.map;
+  if (map.ranges.empty() && !response.store_status.is_ok()) return "NOT HEALTHY: no manager knows the cluster map\n";
   if (map.ranges.empty()) return fmt::format("Starting: waiting for {} servers\n", response.expected_server_count);
   return fmt::format("{}: {} ranges, {} replicas each, map version {}\n",
                      response.is_healthy ? "Healthy" : "NOT HEALTHY", map.ranges.size(), map.replica_count,

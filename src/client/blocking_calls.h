@@ -33,7 +33,7 @@ Response call_manager(const ClusterFile& cluster, const Request& request, Durati
   return result;
 }
 
-/// Prefers a manager that has read etcd.
+/// Prefers a manager that has a map, and then one that has read etcd.
 StatusResponse fetch_status(const ClusterFile& cluster, Duration timeout);
 
 /// Compares the members of every range. Throws kTimeout if it makes no progress for `timeout`.

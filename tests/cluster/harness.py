@@ -174,7 +174,7 @@ class Cluster:
         return wait_until(self.get_status, is_expected)
 
     def wait_for_map(self):
-        """Returns a status with a map. Any manager may answer, also one that has started and not yet read the map."""
+        """Returns a status with a map, which no manager may have just after the start of all of them."""
         return self.wait_for_status(lambda status: status["map_version"] > 0)
 
     def write_workload(self, **overrides):
