@@ -39,7 +39,7 @@ Status HistoryGuard::check_service() const {
 
 bool HistoryGuard::holds_ranges() const {
   return std::ranges::any_of(map_.servers, [this](const ServerRecord& record) {
-    return info_.has_data_of(record.info) && map_.count_held_ranges(record.info.id) > 0;
+    return info_.has_promises_of(record.info) && map_.count_held_ranges(record.info.id) > 0;
   });
 }
 

@@ -66,6 +66,50 @@ TEST(ForkedHistory, NewerDisksKeepTheirFilesAndStopAClusterThatContinuedFromAnOl
   });
 }
 
+TEST(ForkedHistory, CrashedServersKeepTheFilesOfASyncedEpochThatTheClusterHasAbandoned) {
+  run_scenario(make_fork_options(Durability::kMemory), [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    const VirtualStore::Records image = cluster.get_store().records;
+    std::array emptied_servers = {&scenario.get_member(kMiddle), &scenario.get_member(kTail)};
+    const RuleId isolation = scenario.isolate_process(scenario.get_member(kHead), RuleEffect::kRefuse);
+    std::vector<SimulatedServer*> new_servers;
+    for (SimulatedServer* server : emptied_servers) {
+      const ServerId new_id = new_servers.emplace_back(&cluster.add_server())->info.id;
+      scenario.wait_until("the promotion", [&] { return scenario.get_range().has_member(new_id); });
+      server->crash();
+    }
+    const auto has_snapshot = [](const SimulatedServer* server) {
+      return std::ranges::any_of(server->data_disk.files,
+                                 [](const auto& file) { return file.first.ends_with(".snapshot"); });
+    };
+    scenario.scheduler.run_for(10s);
+    ASSERT_TRUE(std::ranges::all_of(new_servers, has_snapshot));
+    const MapVersion newer_version = cluster.get_map().version;
+
+    for (SimulatedServer* server : new_servers) server->crash();
+    restore_store(scenario, image, RecoveryCause::kRestart);
+    scenario.forget_delivered_frames();
+    cluster.restart_managers();
+    scenario.network.remove_rule(isolation);
+    for (SimulatedServer* server : emptied_servers) {
+      server->data_disk.restore_image({});
+      cluster.restart_server(*server);
+    }
+    scenario.wait_until("the stale branch", [&] { return cluster.get_map().version > newer_version; });
+    scenario.wait_for_repair();
+
+    for (SimulatedServer*& server : new_servers) server = &cluster.restart_server(*server);
+    scenario.scheduler.run_for(5s);
+    ASSERT_TRUE(std::ranges::all_of(new_servers, is_abandoned));
+    EXPECT_TRUE(std::ranges::all_of(new_servers, has_snapshot));
+    EXPECT_EQ(cluster.get_manager(0).node.get_status().store_status.code, StatusCode::kDataLoss);
+    for (SimulatedServer* server : new_servers) {
+      server->crash();
+      server->data_disk.restore_image({});
+    }
+  });
+}
+
 TEST(ForkedHistory, ARemovedLiveServerBringsNoEntryOfALostEpochIntoTheRecoveredChain) {
   run_scenario(make_fork_options(Durability::kMemory), [](Scenario& scenario) {
     Cluster& cluster = scenario.cluster;
