@@ -110,7 +110,9 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version, heartbeat.promise.fence);
   if (heartbeat.cluster_id == get_map().cluster_id)
     registry_.apply_update({.highest_owner = heartbeat.registry.highest_owner});
-  recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
+  // Invariant: nobody else recovers the sessions that a restore loads. A higher ballot would refuse it and its repeats.
+  if (!is_restore_unfinished())
+    recoveries_.record_reports(heartbeat.expired_workers, RecoveryGoal::kDeleteRecords, get_map());
   // To a head that is cut off or deposed, all workers seem silent. Recovering them would stall their pushes.
   if (heartbeat.map_version >= get_map().version && detector_.is_witness(transport_.get_time())) {
     recoveries_.record_reports(heartbeat.abandoned_workers, RecoveryGoal::kResolvePushes, get_map());

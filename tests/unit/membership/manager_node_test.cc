@@ -154,6 +154,21 @@ TEST_F(RestoredManagerNodeTest, ARollbackDoesNotResumeTheRestore) {
   EXPECT_TRUE(open_session_after_rollback({}).is_ok());
 }
 
+TEST_F(RestoredManagerNodeTest, ExpiresNoSessionUntilTheRestoreHasFinished) {
+  const auto starts_recovery = [&] {
+    const ServerHeartbeat heartbeat{.server = servers[0],
+                                    .cluster_id = map.cluster_id,
+                                    .map_version = map.version,
+                                    .expired_workers = {WorkerId{7}}};
+    transport.deliver_frame(transport.find_connection(servers[0].name), encode_message(heartbeat));
+    return !transport.take_frames(FrameType::kRequest).empty();
+  };
+  EXPECT_FALSE(starts_recovery());
+  store.records[kOwnersKey] = encode_record(OwnerNumber{1});
+  run_for(2s);
+  EXPECT_TRUE(starts_recovery());
+}
+
 TEST_F(ManagerNodeTest, TakesNoMapFromAServerBeforeItHasReadTheStore) {
   store.loses_responses = true;
   restart_manager();
