@@ -12,7 +12,7 @@ enum class StatusCode : uint32_t {
   kInvalidArgument,    // The call was refused and changed nothing.
   kNotFound,           // The named table, server or file does not exist.
   kConflict,           // A definition or a step contradicts an existing one.
-  kResourceExhausted,  // A server is at its memory limit. The push changed no row.
+  kResourceExhausted,  // A server is at its memory limit. An atomic push changed no row.
   kTimeout,            // The outcome is not known yet.
   kUnavailable,        // Transient: the same request may succeed later.
   kSuperseded,         // A newer process has opened this worker id, or an anonymous session has expired.
