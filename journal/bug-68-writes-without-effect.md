@@ -16,8 +16,11 @@
 
 **Cost.** Two checksums per saved matrix. A step pulls a `Dense` at once if a parameter has an alias.
 
-**Still open.** An edit of trained rows before the first forward pass is taken for an initialization. `weight.data.mul_(0.5)`
-is a common initialization too, so applying or refusing it would break every restart of such a program.
+**An edit before the first forward pass** was ignored as an initialization. `weight.data.mul_(0.5)` is a common initialization
+too, and its restarts must keep working. A first write that scales or adds is therefore refused only if the table is trained, and
+its `initializer/NAME` session shows that no module has initialized it. Each such initialization now takes a step there.
+If a module has, the program may be repeating that, and the trained values are kept, as documented. The same holds for a `Dense`,
+which its constructor initializes. After `forget-workers` has deleted that session, the refusal also meets a true initialization.
 
 **Tests.** `tests/python/test_torch_writes.py`, from `test_write_through_a_scalar_tensor_index_takes_effect_and_set_is_refused` on;
 `tests/python/test_torch_distributed.py`: `test_write_invalidates_the_prefetch_of_every_rank`.

@@ -136,21 +136,37 @@ def test_dtype_conversion_keeps_the_gradient_object_and_detaches_its_aliases(cli
     assert layer.weight.item() == 2
 
 
-@pytest.mark.xfail(strict=True, reason="only the buffers that are tensors at construction have a tensor on the servers")
-def test_buffer_that_was_registered_as_none_is_stored_or_refused(client, name):
-    def build_model():
-        layer = EditedLayer()
-        layer.register_buffer("scale", None)
-        return Dense(layer, client=client, name=name)
-
-    model = build_model()
-    try:
-        model.module.scale = torch.full((1,), 7.0)
+@pytest.mark.parametrize("initial_buffer", [None, torch.empty(0)])
+@pytest.mark.parametrize("is_set_in_forward", [False, True])
+def test_persistent_buffer_that_gets_its_values_later_is_refused(client, name, initial_buffer, is_set_in_forward):
+    layer = EditedLayer()
+    layer.register_buffer("scale", initial_buffer)
+    layer.register_buffer("cache", initial_buffer, persistent=False)
+    model = Dense(layer, client=client, name=name)
+    layer.cache = torch.ones(1)
+    take_step(model)
+    layer.edit = lambda _: setattr(layer, "scale", torch.ones(1))
+    if not is_set_in_forward:
+        layer.edit(None)
+    with pytest.raises(chainps.UnsupportedOperationError, match=r"scale.*persistent=False"):
         take_step(model)
-        client.flush()
-    except chainps.UnsupportedOperationError:
-        return
-    assert client.get_table(f"{name}.scale").pull().item() == 7
+    assert client.last_step == 1
+
+
+@pytest.mark.parametrize("is_trainer", [False, True])
+def test_dtype_conversion_is_no_write(cluster, client, name, is_trainer):
+    model = build_trained_model(client, name)
+    if not is_trainer:
+        model = Dense(EditedLayer(), client=client, name=name, create=False)
+    with cluster.connect() as other_client:
+        table = other_client.get_table(f"{name}.weight")
+        table.push(None, [-(2**-14)])
+        client.sync()
+        model.half()()
+        table.push(None, [-100])
+    model.bfloat16().float()
+    client.sync()
+    assert model().item() == read_stored_weight(model) == 101 + 2**-14
 
 
 @pytest.mark.xfail(reason="a deferred write waits for the client's timeout instead of the call's")
@@ -200,7 +216,6 @@ def test_compiled_forward_pass_may_write_to_data_that_the_backward_pass_needs(cl
     assert read_stored_weight(model) == 1.75
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the pull runs inside the transform")
 def test_first_read_after_a_step_may_be_inside_a_gradient_transform(client, name):
     weight = build_trained_model(client, name).module.weight
     assert torch.func.grad(lambda inputs: (inputs * weight.data).sum())(torch.ones(1)).item() == 1

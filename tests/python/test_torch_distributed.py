@@ -125,8 +125,7 @@ def compare_wrapped_tower(client, rank, name):
         (local, local, [torch.optim.SGD(local.parameters(), 0.5)]),
     ]
     runs = [(*run, torch.amp.GradScaler("cpu")) for run in runs]
-    # With disjoint ids, the norm of the concatenated pushes is that of their sum.
-    for step, ids in enumerate(torch.randint(ID_COUNT // RANK_COUNT, (5, 3, 4)) * RANK_COUNT + rank):
+    for step, ids in enumerate(torch.randint(ID_COUNT, (RANK_COUNT, 5, 3, 4))[rank]):
         assert_close(*(train_step(*run, ids, rank, step) for run in runs))
         for model in (remote, local.module):
             model.items.weight.data.mul_(0.9)
@@ -520,17 +519,23 @@ def test_requested_pull_omits_a_dense_write_that_the_rank_has_yet_to_make(run_ra
     assert values == [[8, 4, 12, 6, 114, 114]] * RANK_COUNT
 
 
-def clip_gradients_of_shared_ids(client, rank, name):
-    embedding, tower = build_counters(client, name), nn.Linear(1, 1)
-    nn.init.constant_(tower.weight, 10)
-    wrapper = DistributedDataParallel(tower)
-    wrapper(embedding(torch.tensor([0]))).sum().backward()
-    return nn.utils.clip_grad_norm_(embedding.parameters(), 1).item()
+def compute_norms_of_shared_ids(client, rank, name, is_penalized):
+    """Returns the norms of chainps.torch and of torch.nn. With `is_penalized`, rank 0's gradient has every row."""
+    remote, local = build_models(client, name, chainps.SGD(1), nn.Linear(DIM, DIM), nn.Linear(DIM, 1))
+    remote.tower = DistributedDataParallel(remote.tower)
+    norms = []
+    for model, wrapper in ((remote, remote), (local, DistributedDataParallel(local))):
+        penalty = model.items.weight.square().sum() if is_penalized and rank == 0 else 0
+        (wrapper(torch.tensor([5 + rank, 3, 1, 3][: 4 - rank]))["scores"].sum() + penalty).backward()
+        norms.append([p.grad.norm(order).item() for p in model.parameters() for order in (1, 2, torch.inf)])
+        norms[-1].append(nn.utils.clip_grad_norm_(model.parameters(), 1).item())
+    return norms
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ranks exchange their norms, and not their rows")
-def test_clipping_norm_of_shared_ids_is_that_of_the_average_gradient(run_ranks, name):
-    assert run_ranks(clip_gradients_of_shared_ids, name) == pytest.approx([10] * RANK_COUNT)
+@pytest.mark.parametrize("is_penalized", [False, True])
+def test_clipping_norm_of_shared_ids_is_that_of_the_average_gradient(run_ranks, name, is_penalized):
+    (norms, expected_norms), (other_norms, _) = run_ranks(compute_norms_of_shared_ids, name, is_penalized)
+    assert other_norms == norms == pytest.approx(expected_norms, rel=1e-5)
 
 
 def repeat_dense_write(anonymous_client, rank, name):

@@ -6,7 +6,13 @@ import pytest
 import torch
 import torch.distributed.checkpoint as distributed_checkpoint
 from torch import nn
-from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_dict, set_state_dict
+from torch.distributed.checkpoint.state_dict import (
+    StateDictOptions,
+    get_optimizer_state_dict,
+    get_state_dict,
+    set_optimizer_state_dict,
+    set_state_dict,
+)
 
 pytest.importorskip("torch", minversion="2.3")
 
@@ -404,7 +410,6 @@ def test_dense_state_does_not_follow_training(client, name):
     assert (list_values(model(IDS)), list_values(state["module.weight"])) == ([3] * 4, [0] * 4)
 
 
-@pytest.mark.xfail(strict=True, reason="torch.tensor() does not call __torch_function__, so nothing pulls")
 @pytest.mark.filterwarnings("ignore:To copy construct")
 def test_tensor_constructor_reads_a_dense_parameter_after_its_step(client, name):
     model, layer = build_model(client, name, is_dense=True)
@@ -412,12 +417,29 @@ def test_tensor_constructor_reads_a_dense_parameter_after_its_step(client, name)
     assert list_values(torch.tensor(layer.weight)) == [1] * 4
 
 
-@pytest.mark.xfail(strict=True, reason="it is indistinguishable from an initialization that scales the default values")
-def test_edit_of_trained_rows_before_the_first_forward_pass_takes_effect(client, name):
+def test_edit_of_trained_rows_before_the_first_forward_pass_is_refused(client, name):
     take_steps(build_model(client, name)[0])
-    model, _ = build_model(client, name)
-    model.weight.data.mul_(0.5)
-    assert list_values(model(IDS)) == [0.5] * 4
+    for _ in range(2):
+        model, _ = build_model(client, name)
+        with pytest.raises(chainps.ConflictError, match="load_state_dict"):
+            model.weight.data.mul_(0.5)
+        assert list_values(model(IDS)) == [1] * 4
+
+
+@pytest.mark.parametrize("origin", ["zeros", "constant", "import"])
+def test_initialization_that_scales_the_default_values_may_be_repeated(empty_cluster, origin):
+    initializer = chainps.Zeros() if origin == "zeros" else chainps.Constant(4)
+    with empty_cluster.connect() as client:
+        table = client.create_table("item", 2, chainps.SGD(1), initializer)
+        if origin == "import":
+            table.assign(IDS, torch.full((2, 2), 7))
+    for _ in range(2):
+        with empty_cluster.connect("trainer") as client:
+            model = Embedding(2, 2, client=client, name="item")
+            model.weight.data.mul_(0.5)
+            take_steps(model)
+            values = list_values(model(IDS))
+    assert values == [{"zeros": 2, "constant": 4, "import": 9}[origin]] * 4
 
 
 def test_clearing_or_copying_the_optimizer_is_refused(client, name):
@@ -431,11 +453,15 @@ def test_clearing_or_copying_the_optimizer_is_refused(client, name):
     assert client.last_step == 1
 
 
-@pytest.mark.xfail(strict=True, raises=NotImplementedError, reason="PyTorch flattens only tensors and numbers")
-def test_optimizer_state_can_be_flattened(client, name):
+def test_flattened_optimizer_state_is_refused(client, name):
     model, _ = build_model(client, name, rule=chainps.Adagrad())
-    _, state = get_state_dict(model, Optimizer(model), options=StateDictOptions(flatten_optimizer_state_dict=True))
-    assert "param_groups.weight.lr" in state
+    optimizer, options = Optimizer(model), StateDictOptions(flatten_optimizer_state_dict=True)
+    with pytest.raises(chainps.UnsupportedOperationError, match="flatten_optimizer_state_dict=False"):
+        get_state_dict(model, optimizer, options=options)
+    with keep_server_rows():
+        state = get_optimizer_state_dict(model, optimizer, options=options)
+    with pytest.raises(chainps.UnsupportedOperationError, match="flatten_optimizer_state_dict=False"):
+        set_optimizer_state_dict(model, optimizer, state, options=options)
 
 
 @torch.no_grad()

@@ -1,7 +1,9 @@
 """Small dense modules whose parameters and buffers are on the servers."""
 
+import contextlib
 import copy
-from typing import Any
+from collections.abc import Callable
+from typing import Any, Self
 
 import torch
 
@@ -84,10 +86,18 @@ class Dense(ServerModule):
             self._fetch_parameters()
         self._store.pull_buffers()
 
+    def _apply(self, fn: Callable[[torch.Tensor], torch.Tensor], recurse: bool = True) -> Self:
+        """Implements `to()` and its relatives. The servers keep float32, so another dtype is no write."""
+        dtypes = {parameter.dtype for parameter in self._store.parameters.values()}
+        has_conversion = recurse and any(fn(torch.empty(0, dtype=dtype)).dtype != dtype for dtype in dtypes)
+        with self._store.convert_tensors() if has_conversion else contextlib.nullcontext():
+            return super()._apply(fn, recurse)  # type: ignore[no-any-return, no-untyped-call]
+
     @run_eagerly
     def _prepare_forward(self) -> None:
         refuse_tracing(None)
         self._store.check_parameters()
+        self._store.check_buffers()
         self._is_comparison_due |= bool(self._prefetches)
         if self._has_forward_writes:  # A write must not start from prefetched or rounded values.
             self._prefetches.clear()
@@ -109,6 +119,7 @@ class Dense(ServerModule):
             self._has_forward_writes = self._store.has_unpublished_writes()
         self._is_comparison_due = False
         self._store.watch_parameters()
+        self._store.check_buffers()
         self._store.publish_buffers()
         if self.client._is_bfloat16:  # A write must not start from the rounded values.
             self._store.invalidate_parameters(self._store.parameters.values())

@@ -155,7 +155,8 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
             return function(*args, **kwargs)
     for leaf in tree_leaves((args, kwargs)):
         if type(leaf) is StaleParameter:
-            leaf.store.pull_parameters()
+            with torch._C._DisableFuncTorch():  # The transforms of torch.func would wrap the pull's tensors.
+                leaf.store.pull_parameters()
     target = args[0] if args else kwargs.get("tensor")  # The functions of nn.init pass it by keyword.
     kind = _find_edit_kind(function.__name__)
     parameters = [] if kind is None else [p for p in map(_find_parameter, tree_leaves(target)) if p is not None]

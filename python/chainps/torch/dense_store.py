@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import weakref
 import zlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -14,7 +14,7 @@ from torch import distributed
 from torch.nn.modules.module import register_module_parameter_registration_hook
 
 from chainps.client import FIRST_AUXILIARY_STEP, Client, Updates, _make_pushes
-from chainps.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
+from chainps.errors import Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
 from chainps.torch.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
@@ -62,6 +62,9 @@ class DenseStore:
         self._parameter_keys = [key for key, _ in module.named_parameters()]
         persistent_keys = module.state_dict().keys()
         self._buffer_keys = [key for key, buffer in module.named_buffers() if key in persistent_keys and buffer.numel()]
+        self._initial_buffer_keys = {
+            key for key, buffer in module.named_buffers(remove_duplicate=False) if buffer.numel()
+        }
         self._known_values = {key: self._read_local(key) for key in self._parameter_keys + self._buffer_keys}
         for key, values in list(self._known_values.items()):
             self._open_tensor(key, values.shape, settings)
@@ -97,6 +100,31 @@ class DenseStore:
                     f"the parameter {key} of {self._name!r} is not on the servers; complete the module before "
                     "passing it to Dense"
                 )
+
+    def check_buffers(self) -> None:
+        for key, buffer in self._module.named_buffers():
+            if key in self._initial_buffer_keys or buffer.numel() == 0:
+                continue
+            layer_name, _, name = key.rpartition(".")
+            if name not in self._module.get_submodule(layer_name)._non_persistent_buffers_set:
+                raise UnsupportedOperationError(
+                    f"the buffer {key} of {self._name!r} is not on the servers; give it its shape before passing the "
+                    "module to Dense, or register it with persistent=False to keep it local"
+                )
+
+    @contextlib.contextmanager
+    def convert_tensors(self) -> Iterator[None]:
+        """The rounding of a conversion in this block stays local, and the next use of a parameter pulls it."""
+        with self._lock:
+            self.publish_writes()
+            if StaleParameter in map(type, self.parameters.values()):
+                self.pull_parameters()
+            for parameter in self.parameters.values():
+                parameter.__class__ = DenseParameter
+            yield
+            self.watch_parameters()
+            self._known_values |= {key: self._read_local(key) for key in self.tables}
+            self.invalidate_parameters(self.parameters.values())
 
     def enter_phase(self, phase: Phase) -> None:
         if phase > self.phase:
@@ -207,10 +235,16 @@ class DenseStore:
             table, values = self.tables[key], self._known_values[key]
             record_saved_rows(table, None if table.shape else range(len(values)), np.ascontiguousarray(values))
 
-    def pull_aliased_parameters(self) -> None:
-        """Call it after a step. A read or write of an alias such as `parameter.data` cannot trigger the pull."""
+    def pull_stepped_parameters(self, timeout: float | None) -> None:
+        """Call it after a step. Neither `torch.tensor(parameter)` nor the use of an alias can trigger the pull."""
         if any(map(self._has_stale_alias, self.parameters)):
             self.pull_parameters()
+        elif self._stepped_keys:
+            self.publish_writes()
+            # The step has succeeded, and an error would make the program repeat it. Any other use pulls again.
+            with contextlib.suppress(Error):
+                self.set_parameters(self._client.pull(self.select_parameters(), timeout=timeout))
+                self.invalidate_parameters(self.parameters.values())
 
     def _has_stale_alias(self, key: str) -> bool:
         if key not in self._stepped_keys or key in self._saved_keys:

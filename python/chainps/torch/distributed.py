@@ -2,7 +2,7 @@
 
 A parameter inside the wrapped module behaves as a local one does: every rank receives the average gradient, and the
 servers apply it once. For a parameter outside it, each rank keeps its own gradient and pushes its share of the average.
-The ranks then exchange only norms, so that they clip by the same factor and skip the same overflows.
+The ranks then compute the norms of that average, so that they clip by the same factor and skip the same overflows.
 """
 
 import collections
@@ -20,7 +20,8 @@ from torch.nn.parallel import DistributedDataParallel
 
 from chainps.client import Client
 from chainps.errors import UnsupportedOperationError
-from chainps.torch.gradient import NORM_ORDERS, GradientRows, ServerGradient, sum_rows
+from chainps.torch.average_norms import GradientLayout, compute_average_norms
+from chainps.torch.gradient import GradientRows, ServerGradient, sum_rows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters, select_server_parameters
 
@@ -34,7 +35,7 @@ class _Report:
     """What one rank sends to the others."""
 
     gradients: dict[_Key, _Gradient] = dataclasses.field(default_factory=dict)
-    norms: dict[_Key, list[float]] = dataclasses.field(default_factory=dict)  # One for each of NORM_ORDERS.
+    layouts: dict[_Key, GradientLayout] = dataclasses.field(default_factory=dict)  # Of the gradients that it keeps.
     last_steps: dict[int, int] = dataclasses.field(default_factory=dict)  # Of the clients that push next, by hash.
     keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
     frozen_keys: list[_Key] = dataclasses.field(default_factory=list)  # Of all that need no gradient.
@@ -58,7 +59,7 @@ class _GradientExchange:
 
     def shadow_exchange(self) -> None:
         """Takes part for a rank that has exhausted its inputs under `Join`."""
-        self._gather_reports(_Report())
+        self._compute_norms(self._gather_reports(_Report()), {})
 
     def _schedule_exchange(self, _: torch.Tensor) -> None:
         self._is_due = True
@@ -78,15 +79,16 @@ class _GradientExchange:
         for key, parameter in self._wrapped_parameters.items():
             if rows := parameter.get_gradient_rows():
                 report.gradients[key] = (rows.ids, rows.values.float().numpy(force=True))
-        for key, parameter in other_parameters.items():
-            if rows := parameter.get_gradient_rows():
-                report.norms[key] = _compute_norms(rows.values)
-        clients = {other_parameters[key].table.client for key in report.norms}
+        own_gradients = {key: rows for key, p in other_parameters.items() if (rows := p.get_gradient_rows())}
+        for key, rows in own_gradients.items():
+            report.layouts[key] = GradientLayout(rows.ids, tuple(other_parameters[key].shape))
+        clients = {other_parameters[key].table.client for key in own_gradients}
         report.last_steps = {
             client._native.get_worker_hash(): client._native.get_last_step()
             for client in filter(_can_await_push, clients)
         }
         reports = self._gather_reports(report)
+        norms_by_key = self._compute_norms(reports, own_gradients)
         for client in clients:
             client._rank_steps = {worker: step for report in reports for worker, step in report.last_steps.items()}
         for key, parameter in self._wrapped_parameters.items():
@@ -99,11 +101,12 @@ class _GradientExchange:
                 self._enter_lockstep(parameter)
         common_keys = set(other_parameters).intersection(*(report.keys for report in reports))
         for key, parameter in other_parameters.items():
-            norms = [report.norms[key] for report in reports if key in report.norms]
-            if norms or parameter.is_read:  # The gradient of a parameter that was read may still be on its way.
+            has_gradient = any(key in report.layouts for report in reports)
+            if has_gradient or parameter.is_read:  # The gradient of a parameter that was read may still be on its way.
                 parameter.backward_group = self._wrapper.process_group
-            if norms:
-                _set_global_norms(parameter, norms, len(reports))
+            if key in norms_by_key:
+                _set_global_norms(parameter, norms_by_key[key], len(reports))
+            if has_gradient:
                 if parameter.has_local_values:  # Under `Join`, a rank without inputs takes no step.
                     parameter.has_common_step = key in common_keys and not self._wrapper._join_config.enable
                 if parameter.has_common_step or not parameter.has_local_values:
@@ -112,6 +115,13 @@ class _GradientExchange:
     def _enter_lockstep(self, parameter: ServerParameter) -> None:
         parameter.enter_phase(Phase.TRAINING)
         parameter.share_writes(self._wrapper.process_group)
+
+    def _compute_norms(
+        self, reports: list[_Report], own_gradients: Mapping[_Key, GradientRows]
+    ) -> dict[_Key, dict[float | str, float]]:
+        if len(reports) == 1:
+            return {}
+        return compute_average_norms([report.layouts for report in reports], own_gradients, self._wrapper.process_group)
 
     def _gather_reports(self, report: _Report) -> list[_Report]:
         reports = [report] * self._wrapper.process_group.size()
@@ -148,13 +158,6 @@ def _iterate_tensors(value: Any) -> Iterator[torch.Tensor]:
         yield from (field for field in getattr(value, "__dict__", {}).values() if isinstance(field, torch.Tensor))
 
 
-def _compute_norms(values: torch.Tensor) -> list[float]:
-    if values.numel() == 0:
-        return [0.0] * len(NORM_ORDERS)
-    magnitudes = values.double().abs().flatten()  # The square of a scaled float32 gradient may overflow.
-    return torch.stack([magnitudes.sum(), magnitudes.dot(magnitudes).sqrt(), magnitudes.max()]).tolist()
-
-
 def _set_average_gradient(parameter: ServerParameter, gradients: list[_Gradient], rank_count: int) -> None:
     rows = parameter.make_zero_gradient()
     terms = [GradientRows(ids, torch.from_numpy(values) / rank_count) for ids, values in gradients]
@@ -170,19 +173,12 @@ def _set_average_gradient(parameter: ServerParameter, gradients: list[_Gradient]
     parameter.grad = ServerGradient(rows, parameter.shape)
 
 
-def _set_global_norms(parameter: ServerParameter, norms_by_rank: list[list[float]], rank_count: int) -> None:
-    """The norms are those of the concatenation of all ranks' pushes."""
-    if rank_count == 1:
-        return
+def _set_global_norms(parameter: ServerParameter, norms: dict[float | str, float], rank_count: int) -> None:
     rows = parameter.get_gradient_rows()
     if rows is None:
         rows = parameter.make_zero_gradient()
         parameter.grad = ServerGradient(rows, parameter.shape)
-    rows.rank_count = rank_count
-    rows.global_reductions = {
-        order: float(np.linalg.norm(norms, order)) / rank_count
-        for order, norms in zip(NORM_ORDERS, np.transpose(norms_by_rank), strict=True)
-    }
+    rows.rank_count, rows.global_reductions = rank_count, norms
 
 
 class _WrapperMethod:

@@ -80,6 +80,12 @@ def read_cluster_steps(client: Client) -> dict[int, int]:
     return read_step_counts(client) | {worker: step for worker, step in steps.items() if step > 0}
 
 
+def has_trainers(table: Table) -> bool:
+    """Returns whether any worker may have trained `table`. The servers do not know a named worker's tables."""
+    client = get_auxiliary_client(table.client)
+    return any((_read_anonymous_steps(client, table) | _await_last_steps(client)).values())
+
+
 def _read_anonymous_steps(client: Client, table: Table | None = None) -> dict[int, int]:
     """Returns steps of the latest anonymous trainers of `table`, or of any table, even if they have closed."""
     workers = client._native.list_anonymous_trainers(None if table is None else table._native, None)

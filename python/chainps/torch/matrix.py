@@ -12,13 +12,14 @@ from numpy.typing import NDArray
 from torch import distributed
 
 from chainps.client import Client
-from chainps.errors import NotFoundError, UnsupportedOperationError
+from chainps.errors import ConflictError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
 from chainps.torch.load_policy import (
     WorkerSteps,
     authorize_overwrite,
     find_loading_steps,
     has_other_ranks,
+    has_trainers,
     is_keeping_rows,
     read_cluster_steps,
 )
@@ -138,6 +139,8 @@ class TableMatrix:
             return
         self.check_size(self.shape[0])
         if self._published_rows is None:
+            if self.phase == Phase.INITIALIZING and kind is not EditKind.ASSIGNMENT:
+                initialize_once(self.table.client, self.table.name, lambda: True, self._admit_relative_initialization)
             self._published_rows = self._compute_default_rows(np.arange(self.shape[0]))
         if self._draft is None:
             all_ids = np.arange(self.shape[0])
@@ -146,6 +149,22 @@ class TableMatrix:
             self._draft = self._published_rows.copy()
             self.table.client._defer_write(self.table.name, self._publish_draft, self)
         yield self._draft[ids.start : ids.stop]
+
+    def _admit_relative_initialization(self, session: Client) -> None:
+        """Refuses a first write such as `mul_` to a table that was trained without any module's initialization.
+
+        The program cannot be repeating its initialization then, so it means to edit the trained values. A resumed job
+        is exempt, because it runs the writes after its complete epochs again.
+        """
+        if session.last_step > 0:
+            return
+        if not self.table.client._resumed_jobs and self._auxiliary_table.count_rows() > 0 and has_trainers(self.table):
+            raise ConflictError(
+                f"{self.table.name!r} is trained, and before the first forward pass an in-place operation is an "
+                "initialization, which would have no effect; edit the rows with Table.assign(), or with "
+                "load_state_dict() in overwrite_server_rows(), or initialize them with nn.init or initializer="
+            )
+        session.push({})  # Its step admits the restarts, even if the initialization changes no row.
 
     def enter_phase(self, phase: Phase) -> None:
         if phase > self.phase:

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import inspect
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -72,6 +73,7 @@ class Optimizer(torch.optim.Optimizer):
         """Includes the optimizer state of all rows, except inside `keep_server_rows`."""
         state_dict = super().state_dict()
         if not is_keeping_rows():
+            _refuse_flattening()
             self.client.flush()
             worker_steps, parameters = read_worker_steps(self.client), list_server_parameters(self)
             states: dict[int | str, Any] = collections.OrderedDict()  # It must have weak references.
@@ -82,6 +84,8 @@ class Optimizer(torch.optim.Optimizer):
         return state_dict
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        if not is_keeping_rows():
+            _refuse_flattening()
         for watcher in list(self._state_watchers):
             watcher.take_written_state()
         super().load_state_dict(state_dict | {"state": {}})
@@ -162,7 +166,7 @@ class Optimizer(torch.optim.Optimizer):
                 parameter.skipped_gradient = parameter.backward_group = None
                 parameter.is_read = False
         for store in {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
-            store.pull_aliased_parameters()
+            store.pull_stepped_parameters(timeout)
 
     def _drop_pushed_gradients(self) -> None:
         for parameter in list_server_parameters(self):
@@ -234,6 +238,18 @@ class Optimizer(torch.optim.Optimizer):
 
 def list_server_parameters(optimizer: torch.optim.Optimizer) -> list[ServerParameter]:
     return select_server_parameters(parameter for group in optimizer.param_groups for parameter in group["params"])
+
+
+def _refuse_flattening() -> None:
+    """torch.distributed.checkpoint tells an optimizer nothing about its options, so only the call stack has them."""
+    frame = inspect.currentframe()
+    while frame is not None and frame.f_globals.get("__name__") != "torch.distributed.checkpoint.state_dict":
+        frame = frame.f_back
+    if frame is not None and getattr(frame.f_locals.get("info"), "flatten_optimizer_state_dict", False):
+        raise UnsupportedOperationError(
+            "the state of chainps.torch.Optimizer has a variable number of rows, and cannot be flattened; pass "
+            "flatten_optimizer_state_dict=False, or omit it inside `with chainps.torch.keep_server_rows()`"
+        )
 
 
 def _wait_for_ranks(groups: Iterable["distributed.ProcessGroup | None"]) -> None:
