@@ -1,13 +1,11 @@
 #pragma once
 
+#include "checkpoint/loader.h"
 #include "checkpoint_tools/directory.h"
 #include "checkpoint_tools/save.h"
 #include "ring/cluster_map.h"
 
 namespace chainps {
-
-/// The owner of restored sessions. Workers must receive higher numbers.
-inline constexpr OwnerNumber kRestoreOwner = 1;
 
 /// Writes the rows, and the sessions of named workers, through the chains of a cluster that has never served a worker.
 /// It continues through failovers, and may be repeated. Throws Error.

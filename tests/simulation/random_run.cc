@@ -2,6 +2,7 @@
 
 #include "checkers/checkers.h"
 #include "cluster/operator_actions.h"
+#include "faults/checkpoint_restore.h"
 #include "faults/fault.h"
 #include "faults/frame_filters.h"
 #include "faults/rollback_limit.h"
@@ -124,8 +125,6 @@ void inject_arbitrary_faults(FaultContext& context) {
     // Reorders frames across connections, so that neighbours adopt each epoch far apart.
     context.simulation.network.add_rule({.effect = RuleEffect::kLose, .delay = random.draw_duration(20ms, 300ms)});
   }
-  exclude_undetectable_rollbacks(context.cluster);
-  start_removing_dead_witnesses(context.simulation);
   uint64_t fault_mask = random.draw_bits();
   if (random.draw_boolean()) fault_mask &= random.draw_bits();
   for (uint32_t count = random.draw_boolean(1) ? 100 : random.draw_choice({4, 8, 12, 24}); count > 0; --count) {
@@ -153,6 +152,17 @@ void inject_repairable_faults(FaultContext& context) {
   context.simulation.scheduler.run_for(kMaxCallDuration + 100ms);
 }
 
+/// Replaces the cluster by one that starts from a checkpoint, and subjects that to faults too.
+void restore_and_continue(Simulation& simulation) {
+  FaultContext context(simulation);
+  CheckpointRestore restore(context);
+  restore.replace_cluster();
+  inject_arbitrary_faults(context);
+  context.cancel_undo_tasks();
+  simulation.finish();
+  restore.check_replaced_workers();
+}
+
 }  // namespace
 
 uint64_t run_seed(uint64_t seed, bool is_traced) {
@@ -166,10 +176,13 @@ uint64_t run_seed(uint64_t seed, bool is_traced) {
   if (options.checks_latency) {
     inject_repairable_faults(context);
   } else {
+    exclude_undetectable_rollbacks(simulation.cluster);
+    start_removing_dead_witnesses(simulation);
     inject_arbitrary_faults(context);
   }
   context.cancel_undo_tasks();
   simulation.finish();
+  if (!simulation.list_confirmed_checkpoints().empty()) restore_and_continue(simulation);
   return simulation.get_event_hash();
 }
 

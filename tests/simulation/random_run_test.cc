@@ -74,6 +74,8 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "replica_loaded",
                             "reply_sent_along_chain",
                             "request_divided_after_split",
+                            "restore",
+                            "restore_with_survivors",
                             "row_created_during_copy",
                             "several_disks_replaced",
                             "slow_server_evicted",

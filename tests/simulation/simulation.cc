@@ -122,9 +122,8 @@ void Simulation::finish() {
   check_freshness(history);
   check_atomicity(history);
   check_errors(history, cluster.has_reported_loss());
-  for (const Checkpointer& checkpointer : checkpointers_) {
-    if (checkpointer.has_succeeded()) check_checkpoint(history, checkpointer, cluster.checkpoint_disk);
-  }
+  for (const Checkpointer* checkpointer : list_confirmed_checkpoints())
+    check_checkpoint(history, *checkpointer, cluster.checkpoint_disk);
   if (checks_latency_) check_latency(history);
   if (history.has_lost_range) return check_available_ranges();
   wait_until("every server has the latest map", [this] { return cluster.is_map_distributed(); });
@@ -170,11 +169,30 @@ Checkpointer& Simulation::start_checkpoint(CheckpointOptions options) {
                                      workload.get_history().last_event);
 }
 
+std::vector<const Checkpointer*> Simulation::list_confirmed_checkpoints() const {
+  std::vector<const Checkpointer*> confirmed;
+  for (size_t index = replaced_checkpoint_count_; index < checkpointers_.size(); ++index) {
+    if (checkpointers_[index].has_succeeded()) confirmed.push_back(&checkpointers_[index]);
+  }
+  return confirmed;
+}
+
+void Simulation::replace_cluster(const std::string& directory) {
+  write_trace("restore {}", directory);
+  for (Checkpointer& checkpointer : checkpointers_) checkpointer.crash();
+  replaced_checkpoint_count_ = checkpointers_.size();
+  for (const VirtualProcess* process : network.list_processes()) replaced_processes_.insert(process);
+  forget_delivered_frames();
+  const Manifest manifest = read_manifest(cluster.checkpoint_disk, directory);
+  workload.restore_history(manifest, read_saved_rows(cluster.checkpoint_disk, directory, manifest));
+  cluster.replace_cluster(manifest);
+}
+
 void Simulation::observe_frame(const Host& source, const Host& destination, const Buffer& frame) {
   if (Tracer::is_enabled() && !is_periodic_frame(frame))
     write_trace("<- {}: {}", source.address, describe_frame(frame));
   event_hash_ = mix_bits(event_hash_ + scheduler.get_time().time_since_epoch().count()) + get_header<uint64_t>(frame);
-  frame_monitor_.check_frame(frame);
+  if (!replaced_processes_.contains(destination.process)) frame_monitor_.check_frame(frame);
   if (cluster.has_reported_loss() && has_map_with_lost_range(frame))
     workload.get_history().loss_notice_events.try_emplace(destination.address, workload.get_history().last_event);
   if (is_manager_request(frame) && contains_value(cluster.get_manager_addresses(), destination.address))

@@ -54,6 +54,11 @@ class Simulation {
   /// Chooses the directory.
   Checkpointer& start_checkpoint(CheckpointOptions options);
 
+  [[nodiscard]] std::vector<const Checkpointer*> list_confirmed_checkpoints() const;
+  /// After finish(), begins a restore of the checkpoint in `directory`. The caller starts servers, loads them, starts
+  /// workers, and calls finish() again. Whatever processes are alive belong to the replaced cluster.
+  void replace_cluster(const std::string& directory);
+
   /// Call it when a rollback that no node can detect abandons log entries, whose indexes are then used again.
   void forget_delivered_frames() { frame_monitor_ = {}; }
 
@@ -88,6 +93,8 @@ class Simulation {
   bool checks_latency_;
   FrameMonitor frame_monitor_;
   std::deque<Checkpointer> checkpointers_;
+  size_t replaced_checkpoint_count_ = 0;
+  std::set<const VirtualProcess*> replaced_processes_;
   std::vector<Buffer> manager_requests_;
   uint64_t event_hash_ = 0;
   FrameFilter awaited_frame_filter_;

@@ -20,7 +20,10 @@ void check_push(const Call& push) {
 
 /// The reported step must be applied, and no later step of an earlier process may be.
 void check_resumed_step(const History& history, const Call& open) {
-  bool is_step_applied = open.step <= history.initial_step;
+  const auto restored = history.restored_steps.find(hash_worker_name(open.worker->name));
+  const uint64_t restored_step = restored != history.restored_steps.end() ? restored->second : 0;
+  if (open.step < restored_step) throw Violation("atomicity: {} would repeat a restored step", describe_call(open));
+  bool is_step_applied = open.step <= std::max(history.initial_step, restored_step);
   for (const Call& push : history.calls) {
     if (push.kind != CallKind::kPush || push.step < open.step || !push.worker->shares_name_with(*open.worker)) continue;
     const size_t applied_row_count = count_applied_rows(push);

@@ -1,52 +1,13 @@
 #include "base/containers.h"
 #include "base/test_hooks.h"
 #include "checkers/checkers.h"
-#include "checkpoint/range_reader.h"
+#include "cluster/checkpoint_files.h"
 #include "cluster/checkpointer.h"
 #include "runtime/trace.h"
-#include "runtime/virtual_disk.h"
-#include "wire/row_records.h"
 #include "workload/row_encoding.h"
 
 namespace chainps::simulation {
 namespace {
-
-/// Values, then optimizer state.
-using SavedRows = std::map<std::pair<TableId, uint64_t>, std::vector<float>>;
-
-/// Returns what would survive any power loss.
-Buffer read_synced_bytes(const VirtualDisk& disk, const std::string& path, uint64_t offset) {
-  const auto found = disk.files.find(path);
-  if (found == disk.files.end() || !found->second->is_name_synced) throw Violation("checkpoint: {} is missing", path);
-  return Buffer::copy_from(std::span(found->second->content).first(found->second->synced_bytes).subspan(offset));
-}
-
-SavedRows read_saved_rows(const VirtualDisk& disk, const std::string& directory, const Manifest& manifest) {
-  const auto read_copy = [&](const RangeFile& file) {
-    SavedRows rows;
-    const std::string path = directory + "/" + get_range_file_name(manifest.id, file);
-    const RangeReader reader(manifest, file, std::bind_front(read_synced_bytes, std::cref(disk), path));
-    reader.read_rows([&](const TableRecord& table, std::span<const std::byte> records) {
-      for_each_record(get_record_bytes(table.spec), records, [&](uint64_t id, auto record) {
-        std::vector<float>& row = rows[{table.id, id}];
-        if (!row.empty()) throw Violation("checkpoint: {} yields row {} twice", path, id);
-        row.resize((record.size() - sizeof(id)) / sizeof(float));
-        std::memcpy(row.data(), record.data() + sizeof(id), record.size() - sizeof(id));
-      });
-    });
-    return rows;
-  };
-  SavedRows all_rows;
-  for (const std::vector<RangeFile>& copies : manifest.ranges) {
-    SavedRows rows = read_copy(copies.front());
-    for (const RangeFile& file : std::span(copies).subspan(1)) {
-      if (read_copy(file) != rows)
-        throw Violation("checkpoint: the copies of range {} differ", to_underlying(file.range));
-    }
-    all_rows.merge(rows);
-  }
-  return all_rows;
-}
 
 std::map<const Call*, size_t> count_saved_rows_per_push(const History& history, const SavedRows& saved_rows) {
   std::map<const Call*, size_t> row_counts;
@@ -75,8 +36,7 @@ const char* explain_exclusion(const History& history, const Call& push, std::opt
 void check_checkpoint(const History& history, const Checkpointer& checkpointer, const VirtualDisk& disk) {
   record_probe("checked_checkpoint");
   const std::string& directory = checkpointer.options.directory;
-  const std::string manifest_path = fmt::format("{}/{}", directory, kManifestName);
-  const Manifest manifest = decode_manifest_file(read_synced_bytes(disk, manifest_path, 0), manifest_path);
+  const Manifest manifest = read_manifest(disk, directory);
   auto row_counts = count_saved_rows_per_push(history, read_saved_rows(disk, directory, manifest));
 
   for (const Call& push : history.calls) {

@@ -30,7 +30,7 @@ void check_step_order(const TrackedRow& row, const PushOrder& pushes) {
 
 void check_no_loss(const TrackedRow& row, const PushOrder& final_pushes) {
   for (const Call* push : row.pushes) {
-    if (push->is_successful() && !contains_value(final_pushes, push)) {
+    if (push != nullptr && push->is_successful() && !contains_value(final_pushes, push)) {
       throw Violation("exactly once: acknowledged {} is missing from {}", describe_call(*push), describe_row(row));
     }
   }

@@ -26,9 +26,10 @@ void FrameMonitor::check_reply(const Buffer& frame) {
 void FrameMonitor::check_map(const Buffer& frame) {
   const uint64_t hash = hash_bytes(frame.get_bytes());
   if (map_versions_.contains(hash)) return;
-  const MapVersion version = decode_message<MapUpdate>(frame)->map.version;
+  const ClusterMap map = decode_message<MapUpdate>(frame)->map;
+  const std::pair version(map.origin.restore_generation, map.version);
   for (const auto& [other_hash, other_version] : map_versions_) {
-    if (other_version == version) throw Violation("unique epochs: two different maps have version {}", version);
+    if (other_version == version) throw Violation("unique epochs: two different maps have version {}", map.version);
   }
   map_versions_[hash] = version;
 }

@@ -37,7 +37,8 @@ bool is_push_required(const Call& push, const Call& pull) {
 void check_required_pushes(const TrackedRow& row, const RowRead& read) {
   const Call& pull = *read.pull;
   for (const Call* push : row.pushes) {
-    if (push != read.previewed_push && !contains_value(read.pushes, push) && is_push_required(*push, pull)) {
+    if (push != nullptr && push != read.previewed_push && !contains_value(read.pushes, push) &&
+        is_push_required(*push, pull)) {
       throw Violation("freshness: {} read {} without {}", describe_call(pull), describe_row(row), describe_call(*push));
     }
   }

@@ -9,6 +9,8 @@ namespace chainps::simulation {
 
 namespace {
 
+constexpr Duration kGenerationPollInterval = 500ms;
+
 Buffer read_disk_file(const VirtualDisk& disk, const std::string& path) {
   return Buffer::copy_from(disk.files.at(path)->content);
 }
@@ -101,7 +103,7 @@ void Cluster::store_initial_records() {
 std::vector<SimulatedServer*> Cluster::list_live_servers() {
   std::vector<SimulatedServer*> servers;
   for (SimulatedServer& server : servers_) {
-    if (server.is_alive()) servers.push_back(&server);
+    if (server.is_alive() && !server.is_replaced) servers.push_back(&server);
   }
   return servers;
 }
@@ -109,7 +111,7 @@ std::vector<SimulatedServer*> Cluster::list_live_servers() {
 std::vector<SimulatedServer*> Cluster::list_stopped_servers() {
   std::vector<SimulatedServer*> servers;
   for (const auto& [address, server] : current_servers_) {
-    if (!server->is_alive()) servers.push_back(server);
+    if (!server->is_alive() && !server->is_replaced) servers.push_back(server);
   }
   return servers;
 }
@@ -188,6 +190,27 @@ void Cluster::restart_managers() {
   for (uint32_t index = 0; index < kManagerCount; ++index) restart_manager(index);
 }
 
+void Cluster::replace_cluster(const Manifest& manifest) {
+  const ClusterMap map = make_restored_map(get_map(), /*unix_time_s=*/0);
+  store_.records = {{kMapKey, encode_record(map)}, {kOwnersKey, encode_record(kOwnerDuringRestore)}};
+  std::map<std::string, std::vector<CatalogChange>> pages;
+  for (size_t index = 0; index < manifest.tables.size(); ++index)
+    pages[get_catalog_page_key(index / kChangesPerPage)].push_back({manifest.tables[index]});
+  for (const auto& [key, page] : pages) store_.records[key] = encode_record(page);
+  ++store_.generation;
+  maps_.start_generation(map.origin.restore_generation);
+  for (SimulatedServer& server : servers_) server.is_replaced = true;
+  for (uint32_t index = 0; index < kManagerCount; ++index) follow_generation(index);
+}
+
+void Cluster::follow_generation(uint32_t manager_index) {
+  const SimulatedManager& manager = get_manager(manager_index);
+  if (!manager.is_alive() || !manager.store_client.is_outdated()) return;
+  if (manager.is_running() && store_.is_available && network_.is_reachable(manager.get_host(), store_.host))
+    return restart_manager(manager_index);
+  network_.get_scheduler().schedule_task(kGenerationPollInterval, [=, this] { follow_generation(manager_index); });
+}
+
 bool Cluster::is_repaired(const RangeConfig& range) {
   return range.members.size() == options_.replica_count && range.joiners.empty() && range.former_members.empty() &&
          !range.is_lost && std::ranges::all_of(range.members, [&](ServerId member) {
@@ -207,7 +230,7 @@ bool Cluster::is_map_distributed() {
   return std::ranges::all_of(managers_,
                              [&](const auto& manager) { return !manager.is_alive() || has_map(manager.node); }) &&
          std::ranges::all_of(servers_, [&](const auto& server) {
-           return !server.is_alive() || std::ranges::all_of(server.nodes, has_map);
+           return !server.is_alive() || server.is_replaced || std::ranges::all_of(server.nodes, has_map);
          });
 }
 

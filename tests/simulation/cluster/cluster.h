@@ -49,6 +49,7 @@ struct SimulatedServer : VirtualProcess {
   std::optional<TimePoint> stop_time;  // When it was asked to stop.
   bool has_stopped = false;            // It has written its stop marker.
   bool has_lost_files = false;         // Its disk has since returned old or empty.
+  bool is_replaced = false;            // A restore has replaced its cluster, so Cluster does not list it.
   ServerInfo info;
   HeapMemory memory;
   VirtualDisk& data_disk;
@@ -98,6 +99,9 @@ class Cluster {
   void permit_false_verdicts() { maps_.permit_false_verdicts(); }
   void restart_manager(uint32_t manager_index);
   void restart_managers();
+  /// Stores the records of a new cluster that waits for the rows of `manifest`, as prepare_restore() does. The
+  /// processes keep running. Each manager starts again once it notices the new generation.
+  void replace_cluster(const Manifest& manifest);
 
   /// The newest map that any manager has held.
   [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_latest_map(); }
@@ -118,6 +122,7 @@ class Cluster {
   SimulatedServer& start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured = false);
   Host& add_host() { return network_.get_host(fmt::format("s{}", current_servers_.size())); }
   void store_initial_records();
+  void follow_generation(uint32_t manager_index);
 
   VirtualNetwork& network_;
   ClusterOptions options_;

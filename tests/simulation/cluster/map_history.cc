@@ -11,7 +11,7 @@ namespace chainps::simulation {
 
 void MapHistory::record_map(const ClusterMap& map) {
   const ClusterMap& previous_map = get_latest_map();
-  if (map.version <= previous_map.version) return;
+  if (map.version <= previous_map.version || map.origin.restore_generation < restore_generation_) return;
   maps_[map.version] = map;
   if (!permits_false_verdicts_) check_verdicts(map);
   for (const ServerRecord& server : map.servers) {
@@ -41,6 +41,13 @@ void MapHistory::record_map(const ClusterMap& map) {
       throw Violation("false loss: {}", describe_range(map, range));
     }
   }
+}
+
+void MapHistory::start_generation(uint64_t restore_generation) {
+  restore_generation_ = restore_generation;
+  has_reported_loss_ = false;
+  maps_ = {{kNoMapVersion, {}}};
+  repairs_.clear();
 }
 
 void MapHistory::check_verdicts(const ClusterMap& map) const {

@@ -18,9 +18,11 @@ class MapHistory {
       : is_dead_(std::move(is_dead)), has_crashed_(std::move(has_crashed)) {}
 
   void record_map(const ClusterMap& map);
+  /// Starts again without a map, and ignores the maps of earlier restore generations from now on.
+  void start_generation(uint64_t restore_generation);
   void permit_false_verdicts() { permits_false_verdicts_ = true; }
 
-  /// The reference stays valid, and keeps its value, when a newer map is recorded.
+  /// The reference stays valid, and keeps its value, when a newer map of its generation is recorded.
   [[nodiscard]] const ClusterMap& get_latest_map() const { return maps_.rbegin()->second; }
   [[nodiscard]] const std::map<MapVersion, ClusterMap>& get_maps() const { return maps_; }
   [[nodiscard]] bool has_reported_loss() const { return has_reported_loss_; }
@@ -45,6 +47,7 @@ class MapHistory {
   bool has_reported_loss_ = false;
   std::map<MapVersion, ClusterMap> maps_{{kNoMapVersion, {}}};
   std::map<RangeId, Repair> repairs_;
+  uint64_t restore_generation_ = 0;
 };
 
 }  // namespace chainps::simulation

@@ -45,7 +45,8 @@ void VirtualStoreClient::start_call(const std::string& key, const Transaction& t
   const Duration delay = random.draw_duration(kMinStoreLatency, times_out ? 2 * kCallTimeout : kMaxStoreLatency);
   scheduler.schedule_task(delay, [=, this, &random, restart_count = store_.restart_count] {
     std::string& value = store_.records[key];
-    const StatusCode code = restart_count == store_.restart_count ? transaction(value) : StatusCode::kUnavailable;
+    const StatusCode code =
+        restart_count == store_.restart_count && !is_outdated() ? transaction(value) : StatusCode::kUnavailable;
     if (!times_out) complete_call(random.draw_duration(kMinStoreLatency, kMaxStoreLatency), callback, {code}, value);
   });
 }

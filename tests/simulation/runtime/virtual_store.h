@@ -25,6 +25,7 @@ struct VirtualStore {
   Host& host;  // Network rules for this host apply to the store's clients.
   Records records;
   uint64_t restart_count = 0;
+  uint64_t generation = 0;  // Of the records. All calls fail for a client that was created under another.
   bool is_available = true;
   /// This share of calls reports kUnavailable, and takes effect before that, after that or never.
   uint32_t ambiguous_percent = 0;
@@ -38,6 +39,8 @@ class VirtualStoreClient final : public ConfigStore {
   /// `callback_observer` runs after each callback.
   VirtualStoreClient(VirtualStore& store, VirtualNetwork& network, VirtualLoop& loop, Task callback_observer)
       : store_(store), network_(network), loop_(loop), callback_observer_(std::move(callback_observer)) {}
+
+  [[nodiscard]] bool is_outdated() const { return generation_ != store_.generation; }
 
   void read_record(const std::string& key, Callback callback) override;
   void compare_and_swap(const std::string& key, std::string expected_value, std::string new_value,
@@ -53,6 +56,7 @@ class VirtualStoreClient final : public ConfigStore {
   VirtualNetwork& network_;
   VirtualLoop& loop_;
   Task callback_observer_;
+  uint64_t generation_ = store_.generation;
 };
 
 }  // namespace chainps::simulation

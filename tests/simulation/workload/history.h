@@ -29,7 +29,7 @@ struct RowRead {
 struct TrackedRow {
   const TableRecord* table = nullptr;
   uint64_t id = 0;
-  std::vector<const Call*> pushes;  // Push i writes column i.
+  std::vector<const Call*> pushes;  // Push i writes column i. Null if a restore has undone it.
   std::vector<RowRead> reads;       // In the order of completion.
 };
 
@@ -83,6 +83,8 @@ struct History {
   std::deque<TrackedRow> rows;
   EventNumber last_event = 0;
   uint64_t initial_step = 0;  // The last step of a worker name that has never pushed.
+  std::map<WorkerId, uint64_t> restored_steps;
+  size_t replaced_worker_count = 0;  // The processes in the histories of replaced clusters.
   bool had_forgotten_worker = false;
   bool had_full_server = false;
   bool has_lost_range = false;

@@ -36,7 +36,7 @@ PushOrder decode_row(const TrackedRow& row, std::span<const float> values) {
     const auto expected = static_cast<float>(is_sgd ? -1 : -1 / std::sqrt(position));
     const bool is_valid = position <= pushes.size() &&
                           (std::abs(value - expected) < 1e-6 || value == decode_bfloat16(encode_bfloat16(expected)));
-    if (!is_valid || column >= row.pushes.size() || pushes[position - 1] != nullptr) {
+    if (!is_valid || column >= row.pushes.size() || row.pushes[column] == nullptr || pushes[position - 1] != nullptr) {
       throw Violation("exactly once: {} reads [{}], which no sequence of distinct pushes produces", describe_row(row),
                       fmt::join(values, ", "));
     }

@@ -34,7 +34,8 @@ void record_read(TrackedRow& row, const Call& pull, std::span<const float> value
 }  // namespace
 
 Worker::Worker(VirtualNetwork& network, History& history, const SessionOptions& options)
-    : VirtualProcess(network, network.get_host(fmt::format("w{}", history.workers.size()))),
+    : VirtualProcess(network,
+                     network.get_host(fmt::format("w{}", history.replaced_worker_count + history.workers.size()))),
       scheduler_(network.get_scheduler()),
       history_(history),
       record_(history.workers.emplace_back(WorkerRecord{get_host().address, options.worker_name, options.atomicity})),

@@ -1,5 +1,7 @@
 #include "workload/workload.h"
 
+#include <ranges>
+
 #include "base/containers.h"
 #include "runtime/trace.h"
 #include "workload/operations.h"
@@ -15,7 +17,7 @@ Workload::Workload(VirtualNetwork& network, std::vector<std::string> manager_add
 
 std::vector<Worker*> Workload::list_live_workers() {
   std::vector<Worker*> workers;
-  for (Worker& worker : workers_) {
+  for (Worker& worker : workers_ | std::views::drop(history_.replaced_worker_count)) {
     if (worker.is_alive()) workers.push_back(&worker);
   }
   return workers;
@@ -49,6 +51,48 @@ void Workload::start_operation(Worker& worker) {
   if (!worker.is_running() || !worker.is_open() || worker.get_pending_call_count() >= options_.max_pending_call_count)
     return;
   get_random().draw_weighted_element(list_operations(), options_.operation_mask).start(*this, worker);
+}
+
+// The checkpoint appears as a worker that made one push per column, flushed, and read every row.
+void Workload::restore_history(const Manifest& manifest, const SavedRows& saved_rows) {
+  const History& old_history = replaced_histories_.emplace_back(std::exchange(history_, {}));
+  replaced_tables_.push_back(std::exchange(tables_, {}));
+  tracked_tables_.clear();
+  scratch_table_ = nullptr;
+  for (const TableRecord& table : manifest.tables) record_table(table);
+  for (const auto& [worker, commit] : manifest.cut) history_.restored_steps[worker] = commit.step;
+  history_.replaced_worker_count = workers_.size();
+
+  WorkerRecord& record = history_.workers.emplace_back(WorkerRecord{"restore", "", Atomicity::kRange});
+  const auto add_call = [&](CallKind kind) {
+    const TimePoint now = network_.get_scheduler().get_time();
+    Call& call = history_.calls.emplace_back(
+        Call{&record, kind, ++history_.last_event, now, ++history_.last_event, now, Status{}});
+    record.calls.push_back(&call);
+    return &call;
+  };
+  add_call(CallKind::kOpen);
+  std::array<Call*, kTrackedDim> pushes{};
+  for (Call*& push : pushes) push = add_call(CallKind::kPush);
+  add_call(CallKind::kFlush);
+  const Call* pull = add_call(CallKind::kPull);
+
+  std::map<const TrackedRow*, TrackedRow*> new_rows;
+  for (const TrackedRow& old_row : old_history.rows) {
+    const TableRecord* table = find_element(tables_, old_row.table->id, &TableRecord::id);
+    if (table == nullptr) continue;
+    TrackedRow& row = history_.rows.emplace_back(TrackedRow{table, old_row.id, PushOrder(old_row.pushes.size())});
+    new_rows[&old_row] = &row;
+    const auto saved = saved_rows.find({table->id, row.id});
+    if (saved == saved_rows.end()) continue;
+    for (size_t column = 0; column < row.pushes.size(); ++column) {
+      if (saved->second[column] == 0) continue;
+      row.pushes[column] = pushes[column];
+      pushes[column]->rows.push_back(&row);
+    }
+    row.reads.push_back({pull, decode_row(row, std::span(saved->second).first(kTrackedDim))});
+  }
+  for (TrackedRow*& row : active_rows_) row = new_rows[row];
 }
 
 const Call& Workload::create_table(Worker& worker, const TableSpec& spec) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "cluster/checkpoint_files.h"
 #include "workload/worker.h"
 
 namespace chainps::simulation {
@@ -47,6 +48,10 @@ class Workload {
   void start_burst();
   void stop_training() { training_workers_.clear(); }
 
+  /// Starts a new history with the tables, rows and steps of a checkpoint. Workers must have no pending call. They keep
+  /// running, but belong to the replaced cluster, and may only make calls that the history does not record.
+  void restore_history(const Manifest& manifest, const SavedRows& saved_rows);
+
   /// Once the call succeeds, all workers use the table. A response that contradicts an earlier one is a Violation.
   const Call& create_table(Worker& worker, const TableSpec& spec);
   [[nodiscard]] const std::vector<const TableRecord*>& get_tracked_tables() const { return tracked_tables_; }
@@ -71,7 +76,9 @@ class Workload {
   std::vector<const TableRecord*> tracked_tables_;
   const TableRecord* scratch_table_ = nullptr;
   TrackedRows active_rows_;
-  std::deque<Worker> workers_;
+  std::list<History> replaced_histories_;
+  std::list<std::deque<TableRecord>> replaced_tables_;
+  std::deque<Worker> workers_;  // Those of replaced clusters come first.
   std::vector<Worker*> training_workers_;
 };
 
