@@ -251,6 +251,13 @@ class Client:
         self._run_deferred_writes()
         self._native.sync(convert_timeout(timeout))
 
+    def forget_timed_out_pushes(self) -> None:
+        """Permits pushes without a step again after a timeout or Ctrl-C. The caller must not repeat the earlier push.
+
+        That push stays in flight, and the next `flush` raises its error if it fails.
+        """
+        self._native.forget_timed_out_pushes()
+
     def save_checkpoint(self, directory: str | os.PathLike[str]) -> None:
         """Runs `chainps checkpoint`, and returns when the checkpoint is synced. Other workers keep training.
 

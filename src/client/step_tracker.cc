@@ -48,7 +48,7 @@ StepTracker::Push StepTracker::submit_push(const Push& push, std::optional<uint6
   if (!step && !timed_out_pushes_.empty()) {
     throw_error(StatusCode::kConflict,
                 "the push with step {0} timed out or was interrupted, so a push without a step could repeat it: wait "
-                "for its future, or retry it with step={0}",
+                "for its future, retry it with step={0}, or call forget_timed_out_pushes() if you will not repeat it",
                 timed_out_pushes_.begin()->first);
   }
   push->step = step.value_or(select_default_step(*push));

@@ -174,3 +174,15 @@ def test_failure_that_an_interrupt_replaces_is_reported_by_flush(client, table, 
         table.push(1, [1, 1])
     with pytest.raises(chainps.NotFoundError, match="step 1 failed"):
         client.flush()
+
+
+def test_error_after_an_interrupt_names_a_way_to_continue_without_that_push(client, table, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(client, "_native", InterruptingProxy(client._native, "push"))
+        table.push(1, [1, 1])
+    with pytest.raises(chainps.ConflictError, match="forget_timed_out_pushes"):
+        table.push(1, [2, 2])
+    client.forget_timed_out_pushes()
+    table.push(1, [2, 2])
+    assert_array_equal(table.pull(1), [-3, -3])
+    assert client.last_step == 2
