@@ -26,6 +26,7 @@ endfunction()
 
 add_subdirectory(unit)
 add_subdirectory(api)
+add_subdirectory(cluster)
 add_subdirectory(history)
 if(CHAINPS_BUILD_FUZZERS)
   add_subdirectory(fuzz)

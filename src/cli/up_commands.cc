@@ -182,6 +182,7 @@ void add_up_commands(CLI::App& app) {
         "Stop the cluster when the thread that started this command exits")
       ->excludes("--detach");
   up.callback([arguments, &up] {
+    LocalCluster::stop_interrupted_recovery(arguments->data_directory);
     check_recovery_options(up, *arguments);
     if (up.count("--durability") == 0)
       arguments->options.durability = LocalModel(arguments->data_directory).get_durability();

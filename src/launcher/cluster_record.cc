@@ -29,6 +29,9 @@ void to_json(nlohmann::json& json, const ClusterRecord& record) {
   json = {{"options", record.options}, {"owner", record.launcher}, {"nodes", record.nodes}, {"ports", record.ports}};
   json["options"]["is_owner_dedicated"] = record.options.is_launcher_dedicated;
   json["options"]["is_temporary"] = record.options.is_temporary;
+  json["options"]["shuffles_tokens"] = record.options.shuffles_tokens;
+  json["options"]["checkpoint_interval_s"] = record.options.checkpoint_interval_s;
+  json["may_lack_ranges"] = record.may_lack_ranges;
   json["phase"] = record.phase;
   json["boot_id"] = record.boot_id;
   json["added_server_count"] = record.added_server_count;
@@ -42,6 +45,10 @@ void from_json(const nlohmann::json& json, ClusterRecord& record) {
   json.at("ports").get_to(record.ports);
   // Releases up to 0.2.0 stored none of the following.
   record.options.is_temporary = json.at("options").value("is_temporary", false);
+  record.options.shuffles_tokens = json.at("options").value("shuffles_tokens", false);
+  record.options.checkpoint_interval_s =
+      json.at("options").value("checkpoint_interval_s", ClusterFile{}.checkpoint_interval_s);
+  record.may_lack_ranges = json.value("may_lack_ranges", false);
   record.phase = json.value("phase", record.nodes.empty() ? ClusterPhase::kStopped : ClusterPhase::kStarted);
   record.boot_id = json.value("boot_id", "");
   record.added_server_count = json.value("added_server_count", 0U);

@@ -68,6 +68,8 @@ struct ClusterRecord {
   std::vector<LocalNode> nodes;     // Empty once the cluster has been stopped.
   uint32_t added_server_count = 0;  // Beyond those of `options`, without spares.
   std::set<uint16_t> ports;         // Every port that the nodes listen on.
+  /// A stop has found a lost range, or a recovery from the servers' files has begun and has not succeeded.
+  bool may_lack_ranges = false;
 
   /// Returns nothing if no cluster was ever started in `data_directory`.
   static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);

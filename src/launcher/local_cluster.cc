@@ -56,7 +56,7 @@ ProcessId ask_launcher_to_stop(const ClusterRecord& record) {
 
 /// Says what became of the model of a stopped cluster that has taken no final checkpoint in this stop.
 StopOutcome describe_unsaved_model(const fs::path& data_directory, const ClusterRecord& record,
-                                   const fs::path& output_directory, bool has_lost_range) {
+                                   const fs::path& output_directory) {
   const LocalModel model(data_directory);
   std::string location = "the cluster had no model to save";
   StopOutcome outcome;
@@ -64,9 +64,9 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, const Cluster
     const size_t server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
     const size_t saved_count =
         record.options.durability == Durability::kDisk ? server_count : count_stop_markers(data_directory, record);
-    if (has_lost_range || saved_count == 0 || server_count - saved_count >= record.options.replica_count) {
+    if (record.may_lack_ranges || saved_count == 0 || server_count - saved_count >= record.options.replica_count) {
       return {.status = {StatusCode::kDataLoss,
-                         "all servers of a range may have crashed; the next 'chainps up' recovers the model if the "
+                         "a range may be lost; the next 'chainps up' recovers the model if the "
                          "servers' files hold all of it. Otherwise " +
                              model.describe_loss()}};
     }
@@ -152,8 +152,11 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
     wait_until_serving(cluster_file, cluster.list_nodes());
   } catch (const Error& error) {
     if (is_resumed && error.get_code() == StatusCode::kTimeout) {
-      throw_error(StatusCode::kTimeout, "{}\nThe servers' files are kept. If they cannot be recovered: {}",
-                  error.what(), LocalModel(directory).describe_loss());
+      throw_error(StatusCode::kTimeout,
+                  "{}\nThe servers' files are kept. Repeat 'up', and while it waits, follow the advice of: chainps "
+                  "status --cluster {}\nIf the files cannot be recovered: {}",
+                  error.what(), quote_shell_word(cluster.get_cluster_file_path()),
+                  LocalModel(directory).describe_loss());
     }
     if (!is_resumed || error.get_code() != StatusCode::kDataLoss) throw;
     throw Error(StatusCode::kDataLoss, LocalModel(directory).describe_loss());
@@ -173,6 +176,8 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
   record.options.executable = find_executable(options);
   if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
   for (const uint16_t port : record.ports) planner_->reserve_port(port);
+  record.may_lack_ranges = true;
+  for (LocalNode& node : record.nodes) node.process = {};  // See stop_interrupted_recovery().
   record.write(data_directory_);
   stops_on_destruction_ = true;
   for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, options.is_detached);
@@ -211,6 +216,7 @@ void LocalCluster::complete_start(const std::optional<CheckpointDirectory>& chec
   if (record.launcher != get_current_process() || std::ranges::none_of(record.nodes, is_running_server))
     throw_error(StatusCode::kCancelled, "the cluster in data directory '{}' was stopped", data_directory_.string());
   if (!record.options.is_temporary) reserve_space(data_directory_);
+  if (std::exchange(record.may_lack_ranges, false)) record.write(data_directory_);
   if (record.phase == ClusterPhase::kStarting) {
     record.phase = ClusterPhase::kOpening;
     record.write(data_directory_);
@@ -233,6 +239,19 @@ void LocalCluster::stop_interrupted_start(const fs::path& data_directory) {
   if (!record || record->phase != ClusterPhase::kStarting || is_running(record->launcher)) return;
   check_nodes_visible(data_directory, *record);
   LocalCluster(data_directory).end_nodes(*record, /*discards_model=*/false);
+}
+
+void LocalCluster::stop_interrupted_recovery(const fs::path& data_directory) {
+  if (!fs::exists(data_directory)) return;
+  const FileDescriptor lock = ClusterRecord::lock(data_directory);
+  const std::optional<ClusterRecord> record = try_read_own_record(data_directory);
+  if (!record || !record->may_lack_ranges || is_running(record->launcher) ||
+      find_element(record->nodes, ProcessId{}, &LocalNode::process) == nullptr ||
+      std::ranges::none_of(record->nodes, is_running, &LocalNode::process)) {
+    return;
+  }
+  stop_servers(record->nodes);
+  kill_all_nodes(data_directory, *record);
 }
 
 LocalCluster LocalCluster::attach(const fs::path& data_directory) {
@@ -330,9 +349,9 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
   const ProcessId launcher = ask_launcher_to_stop(record);
   end_nodes(record, options.discards_model);
   stops_on_destruction_ = false;
+  if (checkpoint.has_lost_range && !std::exchange(record.may_lack_ranges, true)) record.write(data_directory_);
   StopOutcome outcome{.checkpoint = checkpoint.directory};
-  if (!outcome.checkpoint)
-    outcome = describe_unsaved_model(data_directory_, record, options.output_directory, checkpoint.has_lost_range);
+  if (!outcome.checkpoint) outcome = describe_unsaved_model(data_directory_, record, options.output_directory);
   lock = {};
   wait_for_exit(launcher);
   return outcome;

@@ -13,9 +13,10 @@
 namespace chainps {
 namespace {
 
-constexpr Duration kStartTimeout = 120s;
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kPollInterval = 20ms;
+/// Per server, and far more than an idle one reads.
+constexpr uint64_t kMinProgressBytes = 8 * kMiB;
 
 void check_running(const LocalNode& node) {
   if (is_running(node.process)) return;
@@ -35,7 +36,21 @@ Status check_etcd_voters(const ClusterFile& cluster) try {
   return error.get_status();
 }
 
-Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
+/// Returns the bytes that the servers have read from files, which excludes their sockets.
+uint64_t count_file_read_bytes(const std::vector<LocalNode>& nodes) {
+  uint64_t total_bytes = 0;
+  for (const LocalNode& node : nodes) {
+    if (node.role != NodeRole::kServer) continue;
+    std::string first_key;  // "rchar:"
+    uint64_t byte_count = 0;
+    std::ifstream(fmt::format("/proc/{}/io", node.process.pid)) >> first_key >> byte_count;
+    total_bytes += byte_count;
+  }
+  return total_bytes;
+}
+
+/// Raises `peak_allocated_bytes` to the memory of all servers' rows.
+Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count, uint64_t& peak_allocated_bytes) {
   if (Status status = check_etcd_voters(cluster); !status.is_ok()) return status;
   StatusResponse response;
   try {
@@ -43,6 +58,10 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
   } catch (const Error& error) {
     return error.get_status();
   }
+  uint64_t allocated_bytes = 0;
+  for (const ServerStatus& server : response.servers)
+    allocated_bytes += server.is_reachable ? server.allocated_bytes : 0;
+  peak_allocated_bytes = std::max(peak_allocated_bytes, allocated_bytes);
   if (!response.store_status.is_ok()) return response.store_status;
   // A server of the previous run may still be available in the map.
   const auto has_returned = [&](const ServerStatus& server) {
@@ -56,19 +75,27 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count) {
     return response.map.find_server(server.info.id) != nullptr && server.map_version >= response.map.version;
   });
   if (response.has_healthy_ranges && ready_count >= server_count) return {};
-  return make_status(StatusCode::kUnavailable, "{} of {} servers have the map, and {} ranges are stalled", ready_count,
-                     server_count, response.stalled_ranges.size());
+  return make_status(
+      StatusCode::kUnavailable, "{} of {} servers have the map, and {} ranges are stalled{}", ready_count, server_count,
+      response.stalled_ranges.size(),
+      response.stalled_ranges.empty() ? "" : ", the first with: " + response.stalled_ranges.front().reason);
 }
 
-void wait_for_success(const std::vector<LocalNode>& nodes, const std::function<Status()>& check) {
+/// Fails after a `timeout` during which the result of `get_progress` has not changed.
+void wait_for_success(const std::vector<LocalNode>& nodes, const std::function<Status()>& check, Duration timeout,
+                      const std::function<uint64_t()>& get_progress) {
   Status status;
   const auto is_successful = [&] {
     status = check();
     std::ranges::for_each(nodes, check_running);
     return status.is_ok();
   };
-  if (poll_until(is_successful, kStartTimeout, kPollInterval)) return;
-  throw_error(StatusCode::kTimeout, "the cluster did not start within {} s: {}", kStartTimeout / 1s, status.message);
+  for (uint64_t progress = get_progress(); !poll_until(is_successful, timeout, kPollInterval);) {
+    const uint64_t previous_progress = std::exchange(progress, get_progress());
+    if (progress != previous_progress) continue;
+    throw_error(StatusCode::kTimeout, "the cluster did not start, and made no progress for {} s: {}", timeout / 1s,
+                status.message);
+  }
 }
 
 }  // namespace
@@ -76,7 +103,7 @@ void wait_for_success(const std::vector<LocalNode>& nodes, const std::function<S
 void wait_for_etcd(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) {
   std::vector<LocalNode> members = nodes;
   std::erase_if(members, [](const LocalNode& node) { return node.role != NodeRole::kEtcd; });
-  wait_for_success(members, [&] { return check_etcd_voters(cluster); });
+  wait_for_success(members, [&] { return check_etcd_voters(cluster); }, kStartTimeout, [] { return uint64_t{0}; });
 }
 
 void wait_for_all_managers(const ClusterFile& cluster) {
@@ -93,9 +120,12 @@ void wait_for_all_managers(const ClusterFile& cluster) {
   poll_until([&] { return std::ranges::all_of(cluster.managers, reports_health); }, kCatchUpTimeout, kPollInterval);
 }
 
-void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) {
+void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes, Duration stall_timeout) {
   const auto server_count = std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role);
-  wait_for_success(nodes, [&] { return check_serving(cluster, server_count); });
+  uint64_t peak_allocated_bytes = 0;
+  wait_for_success(
+      nodes, [&] { return check_serving(cluster, server_count, peak_allocated_bytes); }, stall_timeout,
+      [&] { return (count_file_read_bytes(nodes) + peak_allocated_bytes) / (kMinProgressBytes * server_count); });
 }
 
 }  // namespace chainps

@@ -2,10 +2,13 @@
 
 #include <vector>
 
+#include "base/time.h"
 #include "launcher/cluster_record.h"
 #include "net/cluster_file.h"
 
 namespace chainps {
+
+inline constexpr Duration kStartTimeout = 120s;
 
 /// Returns when every etcd member votes. Fails like wait_until_serving().
 void wait_for_etcd(const ClusterFile& cluster, const std::vector<LocalNode>& nodes);
@@ -14,8 +17,9 @@ void wait_for_etcd(const ClusterFile& cluster, const std::vector<LocalNode>& nod
 /// because the cluster already serves workers.
 void wait_for_all_managers(const ClusterFile& cluster);
 
-/// Returns when the cluster is healthy and every server among `nodes` has adopted its map. Throws on a timeout, or,
-/// quoting its log, when a node exits.
-void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes);
+/// Returns when the cluster is healthy and every server among `nodes` has adopted its map. Throws, quoting its log,
+/// when a node exits, or after `stall_timeout` in which the servers have neither read files nor gained rows.
+void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes,
+                        Duration stall_timeout = kStartTimeout);
 
 }  // namespace chainps

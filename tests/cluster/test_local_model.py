@@ -367,12 +367,13 @@ def test_printed_restore_command_works_in_a_moved_directory_with_the_same_option
         original.start("--encryption", "always", ranges=5)
         push_row(original)
         original.stop()
-        original.start("--encryption", "always", ranges=5)
+        original.start("--encryption", "always", "--checkpoint-interval", 1234, "--shuffle-tokens", ranges=5)
         original.control_nodes("add-server")
     finally:
         crash_cluster(original)
     original.data_directory.rename(cluster.data_directory)
     error = run_down(cluster, expect_success=False).stderr
+    assert "--checkpoint-interval 1234 --shuffle-tokens" in error
     run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach")
     assert push_row(cluster) == 2
     assert 'encryption = "always"' in cluster.file.read_text().replace("'", '"')
@@ -427,6 +428,8 @@ def test_down_lets_the_live_servers_save_although_a_range_is_lost(cluster):
     cluster.wait_for_status(lambda status: any(entry["lost"] for entry in status["ranges"]))
     assert "model is lost" in run_down(cluster, expect_success=False).stderr
     assert list(cluster.data_directory.glob("servers/server-3/*.stopped"))
+    assert "model is lost" in run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
+    assert "model is lost" in run_down(cluster, expect_success=False).stderr
 
 
 def test_down_fails_if_three_servers_crashed_after_another_had_stopped(cluster):
