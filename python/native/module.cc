@@ -241,9 +241,10 @@ void bind_tables(py::module_& module) {
       .def("compute_initial_rows", &compute_initial_rows)
       .def("compute_initial_state", &compute_initial_state)
       .def("get_state_dim", &get_state_dim);
-  py::class_<Table>(module, "Table").def("get_spec", &Table::get_spec).def("get_id", [](const Table& table) {
-    return to_underlying(table.get_handle()->record.id);
-  });
+  py::class_<Table>(module, "Table")
+      .def("get_spec", &Table::get_spec)
+      .def("get_id", [](const Table& table) { return to_underlying(table.get_handle()->record.id); })
+      .def("get_cluster_id", [](const Table& table) { return to_underlying(table.get_handle()->cluster_id); });
   py::enum_<WriteKind>(module, "WriteKind")
       .value("ASSIGN", WriteKind::kAssign)
       .value("ASSIGN_STATE", WriteKind::kAssignState)

@@ -664,3 +664,23 @@ def average_on_first_rank(anonymous_client, rank, name):
 
 def test_write_to_a_module_that_only_one_rank_has_waits_for_no_other(run_ranks, name):
     assert run_ranks(average_on_first_rank, name) == [[2]] * RANK_COUNT
+
+
+class LossKeepingLayer(nn.Linear):
+    def forward(self, inputs):
+        self.loss = super().forward(inputs).neg().sum()
+
+
+def step_without_output_tensor(client, rank, name, is_wrapped):
+    embedding, tower, ids = build_counters(client, name), LossKeepingLayer(1, 1), torch.tensor([0])
+    nn.init.ones_(tower.weight)
+    wrapper = DistributedDataParallel(nn.Sequential(embedding, tower) if is_wrapped else tower)
+    wrapper(ids if is_wrapped else embedding(ids))
+    tower.loss.backward()
+    Optimizer(embedding).step()
+    return read_rows_of_all_ranks(embedding.table, [0])
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_backward_pass_that_bypasses_the_outputs_averages_the_row_gradients(run_ranks, name, is_wrapped):
+    assert run_ranks(step_without_output_tensor, name, is_wrapped) == [[1]] * RANK_COUNT

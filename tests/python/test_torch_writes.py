@@ -633,3 +633,45 @@ def test_dense_with_row_wise_adagrad_loads_an_earlier_state(empty_cluster):
             states.append(copy.deepcopy(model.state_dict()))
         model.load_state_dict(states[0])
         assert model(torch.arange(30)).equal(states[0]["module.weight"])
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("method", ["update", "in place", "in place and load"])
+def test_old_values_in_a_new_state_do_not_erase_the_pushes_of_another_worker(empty_cluster, is_dense, method, tmp_path):
+    with empty_cluster.connect("first") as client, empty_cluster.connect("second") as other_client:
+        model, _ = build_model(client, "item", is_dense)
+        take_steps(model)
+        old_state = copy.deepcopy(model.state_dict())
+        distributed_checkpoint.save(old_state, checkpoint_id=tmp_path)
+        take_steps(build_model(other_client, "item", is_dense)[0], 2)
+        state = model.state_dict()
+        with pytest.raises(chainps.ConflictError):
+            if method == "update":
+                state.update(old_state)
+            else:
+                distributed_checkpoint.load(state, checkpoint_id=tmp_path)
+            model(IDS) if method == "in place" else model.load_state_dict(state)
+        assert list_values(model(IDS)) == [3] * 4
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_steps_of_another_cluster_do_not_authorize_a_load(cluster, empty_cluster, name, is_dense):
+    with cluster.connect(name) as client:
+        take_steps(model := build_model(client, name, is_dense)[0], 5)
+        state = copy.deepcopy(model.state_dict())
+    with empty_cluster.connect(name) as other_client, empty_cluster.connect("loader") as client:
+        take_steps(build_model(other_client, name, is_dense)[0], 3)
+        with pytest.raises(chainps.ConflictError, match="other workers"):
+            build_model(client, name, is_dense)[0].load_state_dict(state)
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_unchanged_state_that_follows_the_training_of_others_loads_into_any_table(empty_cluster, is_dense):
+    with empty_cluster.connect("first") as client, empty_cluster.connect("second") as other_client:
+        take_steps(build_model(other_client, "item", is_dense)[0], 3)
+        models = [build_model(client, name, is_dense)[0] for name in ("item", "target")]
+        state = copy.deepcopy(models[0].state_dict())
+        for model in models:
+            take_steps(model)
+            model.load_state_dict(state)
+            assert list_values(model(IDS)) == [3] * 4

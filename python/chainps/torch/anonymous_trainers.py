@@ -56,6 +56,7 @@ def _make_count_updates(client: Client, tables: Iterable[Table]) -> Updates:
     counts = _counts.setdefault(client, _Counts())
     if counts.table is None or not counts.own_ids.issuperset(ids):
         counts.table = get_auxiliary_client(client).create_table(_TABLE_NAME, 1, SGD(lr=1))
+        counts.table.client._native.forget_timed_out_pushes()  # A repeated zero changes nothing.
         try:
             counts.table.push(ids, np.zeros((len(ids), 1)))
             counts.table.client.flush()

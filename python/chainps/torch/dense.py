@@ -15,7 +15,7 @@ from chainps.optimizers import Optimizer
 from chainps.table import Table
 from chainps.torch.dense_state import register_load_hooks
 from chainps.torch.dense_store import DenseStore
-from chainps.torch.load_policy import WorkerSteps, is_keeping_rows, read_worker_steps, record_worker_steps
+from chainps.torch.load_policy import is_keeping_rows, read_worker_steps, record_worker_steps
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, select_server_parameters
 from chainps.torch.state_aliases import register_copied_entry
@@ -51,7 +51,7 @@ class Dense(ServerModule):
         self.module = module
         settings = TableSettings(client, optimizer, None, Zeros(), create)
         self._store = DenseStore(module, convert_string("name", name), settings)
-        self._saved_steps: WorkerSteps = {}
+        self._saved_steps: dict[int, int] = {}
         self._write_count_before_forward = 0
         self._is_comparison_due = True  # Whether to look for writes that the current forward pass has not sent.
         self._has_forward_writes = False  # Whether a forward pass has written to the parameters.
@@ -140,11 +140,11 @@ class Dense(ServerModule):
     def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
         if not is_keeping_rows():
             self._store.enter_phase(Phase.READING)  # A write to an entry must not be taken for an initialization.
-            self._saved_steps = read_worker_steps(self.client)
+            self._saved_steps = read_worker_steps(next(iter(self._store.tables.values())))
         self._prefetches.clear()
         self.pull_parameters()
         if not is_keeping_rows():
-            self._store.record_saved_state()
+            self._store.record_saved_state(self._saved_steps)
 
     def _finish_state_dict(self, destination: dict[str, Any], prefix: str, local_metadata: object) -> None:
         record_worker_steps(self._saved_steps, destination, prefix)

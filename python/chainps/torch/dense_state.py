@@ -1,13 +1,12 @@
 """Makes `load_state_dict` of a `Dense`, or of any layer inside it, write to the servers."""
 
-import functools
 import weakref
 from typing import Any
 
 import torch
 
 from chainps.torch.dense_store import DenseStore
-from chainps.torch.load_policy import authorize_overwrite, get_recorded_steps, is_keeping_rows
+from chainps.torch.load_policy import get_recorded_steps, is_keeping_rows
 
 # The store of each layer, and the layer's name in it. A copy of a layer has the hook too, but is local.
 _layers: weakref.WeakKeyDictionary[torch.nn.Module, tuple[weakref.ref[DenseStore], str]] = weakref.WeakKeyDictionary()
@@ -36,6 +35,4 @@ def _load_layer(
         elif isinstance(entry, torch.Tensor) and entry.shape == getattr(layer, name).shape:  # Or PyTorch reports it.
             tensors[key] = entry
     if tensors:
-        store.load_tensors(
-            tensors, functools.partial(authorize_overwrite, saved_steps=get_recorded_steps(local_metadata))
-        )
+        store.load_tensors(tensors, get_recorded_steps(local_metadata))

@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import weakref
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -14,11 +14,18 @@ from torch import distributed
 from torch.nn.modules.module import register_module_parameter_registration_hook
 
 from chainps.client import FIRST_AUXILIARY_STEP, Client, Updates, _make_pushes
-from chainps.errors import Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
+from chainps.errors import ConflictError, Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
 from chainps.torch.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
-from chainps.torch.load_policy import WorkerSteps, has_other_ranks, read_cluster_steps
+from chainps.torch.load_policy import (
+    WorkerSteps,
+    add_saved_values,
+    authorize_overwrite,
+    has_other_ranks,
+    read_cluster_steps,
+    select_steps_of_values,
+)
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
@@ -228,9 +235,11 @@ class DenseStore:
             if type(parameter) is not StaleParameter:
                 parameter.__class__ = watched_class if self.has_gradients else DenseParameter
 
-    def record_saved_state(self) -> None:
+    def record_saved_state(self, worker_steps: dict[int, int]) -> None:
         """Call it when a state dictionary takes the parameters, which must have been pulled."""
         self._saved_keys = set(self.parameters)
+        for key in self.tables:
+            add_saved_values(worker_steps, self._read_local(key))
         for key in self.parameters:
             table, values = self.tables[key], self._known_values[key]
             record_saved_rows(table, None if table.shape else range(len(values)), np.ascontiguousarray(values))
@@ -289,6 +298,8 @@ class DenseStore:
             keys = [key for key in keys if not self._is_written_by_other_rank(key)]
             if values := {key: self._read_local(key) for key in keys if kind or self._is_modified(key)}:
                 if self.phase == Phase.TRAINING:
+                    if kind is None:
+                        self._authorize_state_writes(values)
                     self._edit_tensors(values, kind or EditKind.ASSIGNMENT)
                 else:
                     initialize_once(
@@ -299,6 +310,20 @@ class DenseStore:
                     )
                 self._known_values |= values
                 self.write_count += 1
+
+    def _authorize_state_writes(self, values: Mapping[str, Rows]) -> None:
+        """A write to the memory of a state dictionary is a load, as by torch.distributed.checkpoint."""
+        if keys := [key for key in values if key in self._saved_keys and key not in self._stepped_keys]:
+            self._authorize_load(keys[0], {})
+
+    def _authorize_load(self, key: str, saved_steps: WorkerSteps) -> None:
+        try:
+            authorize_overwrite(self.tables[key], saved_steps)
+        except ConflictError:  # A write to a state's entries is refused once, and the next pull undoes it.
+            self._known_values |= {key: self._read_local(key) for key in self._saved_keys}
+            self.invalidate_parameters(self.parameters.values())
+            self.pull_buffers()
+            raise
 
     def _follow_write(self, key: str, kind: EditKind | None) -> None:
         """Keeps this rank's copy equal to that of the first rank, which sends the same write unless a job skips it."""
@@ -311,22 +336,24 @@ class DenseStore:
             self._shared_write_keys.add(key)
             self._known_values[key] = self._read_local(key)
 
-    def load_tensors(self, tensors: Mapping[str, torch.Tensor], authorize: Callable[[Table], None]) -> None:
+    def load_tensors(self, tensors: Mapping[str, torch.Tensor], saved_steps: WorkerSteps) -> None:
         """Overwrites the servers' tensors, in any phase. The caller then copies the same values to the module."""
         with self._lock:
             self.enter_phase(Phase.READING)
             values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
-            load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, authorize))
+            load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, saved_steps))
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
             self._known_values |= values
             self.write_count += 1
 
-    def _write_differences(self, values: Mapping[str, Rows], authorize: Callable[[Table], None]) -> None:
+    def _write_differences(self, values: Mapping[str, Rows], saved_steps: WorkerSteps) -> None:
         self._client._native.sync(None)
         current_values = self._pull(self._auxiliary_tables, list(values))
         if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
-            authorize(self.tables[changed_keys[0]])
+            for key in changed_keys:
+                saved_steps = select_steps_of_values(saved_steps, values[key])
+            self._authorize_load(changed_keys[0], saved_steps)
         self.phase = Phase.TRAINING
         self._loaded_steps = read_cluster_steps(self._client) if has_other_ranks() else None
         for key in changed_keys:

@@ -7,6 +7,7 @@ The ranks then compute the norms of that average, so that they clip by the same 
 
 import collections
 import dataclasses
+import functools
 import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias
@@ -42,20 +43,32 @@ class _Report:
 
 
 class _GradientExchange:
-    def __init__(self, wrapper: DistributedDataParallel, wrapped_parameters: list[ServerParameter]) -> None:
+    def __init__(self, wrapper: DistributedDataParallel, wrapper_parameters: list[torch.nn.Parameter]) -> None:
         self._wrapper = weakref.proxy(wrapper)
-        self._wrapped_parameters = _index_parameters(wrapped_parameters)
+        self._wrapped_parameters = _index_parameters(select_server_parameters(wrapper_parameters))
         self._is_due = False
+        self._is_expected = False  # Whether the wrapper will reduce the gradients of the next backward pass.
+        # The loss may bypass the outputs that this class can find, as an attribute of the module does.
+        hook = functools.partial(_notify_exchange, weakref.ref(self))
+        for parameter in wrapper_parameters:
+            if parameter.requires_grad:
+                parameter.register_post_accumulate_grad_hook(hook)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy of the wrapper, such as a moving average of the local layers, has no exchange."""
         return type(None), ()
 
     def watch_outputs(self, outputs: Any) -> None:
-        if torch.is_grad_enabled() and self._wrapper.require_backward_grad_sync:
+        self._is_expected = torch.is_grad_enabled() and self._wrapper.require_backward_grad_sync
+        if self._is_expected:
             for tensor in _iterate_tensors(outputs):
                 if tensor.grad_fn is not None:
                     tensor.register_hook(self._schedule_exchange)
+
+    def handle_gradient(self, parameter: torch.Tensor) -> None:
+        """An output's hook comes first, and so keeps the exchange out of the nested pass of a reentrant checkpoint."""
+        if self._is_expected and not self._is_due:
+            self._schedule_exchange(parameter)
 
     def shadow_exchange(self) -> None:
         """Takes part for a rank that has exhausted its inputs under `Join`."""
@@ -70,7 +83,7 @@ class _GradientExchange:
         """Runs at the end of the backward pass, when the wrapper has started all its own collectives."""
         if not self._is_due:
             return
-        self._is_due = False
+        self._is_due = self._is_expected = False
         trainable_parameters = [parameter for parameter in list_live_parameters() if parameter.requires_grad]
         # The newest comes first, because ranks collect the garbage of earlier models at different times.
         other_parameters = _index_parameters([p for p in reversed(trainable_parameters) if p.process_group is None])
@@ -127,6 +140,12 @@ class _GradientExchange:
         reports = [report] * self._wrapper.process_group.size()
         distributed.all_gather_object(reports, report, self._wrapper.process_group)
         return reports
+
+
+@run_eagerly
+def _notify_exchange(get_exchange: "weakref.ref[_GradientExchange]", parameter: torch.Tensor) -> None:
+    if (exchange := get_exchange()) is not None:
+        exchange.handle_gradient(parameter)
 
 
 def _can_await_push(client: Client) -> bool:
@@ -238,7 +257,7 @@ def _prepare_wrapper(wrapper: Any, name: str, module: torch.nn.Module) -> None:
         _publish_initial_writes(parameters, wrapper.process_group)
     if all(isinstance(parameter, ServerParameter) for parameter in module.parameters() if parameter.requires_grad):
         _disable_reducer(wrapper, parameters)
-    wrapper._chainps_exchange = _GradientExchange(wrapper, parameters)
+    wrapper._chainps_exchange = _GradientExchange(wrapper, list(module.parameters()))
     wrapper.join_hook = _JoinHookFactory(wrapper)
     wrapper._post_forward = _PostForward(wrapper)
 

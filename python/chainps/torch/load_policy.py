@@ -1,29 +1,34 @@
 """Decides whether `state_dict` and `load_state_dict` may touch the rows, which all workers share."""
 
+import collections
 import contextlib
 import contextvars
 import enum
 import inspect
 import time
+import zlib
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias
 
+import numpy as np
 import torch
 from torch import distributed
 
 from chainps.client import FIRST_AUXILIARY_STEP, Client
 from chainps.errors import ConflictError, TimeoutError
-from chainps.table import Table
+from chainps.table import Rows, Table
 from chainps.torch.anonymous_trainers import count_later_trainers, read_step_counts
 from chainps.torch.job_store import list_training_jobs
 from chainps.torch.saved_checksums import has_foreign_changes
 from chainps.torch.sessions import get_auxiliary_client
 
-# The last step of each training worker, by the hash of its id, and the results of `read_step_counts`.
+# The last step of each training worker, by the hash of its id, and the results of `read_step_counts`. Those of a saved
+# state also have the id of their cluster, and a key for the checksum of each entry that they describe.
 WorkerSteps: TypeAlias = Mapping[int, int]
 
 _POLL_INTERVAL_S = 0.005
 _STEPS_KEY = "chainps_worker_steps"  # In a module's part of a state dictionary's `_metadata`.
+_CLUSTER_KEY = -(1 << 61)
 
 
 class _Policy(enum.Enum):
@@ -60,18 +65,36 @@ def find_loading_steps() -> WorkerSteps | None:
     if frame is None:
         return None
     metadata = getattr(frame.f_locals["state_dict"], "_metadata", {})
-    return next(filter(None, map(get_recorded_steps, metadata.values())), {})
+    return dict(collections.ChainMap(*(module_metadata.get(_STEPS_KEY, {}) for module_metadata in metadata.values())))
 
 
 def has_other_ranks() -> bool:
     return distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1
 
 
-def read_worker_steps(client: Client) -> dict[int, int]:
-    """Returns once pulls reflect those steps."""
+def read_worker_steps(table: Table) -> dict[int, int]:
+    """Returns those of the cluster of `table`, once pulls reflect them."""
+    client = table.client
     steps = _read_anonymous_steps(client) | _await_last_steps(client) | read_step_counts(client)
     client._native.sync(None)  # One range's report of a push does not mean that all have applied it.
-    return steps
+    return steps | {_CLUSTER_KEY: table._native.get_cluster_id()}
+
+
+def add_saved_values(worker_steps: dict[int, int], values: Rows) -> None:
+    """Records that `worker_steps` describe a state's entry with `values`."""
+    worker_steps[_make_values_key(values)] = 1
+
+
+def select_steps_of_values(saved_steps: WorkerSteps, values: Rows) -> WorkerSteps:
+    """Returns no steps if the program has replaced the entry, as when it loads a file into a new state dictionary.
+
+    Earlier releases have recorded neither the cluster nor the values.
+    """
+    return saved_steps if _CLUSTER_KEY not in saved_steps or _make_values_key(values) in saved_steps else {}
+
+
+def _make_values_key(values: Rows) -> int:
+    return _CLUSTER_KEY - 1 - zlib.crc32(np.ascontiguousarray(values).data)
 
 
 def read_cluster_steps(client: Client) -> dict[int, int]:
@@ -124,6 +147,8 @@ def authorize_overwrite(table: Table, saved_steps: WorkerSteps) -> None:
     Args:
         saved_steps: The result of `read_worker_steps` when the state was saved, or empty if that is unknown.
     """
+    if saved_steps.get(_CLUSTER_KEY, cluster_id := table._native.get_cluster_id()) != cluster_id:
+        saved_steps = {}  # The workers of this cluster may have the same ids.
     client = table.client
     own_hash, own_step = client._native.get_worker_hash(), client._native.get_last_step()
     if _policy.get() is _Policy.CHECK:

@@ -22,6 +22,7 @@ from chainps.torch.load_policy import (
     has_trainers,
     is_keeping_rows,
     read_cluster_steps,
+    select_steps_of_values,
 )
 from chainps.torch.parameter import Phase, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows
@@ -123,7 +124,7 @@ class TableMatrix:
             self.table.client._run_deferred_write(self.table.name)
             yield (rows := self.read_rows(ids))
             if not is_keeping_rows():
-                self.load_rows(np.arange(ids.start, ids.stop), rows, saved_steps)
+                self.load_rows(np.arange(ids.start, ids.stop), rows, select_steps_of_values(saved_steps, rows))
             return
         if self._draft is None:
             self.table.client._run_deferred_write(self.table.name)  # Of another module, or of a state dictionary.

@@ -75,7 +75,8 @@ class Optimizer(torch.optim.Optimizer):
         if not is_keeping_rows():
             _refuse_flattening()
             self.client.flush()
-            worker_steps, parameters = read_worker_steps(self.client), list_server_parameters(self)
+            parameters = list_server_parameters(self)
+            worker_steps = read_worker_steps(parameters[0].table)
             states: dict[int | str, Any] = collections.OrderedDict()  # It must have weak references.
             state_dict["state"] = states
             for index, parameter in enumerate(parameters):

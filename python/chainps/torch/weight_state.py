@@ -11,7 +11,13 @@ from numpy.typing import NDArray
 
 from chainps.errors import ConflictError, InvalidArgumentError
 from chainps.table import Rows, Table
-from chainps.torch.load_policy import WorkerSteps, read_worker_steps, record_worker_steps
+from chainps.torch.load_policy import (
+    WorkerSteps,
+    add_saved_values,
+    read_worker_steps,
+    record_worker_steps,
+    select_steps_of_values,
+)
 from chainps.torch.matrix import TableMatrix, compute_initial_rows
 from chainps.torch.saved_checksums import record_saved_rows
 from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_rows
@@ -70,7 +76,7 @@ class WeightState:
     def save_entry(self, destination: dict[str, Any], prefix: str) -> None:
         matrix, table, key = self.matrix, self.matrix.get_exact_table(), prefix + "weight"
         matrix.loaded_copy = None
-        worker_steps = read_worker_steps(self._client)
+        worker_steps = read_worker_steps(matrix.table)
         record_worker_steps(worker_steps, destination, prefix)
         if matrix.saved_entry is not None:  # Tied modules share one entry, so that an edit of either takes effect.
             tied_key, get_entry = matrix.saved_entry
@@ -85,7 +91,8 @@ class WeightState:
             record_saved_rows(matrix.table, range(len(rows)), rows)
         else:
             saved = destination[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
-            record_saved_rows(matrix.table, saved.ids.numpy(), saved.values.numpy())
+            record_saved_rows(matrix.table, saved.ids.numpy(), rows := saved.values.numpy())
+        add_saved_values(worker_steps, rows)
         if isinstance(destination, collections.OrderedDict):  # As by default. A plain one has no weak references.
             self._saved_entries.append(_SavedEntry(destination, key, worker_steps, self._client._get_push_position()))
             self._client._defer_write(table.name, self.publish_writes, self)
@@ -94,10 +101,12 @@ class WeightState:
         self.discard_writes()
         if isinstance(entry, torch.Tensor):
             ids, rows = np.arange(len(entry)), convert_to_rows(key, entry)
+            saved_steps = select_steps_of_values(saved_steps, rows)
         else:
             table = self.matrix.get_exact_table()
             saved = StoredRows.convert_entry(key, entry, table.dim)
             ids, rows = self._expand_stored_rows(key, saved, table.list_ids().view(np.int64))
+            saved_steps = select_steps_of_values(saved_steps, rows[: len(saved.ids)])
         self.matrix.load_rows(ids, rows, saved_steps)
 
     def publish_writes(self) -> None:
