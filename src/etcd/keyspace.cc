@@ -26,24 +26,28 @@ std::string format_content_hash(std::string_view value) {
   return fmt::format("{:016x}{:016x}", hash_bytes(bytes, 0), hash_bytes(bytes, 1));
 }
 
-std::string encode_checksum(std::string_view value) {
-  const uint64_t hash = hash_bytes(std::as_bytes(std::span(value)));
+std::string encode_checksum(std::string_view value, uint64_t seed) {
+  const uint64_t hash = hash_bytes(std::as_bytes(std::span(value)), seed);
   return {reinterpret_cast<const char*>(&hash), sizeof(hash)};
 }
 
 std::string remove_checksum(std::string_view key, const std::string& entry) {
   if (entry.size() < kChecksumPrefixBytes) return entry;
   std::string value = entry.substr(kChecksumPrefixBytes);
-  const bool has_checksum = std::string_view(entry).substr(kChecksumMagic.size()).starts_with(encode_checksum(value));
+  const std::string checksum = entry.substr(kChecksumMagic.size(), sizeof(uint64_t));
+  // The first builds with format version 3 used the seed 0.
+  const bool has_checksum =
+      checksum == encode_checksum(value, hash_string(key)) || checksum == encode_checksum(value, /*seed=*/0);
   // A valid checksum also reveals a corrupt magic.
   if (has_checksum != entry.starts_with(kChecksumMagic)) throw CorruptEtcdValue(key);
   return has_checksum ? value : entry;
 }
 
-/// Returns what the key of `value` holds.
-std::string make_entry(std::string_view value) {
+/// Returns what `key` holds for `value`. The checksum covers `key`, because a corrupt key makes its record look absent.
+std::string make_entry(std::string_view key, std::string_view value) {
   if (value.empty()) return {};
-  if (!needs_chunks(value)) return std::string(kChecksumMagic).append(encode_checksum(value)).append(value);
+  if (!needs_chunks(value))
+    return std::string(kChecksumMagic).append(encode_checksum(value, hash_string(key))).append(value);
   return fmt::format("{}{} {}", kChunkedMagic, format_content_hash(value), count_chunks(value));
 }
 
@@ -64,7 +68,7 @@ nlohmann::json EtcdKeyspace::post_request(const std::string& path, const nlohman
 }
 
 nlohmann::json EtcdKeyspace::make_put(std::string_view key, std::string_view value) const {
-  return {{"request_put", {{"key", encode_key(key)}, {"value", encode_base64(make_entry(value))}}}};
+  return {{"request_put", {{"key", encode_key(key)}, {"value", encode_base64(make_entry(key, value))}}}};
 }
 
 nlohmann::json EtcdKeyspace::make_deletion(std::string_view first, std::string_view end) const {
@@ -79,13 +83,18 @@ nlohmann::json EtcdKeyspace::make_comparison(std::string_view key, std::string_v
 
 nlohmann::json EtcdKeyspace::post_transaction(nlohmann::json transaction) {
   if (!generation_token_) return post_request("/v3/kv/txn", transaction);
-  transaction["compare"].push_back(make_comparison(kEtcdGenerationKey, make_entry(*generation_token_)));
   transaction["failure"].push_back({{"request_range", {{"key", encode_key(kEtcdGenerationKey)}}}});
-  nlohmann::json response = post_request("/v3/kv/txn", transaction);
-  if (response.value("succeeded", false)) return response;
-  const std::string entry = get_range_value(response.at("responses").back().at("response_range"));
-  if (remove_checksum(kEtcdGenerationKey, entry) != *generation_token_) throw GenerationMismatch();
-  return response;
+  nlohmann::json& comparison = transaction["compare"].emplace_back();
+  for (std::string expected_entry = make_entry(kEtcdGenerationKey, *generation_token_);;) {
+    comparison = make_comparison(kEtcdGenerationKey, expected_entry);
+    nlohmann::json response = post_request("/v3/kv/txn", transaction);
+    if (response.value("succeeded", false)) return response;
+    const std::string entry = get_range_value(response.at("responses").back().at("response_range"));
+    if (remove_checksum(kEtcdGenerationKey, entry) != *generation_token_) throw GenerationMismatch();
+    // The entries differ if an earlier build stored the token. The transaction then had no effect, and is repeated.
+    if (entry == expected_entry) return response;
+    expected_entry = entry;
+  }
 }
 
 std::string EtcdKeyspace::read_value(std::string_view key) {
@@ -108,7 +117,7 @@ void EtcdKeyspace::verify_values() {
 EtcdKeyspace::SwapResult EtcdKeyspace::compare_and_swap(std::string_view key, std::string_view expected_value,
                                                         std::string_view new_value,
                                                         const std::vector<nlohmann::json>& operations) {
-  for (std::string entry = make_entry(expected_value);;) {
+  for (std::string entry = make_entry(key, expected_value);;) {
     nlohmann::json transaction = prepare_swap(key, entry, new_value);
     for (const nlohmann::json& operation : operations) transaction["success"].push_back(operation);
     const nlohmann::json response = post_transaction(std::move(transaction));
@@ -132,7 +141,7 @@ std::string EtcdKeyspace::resolve_entry(std::string_view key, const std::string&
     const nlohmann::json request = {{"key", encode_key(make_chunk_key(key, hash, index))}, {"revision", revision}};
     value += get_range_value(post_request("/v3/kv/range", request));
   }
-  if (make_entry(value) == entry) return value;
+  if (make_entry(key, value) == entry) return value;
   throw CorruptEtcdValue(key);
 }
 

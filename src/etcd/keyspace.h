@@ -25,7 +25,8 @@ struct CorruptEtcdValue : Error {
 ///
 /// etcd refuses a request of over 1.5 MiB by default. A large value is therefore stored as the chunks
 /// "chunks/KEY/HASH/INDEX", and its key holds only the text "CHNK HASH CHUNK_COUNT". Another value is preceded by
-/// "XXH3" and its 64-bit hash, unless 0.2.0 or earlier stored it, because etcd does not notice a corrupt database.
+/// "XXH3" and a 64-bit hash of key and value, unless 0.2.0 or earlier stored it, because etcd does not notice a corrupt
+/// database.
 class EtcdKeyspace {
  public:
   struct SwapResult {

@@ -239,6 +239,23 @@ def test_member_with_a_corrupt_record_is_skipped_and_replaced(namespace_cluster)
     assert b"server-0:711x" not in database.read_bytes()
 
 
+def test_member_with_a_corrupt_key_is_replaced(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk")
+    run_trainer(cluster, 5)
+    database = cluster.get_data_directory("manager-0") / "member/snap/db"
+    wait_until(lambda: b"/owners" in database.read_bytes())
+    cluster.kill_nodes(*reversed(cluster.managers))
+    with database.open("r+b") as file:  # A member reads the keys only when it starts.
+        for match in re.finditer(b"/owners", file.read()):
+            os.pwrite(file.fileno(), b"/ownerr", match.start())
+    cluster.start_nodes(*cluster.managers)
+    wait_for_log(cluster, "manager-0", "restarts without its data")
+    cluster.wait_until_ready()
+    assert run_trainer(cluster, 5) == 10
+    assert b"/ownerr" not in database.read_bytes()
+
+
 @pytest.mark.xfail(reason="older releases of etcd have no timeout for a TLS handshake")
 def test_etcd_closes_a_connection_that_starts_no_handshake(namespace_cluster):
     namespace_cluster.start()

@@ -5,6 +5,7 @@
 #include <array>
 #include <csignal>
 
+#include "base/hash.h"
 #include "etcd/configuration.h"
 #include "etcd/write_ahead_log.h"
 #include "launcher/port_reservation.h"
@@ -77,6 +78,26 @@ TEST_F(EtcdClientTest, StoresValuesBeyondTheRequestLimitAndDeletesTheirOldChunks
   EXPECT_TRUE(keyspace.compare_and_swap("key", large_value + "y", "small").has_swapped);
   EXPECT_EQ(count_chunks(), "1");
   EXPECT_EQ(keyspace.read_value("key1"), "CHNK is also a value");
+}
+
+TEST_F(EtcdClientTest, ReadsAndSwapsValuesWhoseChecksumOmitsTheKey) {
+  EtcdConnection connection(cluster, cluster.etcd_endpoints[0]);
+  EtcdKeyspace keyspace(connection, cluster.etcd_prefix, 10s);
+  const auto put_legacy_entry = [&](std::string_view key, const std::string& value) {
+    const uint64_t hash = hash_string(value);
+    const std::string entry = "XXH3" + std::string(reinterpret_cast<const char*>(&hash), sizeof(hash)) + value;
+    keyspace.post_request("/v3/kv/put", {{"key", keyspace.encode_key(key)}, {"value", encode_base64(entry)}});
+  };
+  put_legacy_entry(kEtcdGenerationKey, "token");
+  put_legacy_entry("key", "old");
+  keyspace.require_generation("token");
+
+  EXPECT_EQ(keyspace.read_value("key"), "old");
+  EXPECT_EQ(keyspace.compare_and_swap("key", "stale", "new").current_value, "old");
+  EXPECT_TRUE(keyspace.compare_and_swap("key", "old", "new").has_swapped);
+  EXPECT_EQ(keyspace.read_value("key"), "new");
+  keyspace.require_generation("other token");
+  EXPECT_THROW(keyspace.compare_and_swap("key", "new", "newer"), GenerationMismatch);
 }
 
 TEST_F(EtcdClientTest, SkipsADeadMemberAndTimesOutOnAPausedOne) {
