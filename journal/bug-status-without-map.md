@@ -6,4 +6,6 @@
 - **Fix.** After an answer without a map, every command asks all managers, and takes the first map. Without any, `status`, `drain`
   and `remove` say that no manager knows the map.
 - **Cost.** While no manager has a map and one is down, each such call takes 1 s.
+- **Related.** An independent, model-run check of the tools saw "Healthy" while a dead spare kept the managers from confirming the map,
+  so that no worker could connect. An unconfirmed map now counts as not healthy.
 - **Tests.** `tests/cluster/test_status_sources.py`.

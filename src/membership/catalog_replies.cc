@@ -22,20 +22,33 @@ void CatalogReplies::send_stored_responses() {
   }
 }
 
+OwnerNumber CatalogReplies::get_stored_owner() const {
+  return get_stored_position(registry_.get_highest_owner(), [](const ServerHeartbeat& heartbeat) {
+    // A checkpoint to another disk needs an owner number too, and a lost number only fails a later connect.
+    if (!heartbeat.write_error.empty()) return heartbeat.registry.highest_owner;
+    return heartbeat.stored_registry.value_or(heartbeat.registry).highest_owner;
+  });
+}
+
 uint64_t CatalogReplies::count_stored_changes() const {
+  return get_stored_position(registry_.get_changes().size(), [this](const ServerHeartbeat& heartbeat) {
+    const RegistryVersion version = heartbeat.stored_registry.value_or(heartbeat.registry);
+    return registry_.has_prefix(version) ? version.change_count : 0;
+  });
+}
+
+uint64_t CatalogReplies::get_stored_position(uint64_t own_position, const PositionGetter& get_position) const {
   // No data is left to protect.
-  if (std::ranges::all_of(map_.ranges, &RangeConfig::is_lost)) return registry_.get_changes().size();
-  std::vector<uint64_t> counts;
+  if (std::ranges::all_of(map_.ranges, &RangeConfig::is_lost)) return own_position;
+  std::vector<uint64_t> positions;
   for (const auto& [id, server] : servers_) {
     if (!server.is_available()) continue;
     const ServerHeartbeat& heartbeat = server.threads.front().heartbeat;
-    const RegistryVersion version = heartbeat.stored_registry.value_or(heartbeat.registry);
-    counts.push_back(heartbeat.cluster_id == map_.cluster_id && registry_.has_prefix(version) ? version.change_count
-                                                                                              : 0);
+    positions.push_back(heartbeat.cluster_id == map_.cluster_id ? get_position(heartbeat) : 0);
   }
-  if (counts.empty()) return 0;
-  std::ranges::sort(counts, std::greater());
-  return counts[std::min<size_t>(map_.replica_count, counts.size()) - 1];
+  if (positions.empty()) return 0;
+  std::ranges::sort(positions, std::greater());
+  return positions[std::min<size_t>(map_.replica_count, positions.size()) - 1];
 }
 
 }  // namespace chainps

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "membership/server_view.h"
 #include "wire/manager_messages.h"
@@ -21,8 +22,12 @@ class CatalogReplies {
   void send_response(ConnectionId connection, const TableResponse& response);
   /// Call it after the map or a heartbeat has changed.
   void send_stored_responses();
+  /// Returns the highest owner number that as many servers have stored, or failed to, as a range has replicas.
+  [[nodiscard]] OwnerNumber get_stored_owner() const;
 
  private:
+  using PositionGetter = std::function<uint64_t(const ServerHeartbeat&)>;
+
   struct PendingResponse {
     ConnectionId connection{};
     Buffer frame;
@@ -31,6 +36,8 @@ class CatalogReplies {
 
   /// Returns the length of the registry's prefix that as many servers have stored as a range has replicas.
   [[nodiscard]] uint64_t count_stored_changes() const;
+  /// Returns the highest result of `get_position` that so many servers reach, or `own_position` if none holds data.
+  [[nodiscard]] uint64_t get_stored_position(uint64_t own_position, const PositionGetter& get_position) const;
 
   Transport& transport_;
   const Registry& registry_;

@@ -124,6 +124,7 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   if (detector_.record_heartbeat(std::move(heartbeat), connection, transport_.get_time()))
     decision_timer_.fire_within(0ms);
   catalog_replies_.send_stored_responses();
+  if (!opened_sessions_.empty()) answer_timer_.fire_within(0ms);
 }
 
 void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
@@ -218,7 +219,7 @@ StatusResponse ManagerNode::get_status() const {
   }
   response.worker_refusal = describe_worker_refusal();
   response.has_healthy_ranges = response.is_healthy;
-  if (!response.worker_refusal.empty()) response.is_healthy = false;
+  if (!response.worker_refusal.empty() || publisher_.get_fence()) response.is_healthy = false;
   response.silent_etcd_endpoints = store_.list_silent_members();
   response.failures = publisher_.get_failure_history().build_summary(transport_.get_time());
   if (publisher_.get_fence()) {
@@ -351,15 +352,21 @@ void ManagerNode::reconfigure_cluster() {
 void ManagerNode::answer_opened_sessions() {
   constexpr int kAnswersPerIteration = 16;
   channels_.broadcast_registry();
+  // Invariant: with disk durability, no worker gets an owner number that a power loss could take from etcd and the
+  // servers' registries. The ranges would keep it, and refuse the lower number of the worker's next process.
+  const OwnerNumber max_owner =
+      get_map().durability == Durability::kDisk ? catalog_replies_.get_stored_owner() : UINT64_MAX;
+  const auto can_answer = [&] { return !opened_sessions_.empty() && opened_sessions_.front().owner <= max_owner; };
+  if (!can_answer()) return;
   OpenSessionResponse response{.map = get_map()};
-  for (int count = 0; count < kAnswersPerIteration && !opened_sessions_.empty(); ++count) {
+  for (int count = 0; count < kAnswersPerIteration && can_answer(); ++count) {
     const OpenedSession& session = opened_sessions_.front();
     response.call_id = session.call_id;
     response.owner = session.owner;
     transport_.send_frame(session.connection, encode_message(response));
     opened_sessions_.pop_front();
   }
-  if (!opened_sessions_.empty()) answer_timer_.fire_within(0ms);
+  if (can_answer()) answer_timer_.fire_within(0ms);
 }
 
 bool ManagerNode::is_up_to_date(const std::function<bool(const ServerHeartbeat&)>& is_ahead) const {

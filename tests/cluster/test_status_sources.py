@@ -1,7 +1,7 @@
 """Which manager's answer `chainps status` prints."""
 
-from harness import get_error
-from test_etcd_members import wait_for_etcd, wait_for_log
+from harness import get_error, list_servers
+from test_etcd_members import wait_for_etcd, wait_for_log, wipe_directories
 
 
 def test_status_prefers_a_manager_with_a_map(namespace_cluster):
@@ -27,3 +27,14 @@ def test_manager_without_etcd_reports_no_empty_cluster(namespace_cluster):
     cluster.start_nodes("manager-0")
     assert "no manager knows the cluster map" in cluster.run_command("status").stdout
     assert "no manager knows the cluster map" in get_error("remove", "server-0", "--cluster", cluster.file)
+
+
+def test_status_is_not_healthy_while_an_unconfirmed_map_keeps_workers_out(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(spares=1, ranges=3, thread_count=1)
+    cluster.wait_for_status(lambda status: list_servers(status, "spare"))
+    cluster.kill_nodes(*cluster.managers, "spare-0")
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    status = cluster.wait_for_status(lambda status: "servers [spare-0]" in (status["etcd_error"] or ""))
+    assert not status["healthy"]

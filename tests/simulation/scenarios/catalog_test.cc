@@ -114,5 +114,23 @@ TEST(Catalog, AnAnsweredCreationSurvivesAPowerLossThatWipesTheStore) {
   });
 }
 
+TEST(Catalog, AnIssuedOwnerNumberSurvivesAPowerLossThatWipesTheStore) {
+  SimulationOptions options = kCatalogOptions;
+  options.cluster.durability = Durability::kDisk;
+  run_scenario(options, [](Scenario& scenario) {
+    scenario.scheduler.run_for(1s);
+    scenario.open_worker("writer").crash();
+    OwnerNumber issued_owner = 0;
+    ASSERT_TRUE(decode_record(kOwnersKey, {}, scenario.cluster.get_store().records[kOwnersKey], issued_owner).is_ok());
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    for (const ServerId member : scenario.get_range().members) {
+      EXPECT_GE(read_configuration(scenario.cluster.get_server(member).data_disk).registry.highest_owner, issued_owner);
+    }
+    scenario.cluster.get_store().restore_snapshot({});
+    restore_power(scenario.cluster);
+    scenario.open_worker("writer");
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation

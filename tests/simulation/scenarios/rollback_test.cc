@@ -197,8 +197,9 @@ TEST(Rollback, AnEarlierPowerLossCostsNoOwnerNumberOrTable) {
   run_scenario(make_rollback_options(3), [](Scenario& scenario) {
     VirtualStore& store = scenario.cluster.get_store();
     const VirtualStore::Records snapshot = store.records;
+    Worker& writer = scenario.open_worker("writer");
     const RuleId rule = scenario.hold_frames(match_frames(FrameType::kRegistryUpdate));
-    create_unanswered_table(scenario, scenario.open_worker("writer"), "new");
+    create_unanswered_table(scenario, writer, "new");
     cut_power(scenario.cluster, scenario.scheduler.get_random());
     scenario.network.remove_rule(rule);
     restore_power(scenario.cluster);
@@ -231,10 +232,10 @@ TEST(Rollback, TheCatalogMergesTheTablesFromBeforeAndAfterIt) {
   run_scenario(make_rollback_options(3), [](Scenario& scenario) {
     VirtualStore& store = scenario.cluster.get_store();
     const VirtualStore::Records snapshot = store.records;
-    const RuleId rule = scenario.hold_frames(match_frames(FrameType::kRegistryUpdate));
     // Each worker prefers a random manager, so in most seeds the second manager does not know the first table.
     Worker& first = scenario.open_worker("first");
     Worker& second = scenario.open_worker("second");
+    const RuleId rule = scenario.hold_frames(match_frames(FrameType::kRegistryUpdate));
     create_unanswered_table(scenario, first, "before");
     store.restore_snapshot(snapshot);
     const Call& creation = scenario.workload.create_table(second, make_tracked_table_spec("after"));

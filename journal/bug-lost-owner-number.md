@@ -1,0 +1,10 @@
+# A power loss that took etcd refused a restarted worker
+
+- **Found by** reading the code, and reproduced in the simulator.
+- **Symptom.** A worker connected just before the power loss. Its next process failed with "a newer client has connected".
+- **Cause.** The ranges had synced its owner number in its session, but the servers' registries had not, so the managers issued a
+  lower one.
+- **Fix.** With disk durability, a manager answers a connect once the servers have stored the number, as for
+  [a table](bug-20-etcd-loss-forgets-tables.md). A server whose writes fail only has to receive it, so that a checkpoint can still start.
+- **Cost.** With disk durability, a connect waits for the servers' next tick, at most 50 ms, and one synced write.
+- **Test.** `Catalog.AnIssuedOwnerNumberSurvivesAPowerLossThatWipesTheStore`.
