@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 from churn_driver import run_churn_round
 from harness import TABLES, get_error, is_in_ring_order, list_pids, list_servers, wait_until
@@ -50,6 +51,27 @@ def test_three_servers_cannot_drain_but_can_stop(cluster):
     assert "server-9" in get_error("drain", "server-9", "--cluster", cluster.file)
     assert len(list_servers(cluster.get_status(), "serving")) == 3
     terminate_server(cluster, "server-0")
+
+
+def run_concurrently(cluster, action, names):
+    """Runs one command for each of `names`, and returns their exit codes."""
+    processes = [subprocess.Popen(["chainps", action, name, "--cluster", cluster.file]) for name in names]
+    return [process.wait() for process in processes]
+
+
+def test_concurrent_drains_and_removals_keep_three_replicas(cluster):
+    cluster.start(servers=5)
+    cluster.run_bench(duration_s=0.2, tables=TABLES[:1])
+    names = [f"server-{index}" for index in range(5)]
+    exit_codes = run_concurrently(cluster, "drain", names)
+    drained_names = [name for name, exit_code in zip(names, exit_codes, strict=True) if exit_code == 0]
+    assert len(drained_names) == 2
+    assert run_concurrently(cluster, "remove", drained_names) == [0, 0]
+    cluster.control_nodes("kill", *drained_names)
+    status = cluster.wait_for_status(lambda status: status["healthy"])
+    assert list_servers(status, "serving") == sorted(set(names) - set(drained_names))
+    output = cluster.run_command("verify").stdout
+    assert "20000 rows" in output and "at least 3 replicas" in output
 
 
 def test_remove_accepts_only_a_drained_or_unreachable_server(cluster):
