@@ -15,3 +15,6 @@ those servers confirmed in their own processes, and machines that have returned 
 `status` prints. No smaller quorum is safe: see [configuration-store.md](configuration-store.md#disk-images).
 
 **Tests.** `StoreRestart.OneSilentMemberMayHaveContinuedWithServersThatTheOldMapDoesNotList`. Random seeds no longer exclude this case.
+
+A check that searched the managers' logs once reported a map version as issued twice. It had matched the warning with which a manager
+adopts a lost map from a server. In the full logs of a later run, the first version issued after the rollback was 2,000,000,001.

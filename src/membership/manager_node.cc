@@ -23,6 +23,20 @@ bool is_valid_heartbeat(const ServerHeartbeat& heartbeat) {
          heartbeat.server.thread_count <= kMaxServerThreadCount;
 }
 
+// Invariant: a manager that may have missed a restore, because it was paused or cut off from the store, gives a new
+// process no map. The first map that a process adopts binds it to that cluster, even if it has inherited an older one.
+bool may_send_map(const MapPublisher& publisher, const ServerHeartbeat& heartbeat) {
+  const ClusterMap& map = publisher.get_map();
+  const bool has_adopted_map = heartbeat.map_version != kNoMapVersion && !heartbeat.is_map_inherited;
+  if (has_adopted_map || publisher.has_recent_store_access() || map.find_server(heartbeat.server.id) != nullptr)
+    return true;
+  // A server whose map a recovery has abandoned needs the recovered map to report the fork, also without the store.
+  return std::ranges::any_of(map.recoveries, [&](const MapRecovery& recovery) {
+    return recovery.base_version < heartbeat.map_version &&
+           heartbeat.map_version < recovery.base_version + kRecoveryVersionGap;
+  });
+}
+
 }  // namespace
 
 ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const ManagerNodeOptions& options)
@@ -100,11 +114,7 @@ bool ManagerNode::screen_heartbeat(ConnectionId connection, ServerHeartbeat& hea
 
 void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heartbeat) {
   if (!is_valid_heartbeat(heartbeat) || !screen_heartbeat(connection, heartbeat)) return;
-  // A first map binds a server to its cluster, which a restore may have replaced while the store is unreachable.
-  if (heartbeat.map_version != kNoMapVersion || publisher_.get_store_status().is_ok() ||
-      get_map().find_server(heartbeat.server.id) != nullptr) {
-    channels_.answer_heartbeat(connection, heartbeat, publisher_.get_fence());
-  }
+  channels_.answer_heartbeat(connection, heartbeat, publisher_.get_fence(), may_send_map(publisher_, heartbeat));
   if (channels_.is_rejected(connection)) return;
   if (servers_to_stop_.erase(heartbeat.server.id) > 0) transport_.send_frame(connection, encode_message(StopRequest{}));
   publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version, heartbeat.promise.fence);

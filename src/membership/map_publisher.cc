@@ -14,6 +14,8 @@ constexpr size_t kLineageLength = 32;
 constexpr size_t kMaxRecoveryCount = 32;
 /// Heartbeats announce new maps sooner. This read detects an outage or a rollback of the store.
 constexpr Duration kReadInterval = 500ms;
+/// Shorter than the 5 s for which a restore waits for a silent manager, after it has locked that out of the store.
+constexpr Duration kMaxStoreAccessAge = 3 * kReadInterval;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kWriteCheckInterval = 2s;
 /// Reachable servers hand a manager their maps within this time. No recovery abandons those maps before.
@@ -28,6 +30,10 @@ MapPublisher::MapPublisher(Transport& transport, ConfigStore& store, std::functi
       on_new_map_(std::move(on_new_map)),
       read_timer_(transport, [this] { read_map(); }) {
   read_timer_.fire_within(0ms);
+}
+
+bool MapPublisher::has_recent_store_access() const {
+  return store_status_.is_ok() && transport_.get_time() - completed_call_start_time_ < kMaxStoreAccessAge;
 }
 
 void MapPublisher::propose_map(MapDecision decision) {
@@ -136,6 +142,7 @@ bool MapPublisher::Evidence::proves_rollback(const MapRecord& record) const {
 
 void MapPublisher::read_map() {
   is_busy_ = true;
+  pending_call_start_time_ = transport_.get_time();
   const auto callback = std::bind_front(&MapPublisher::handle_result, this, get_evidence());
   if (!has_read_store_ || (store_status_.is_ok() && transport_.get_time() < next_write_check_time_)) {
     store_.read_record(kMapKey, callback);
@@ -148,6 +155,7 @@ void MapPublisher::read_map() {
 
 void MapPublisher::write_map(const ClusterMap& map, const std::optional<MapFence>& fence) {
   is_busy_ = true;
+  pending_call_start_time_ = transport_.get_time();
   read_timer_.cancel();
   store_.compare_and_swap(kMapKey, stored_record_, encode_map_record({map, fence, get_recovery_cause()}),
                           std::bind_front(&MapPublisher::handle_result, this, get_evidence()));
@@ -199,6 +207,7 @@ void MapPublisher::handle_result(const Evidence& evidence, const Status& status,
                           evidence.version);
   }
   is_busy_ = false;
+  completed_call_start_time_ = pending_call_start_time_;
   set_store_status(std::move(outcome));
   if (!store_status_.is_ok()) {
     read_timer_.fire_within(kRetryDelay);

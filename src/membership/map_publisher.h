@@ -31,6 +31,8 @@ class MapPublisher {
   [[nodiscard]] const Status& get_store_status() const { return store_status_; }
   [[nodiscard]] bool can_propose() const { return can_write() && !fence_ && map_.version >= get_evidence().version; }
   [[nodiscard]] bool has_read_store() const { return has_read_store_; }
+  /// Whether the latest access to the store succeeded, and began too recently for a restore to have passed since.
+  [[nodiscard]] bool has_recent_store_access() const;
 
   /// Records that a server or a client has this map, and this fence. Both must have been in the store.
   void record_reported_version(ClusterId cluster, MapVersion version, const MapFence& fence = {});
@@ -74,6 +76,8 @@ class MapPublisher {
   std::function<void(bool)> on_new_map_;
   Timer read_timer_;
   TimePoint next_write_check_time_;
+  TimePoint pending_call_start_time_;
+  TimePoint completed_call_start_time_;
   ClusterMap map_;
   ClusterMap lost_map_;  // While neither the store nor this manager has a map: the newest that a server has offered.
   FailureHistory failure_history_;

@@ -7,10 +7,11 @@
 namespace chainps {
 
 void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat,
-                                      const std::optional<MapFence>& fence) {
+                                      const std::optional<MapFence>& fence, bool may_send_map) {
   Channel& channel = channels_[connection];
   channel.server_name = heartbeat.server.name;
   channel.is_first_thread = heartbeat.thread_index == 0;
+  channel.may_send_map = may_send_map;
   // Versions of different clusters are not comparable.
   const ClusterId previous_cluster = std::exchange(channel.cluster_id, heartbeat.cluster_id);
   if (previous_cluster != ClusterId{} && previous_cluster != heartbeat.cluster_id) channel.map_version = kNoMapVersion;
@@ -68,7 +69,7 @@ void ServerChannels::broadcast_registry() {
 }
 
 void ServerChannels::send_map(ConnectionId connection, Channel& channel) {
-  if (channel.is_rejected || channel.map_version >= map_version_) return;
+  if (channel.is_rejected || !channel.may_send_map || channel.map_version >= map_version_) return;
   channel.map_version = map_version_;
   transport_.send_frame(connection, map_frame_);
 }

@@ -13,8 +13,9 @@ class ServerChannels {
  public:
   ServerChannels(Transport& transport, const Registry& registry) : transport_(transport), registry_(registry) {}
 
-  void answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat,
-                        const std::optional<MapFence>& fence);
+  /// `may_send_map` also applies to the broadcasts until the connection's next heartbeat.
+  void answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat, const std::optional<MapFence>& fence,
+                        bool may_send_map);
   void remove_connection(ConnectionId connection) { channels_.erase(connection); }
   /// Marks a server whose map cannot be reconciled with this manager's. Its heartbeats must not count.
   void reject_connection(ConnectionId connection, std::string_view reason);
@@ -38,6 +39,7 @@ class ServerChannels {
     std::optional<uint64_t> prefault_bytes;
     bool is_first_thread = false;
     bool is_rejected = false;
+    bool may_send_map = false;
   };
 
   void send_map(ConnectionId connection, Channel& channel);

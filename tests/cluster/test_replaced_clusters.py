@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import time
 
 import pytest
 from harness import list_servers, run_chainps, wait_until
@@ -21,10 +22,16 @@ def start_and_save(cluster, *init_arguments):
     return cluster.directory / "checkpoint"
 
 
-def restore_checkpoint(cluster, checkpoint, servers, *options):
+def start_restore(cluster, checkpoint, *options):
+    """Returns the process of `chainps restore`, once it waits for the servers."""
     command = ["chainps", "restore", checkpoint, "--cluster", cluster.source_file, *options]
     restore = cluster.hosts["client"].start_process(*command, log_name="restore")
     wait_until(lambda: "Start the servers" in restore.log_file.read_text() or restore.poll() is not None)
+    return restore
+
+
+def restore_checkpoint(cluster, checkpoint, servers, *options):
+    restore = start_restore(cluster, checkpoint, *options)
     cluster.start_nodes(*servers)
     assert restore.wait(120) == 0
 
@@ -53,6 +60,21 @@ def test_manager_that_was_paused_during_a_restore_writes_nothing_back(namespace_
 
     cluster.resume_nodes("manager-2")
     assert [read_row_through_manager(cluster, name) for name in reversed(cluster.managers)] == [10, 10, 10]
+
+
+def test_manager_that_was_paused_during_a_restore_gives_new_servers_no_map(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    cluster.pause_nodes("manager-2")
+    cluster.kill_nodes(*cluster.servers)
+    restore = start_restore(cluster, checkpoint)
+    cluster.pause_nodes("manager-0", "manager-1")
+    cluster.start_nodes(*cluster.servers)
+    cluster.resume_nodes("manager-2")
+    time.sleep(2)  # The servers reach only the outdated manager.
+    cluster.resume_nodes("manager-0", "manager-1")
+    assert restore.wait(120) == 0
+    assert run_trainer(cluster, 5) == 10
 
 
 def test_worker_that_outlives_a_restore_changes_no_table(namespace_cluster):

@@ -179,6 +179,28 @@ TEST_F(ManagerNodeTest, TakesNoMapFromAServerBeforeItHasReadTheStore) {
   EXPECT_EQ(call_manager<StatusResponse>(StatusRequest{.requires_store = true}).status.code, StatusCode::kUnavailable);
 }
 
+TEST_F(ManagerNodeTest, SendsANewProcessNoMapAfterAPauseUntilItHasReadTheStore) {
+  const MapVersion inherited_version = map.version;
+  servers = make_servers(3, 2);
+  transport.open_connection({servers.back().name}, *node);
+  run_for(1s);
+  ASSERT_GT(map.version, inherited_version);
+  for (const MapVersion version : {kNoMapVersion, inherited_version}) {
+    const bool is_inherited = version != kNoMapVersion;
+    const ServerHeartbeat heartbeat{.server = make_servers(3, is_inherited ? 4 : 3).back(),
+                                    .cluster_id = is_inherited ? map.cluster_id : ClusterId{},
+                                    .map_version = version,
+                                    .is_map_inherited = is_inherited};
+    const ConnectionId connection = transport.open_connection({heartbeat.server.name}, *node);
+    transport.advance_time(5s);
+    transport.deliver_frame(connection, encode_message(heartbeat));
+    EXPECT_FALSE(take_messages<MapUpdate>().contains(connection));
+    run_for(1s);
+    transport.deliver_frame(connection, encode_message(heartbeat));
+    EXPECT_TRUE(take_messages<MapUpdate>().contains(connection));
+  }
+}
+
 TEST_F(ManagerNodeTest, SendsItsMapToAClientOfAnotherCluster) {
   transport.deliver_frame(client, encode_message(MapRequest{map.version, map.cluster_id}));
   EXPECT_FALSE(take_messages<MapUpdate>().contains(client));
