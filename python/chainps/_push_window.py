@@ -8,7 +8,7 @@ import numpy as np
 
 from chainps import _native
 from chainps._arguments import convert_timeout
-from chainps.errors import ResourceExhaustedError
+from chainps.errors import ConflictError, ResourceExhaustedError
 
 # A job has its own steps, which are unrelated to the client's. The nth push of a batch has the job step
 # `base_step + n * STEPS_PER_PUSH`, and the writes to parameters after it have the following ones. Whether a write
@@ -46,6 +46,9 @@ class ProgressRecorder:
         if step == self._client.get_last_step():
             return self._acknowledged_job_step
         return sent.job_step if sent is not None and sent.step in (None, step) else None
+
+    def is_last_step(self, step: int | None) -> bool:
+        return bool(step) and step == self._client.get_last_step()
 
     def await_last_push(self, timeout: float | None) -> _SentPush | None:
         """Returns the last push if it has failed. Raises its error if the caller has not received that."""
@@ -115,6 +118,12 @@ class PushWindow:
             self._is_new_push = True
             if self.offset <= self.applied_offset:
                 return False
+            if self.recorder.is_last_step(step):  # The client would take the push for a retry, and apply nothing.
+                self.release_refused_push()
+                raise ConflictError(
+                    f"step must exceed last_step for a push that job {self.job_name!r} has not applied, got {step}; "
+                    "omit step inside a job"
+                )
             job_step = self.base_step + self.offset
         pushes[:] = self._select_unapplied_parts(pushes)
         self.recorder.add_assignment(pushes, job_step, step)

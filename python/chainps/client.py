@@ -95,6 +95,9 @@ class Client:
         self._sync_count = 0
         self._write_step_count = 0  # The steps that writes to parameters have taken in the batches of jobs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
+        # By the name of each job whose last epoch is complete: its tables, and a function that stores that training
+        # has continued outside it.
+        self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
         self._update_count = 0  # Advances with each push, flush and sync, after which earlier pulls are outdated.
@@ -353,8 +356,20 @@ class Client:
         """Returns False for a push that a `chainps.torch.Job` has applied already. A job adds its progress."""
         self._last_step_error = None
         self._update_count += 1
+        if self._complete_jobs:
+            self._record_later_stage({push[0].get_spec().name for push in pushes})
         window = self._get_push_window()
         return window is None or window.admit_push(pushes, convert_step(step), timeout, is_write)
+
+    def _record_later_stage(self, table_names: set[str] | None = None) -> None:
+        """Call it before a push to `table_names`, or with None before the batches of another job.
+
+        Invariant: the record precedes that training, so no restart repeats a write between the stages on top of it.
+        """
+        for name, (trained_names, write_record) in list(self._complete_jobs.items()):
+            if table_names is None or table_names & trained_names:
+                write_record()
+                self._complete_jobs.pop(name, None)
 
     def _run_push(self, send: Callable[[_native.PushReceipt], Value]) -> Value:
         """Sends a push that `_admit_push` has admitted."""

@@ -592,3 +592,92 @@ def test_write_to_a_frozen_module_after_a_step_is_no_initialization_outside_a_jo
             layer.weight.add_(1)
             value = average(torch.tensor([0])).item()
     assert value == 2
+
+
+def train_two_stages(client, name, crash_point, is_second_job):
+    """Sets the counter to 100 after a job of two batches, and then trains on three more."""
+    model, _ = build_counter(client, name, is_dense=False)
+    for _ in resume(client, {}, name=f"{name} first").iterate_batches(range(2)):
+        increment_counter(model)
+    if crash_point == "between stages":
+        return
+    torch.nn.init.constant_(model.weight, 100)
+    batches = range(client.last_step - 2, 3)
+    for batch in resume(client, {}, name=name).iterate_batches(range(3)) if is_second_job else batches:
+        increment_counter(model)
+        if batch == crash_point:
+            break
+
+
+@pytest.mark.parametrize("crash_points", [(1, None), ("between stages", 1, None)])
+def test_restart_with_another_worker_id_does_not_repeat_the_initialization_between_stages(cluster, name, crash_points):
+    for attempt, crash_point in enumerate(crash_points):
+        with cluster.connect(f"{name} {attempt}") as client:
+            train_two_stages(client, name, crash_point, is_second_job=True)
+    assert read_counts(cluster, name, 1) == [103]
+
+
+@pytest.mark.parametrize("is_second_job", [False, True])
+def test_retry_with_the_same_client_does_not_repeat_the_initialization_between_stages(cluster, name, is_second_job):
+    with cluster.connect(name) as client:
+        for crash_point in (1, None):
+            train_two_stages(client, name, crash_point, is_second_job)
+    assert read_counts(cluster, name, 1) == [103]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_read", [False, True])
+def test_push_to_another_table_does_not_prevent_the_write_that_follows_an_epoch(cluster, name, is_dense, is_read):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client:
+            model, layer = build_counter(client, name, is_dense)
+            for _ in resume(client, {}).iterate_batches(range(4)):
+                increment_counter(model)
+            if is_read:
+                model(torch.tensor([0]))
+            create_counters(client, f"{name} metrics").assign([0], [[1]])
+            if is_restart:
+                layer.weight.data.mul_(0.5)
+    assert read_counts(cluster, layer.weight.table.name, 1) == [2]
+
+
+def test_training_continues_after_the_complete_job_is_deleted(cluster, name):
+    with cluster.connect(name) as client:
+        model, _ = build_counter(client, name, is_dense=False)
+        for _ in resume(client, {}).iterate_batches(range(2)):
+            increment_counter(model)
+        client.drop_table(f"chainps.job/{name}")
+        increment_counter(model)
+    assert read_counts(cluster, name, 1) == [3]
+
+
+def test_new_push_that_reuses_the_last_step_of_an_earlier_process_is_refused(cluster, name):
+    with cluster.connect(name) as client:
+        for batch in resume(client, {}).iterate_batches(range(2)):
+            create_counters(client, name).push([batch], [[-1]], step=1)
+            break
+    with cluster.connect(name) as client:
+        table = client.get_table(name)
+        for batch in resume(client, {}).iterate_batches(range(2)):
+            if batch == 1:
+                with pytest.raises(chainps.ConflictError, match="step"):
+                    table.push([batch], [[-1]], step=1)
+            table.push([batch], [[-1]], step=batch + 1)
+    assert read_counts(cluster, name, 2) == [1, 1]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_second_resume_discards_the_gradients_of_the_interrupted_batch(cluster, name, is_dense):
+    with cluster.connect(name) as client:
+        model, layer = build_counter(client, name, is_dense)
+        bias = torch.nn.ParameterList([torch.zeros(1)])
+        optimizers = [Optimizer(model), torch.optim.SGD(bias.parameters(), lr=1)]
+        for stop_index in (2, None):
+            for batch in resume(client, {"bias": bias}, save_interval=1).iterate_batches(range(4)):
+                (model(torch.tensor([0])) + bias[0]).neg().sum().backward()
+                if batch == stop_index:
+                    break
+                for optimizer in optimizers:
+                    optimizer.step()
+                    optimizer.zero_grad()
+        assert (layer.weight.item(), bias[0].item()) == (4, 4)

@@ -684,3 +684,39 @@ def step_without_output_tensor(client, rank, name, is_wrapped):
 @pytest.mark.parametrize("is_wrapped", [False, True])
 def test_backward_pass_that_bypasses_the_outputs_averages_the_row_gradients(run_ranks, name, is_wrapped):
     assert run_ranks(step_without_output_tensor, name, is_wrapped) == [[1]] * RANK_COUNT
+
+
+def compute_norm_beside_evaluator(client, rank, name, is_used_by_first_rank):
+    embedding, tower = build_counters(client, name), nn.Linear(1, 1, bias=False)
+    nn.init.ones_(tower.weight)
+    wrapper, optimizer = DistributedDataParallel(tower), Optimizer(embedding)
+    _evaluator = Embedding.from_table(embedding.table) if rank == 0 else None
+    wrapper(embedding(torch.tensor([0])) if rank == 1 or is_used_by_first_rank else torch.ones(1, 1)).sum().backward()
+    norm = nn.utils.clip_grad_norm_(embedding.parameters(), 10).item()
+    optimizer.step()
+    return norm
+
+
+@pytest.mark.parametrize(("is_used_by_first_rank", "expected_norm"), [(True, 1), (False, 0.5)])
+def test_evaluator_on_one_rank_does_not_change_the_norm(run_ranks, name, is_used_by_first_rank, expected_norm):
+    assert run_ranks(compute_norm_beside_evaluator, name, is_used_by_first_rank) == [expected_norm] * RANK_COUNT
+
+
+def write_row_of_rank(client, rank, name, make_index):
+    wrapper = DistributedDataParallel(build_counters(client, name))
+    frozen = Embedding(RANK_COUNT, 1, client=client, name=f"{name} frozen", initializer=chainps.Zeros())
+    frozen.requires_grad_(False)
+    Optimizer(wrapper).step(lambda: wrapper(torch.tensor([0])).sum().backward())
+    with pytest.raises(chainps.UnsupportedOperationError, match=r"Table\.assign"):
+        frozen.weight[make_index(rank)] = 1
+    frozen.weight[make_index(1)] = 2
+    return read_rows_of_all_ranks(frozen.table, [0, 1])
+
+
+def make_index_tensor(index):
+    return torch.tensor([index])
+
+
+@pytest.mark.parametrize("make_index", [int, make_index_tensor])
+def test_writes_of_the_ranks_to_different_rows_are_refused(run_ranks, name, make_index):
+    assert run_ranks(write_row_of_rank, name, make_index) == [[0, 2]] * RANK_COUNT

@@ -85,7 +85,9 @@ class _GradientExchange:
             return
         self._is_due = self._is_expected = False
         trainable_parameters = [parameter for parameter in list_live_parameters() if parameter.requires_grad]
-        # The newest comes first, because ranks collect the garbage of earlier models at different times.
+        # The newest comes first, because ranks collect the garbage of earlier models at different times. Evaluators
+        # come last, because only some ranks may have them.
+        trainable_parameters.sort(key=lambda parameter: parameter.has_optimizer or parameter.grad is not None)
         other_parameters = _index_parameters([p for p in reversed(trainable_parameters) if p.process_group is None])
         frozen_parameters = _index_parameters([p for p in reversed(list_live_parameters()) if not p.requires_grad])
         report = _Report(keys=list(other_parameters), frozen_keys=list(frozen_parameters))

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
+import torch
 from torch import distributed
 
 from chainps._arguments import check_type, convert_integer, convert_string
@@ -15,7 +16,7 @@ from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentErro
 from chainps.torch.batches import EpochBatches, prefetch_batches
 from chainps.torch.job_record import JobRecord, Schedule, find_applied_offsets
 from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state
-from chainps.torch.job_store import JOB_PREFIX, JobStore, make_progress_assignment
+from chainps.torch.job_store import JOB_PREFIX, JobStore, list_training_jobs, make_progress_assignment
 from chainps.torch.load_policy import keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import find_wrapper_group, mask_gradients
@@ -81,6 +82,7 @@ class Job:
         self.name = self._worker_ids[0] if name is None else convert_string("name", name)
         self._end_abandoned_batches()
 
+        client._complete_jobs.pop(self.name, None)
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         self._confirm_worker_ids()
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
@@ -94,13 +96,15 @@ class Job:
         self.is_new = record is None
         self.epoch = self._first_epoch = self._record.epoch
         self._has_finished_batch = False
-        self._has_later_pushes = workers[0][1] > self._record.client_step  # Such as those of the program's next stage.
+        self._has_later_pushes = workers[0][1] > self._record.client_step  # To any table.
         self.batch_index = self._record.next_batch_index
         self.is_repeat = self.is_padding = False
         if self.is_new:
             encode_state(self._objects)  # A state that cannot be loaded is reported before any training.
         else:
             self._load_state()
+            if table.name in client._resumed_jobs and client._get_push_window() is None:
+                self._discard_gradients()
         client._resumed_jobs.add(table.name)
 
     def iterate_batches(
@@ -175,7 +179,8 @@ class Job:
         self._begin_epoch(epoch, batches, is_first_call)
         if self._record.next_batch_index >= batches.batch_count:
             # The program may have been interrupted before a write that follows the epoch.
-            if self._record.schedules and not self._has_later_pushes:
+            if self._record.schedules and not self._ranks.broadcast_result(self._has_later_stage):
+                self._watch_for_later_stage()
                 self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
@@ -216,6 +221,29 @@ class Job:
             if group.stop == batches.batch_count or (is_save_due and not self._is_accumulating(window)):
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
+        self._watch_for_later_stage()
+
+    def _watch_for_later_stage(self) -> None:
+        if self._store is not None:
+            write_record = functools.partial(self._store.record_later_stage, self._next_base_step)
+            self._client._complete_jobs[self.name] = (set(self._record.table_names), write_record)
+
+    def _has_later_stage(self) -> bool:
+        """Returns whether the program has trained since the last epoch, and so has made the writes that follow it."""
+        assert self._store is not None
+        if self._store.has_later_stage(self._next_base_step):
+            return True
+        # A stage that has its own client leaves no record in this job.
+        session = self._store.table.client
+        return self._has_later_pushes and len(list_training_jobs(session, *self._record.table_names)) > 1
+
+    def _discard_gradients(self) -> None:
+        """The gradients of an interrupted batch would be added to those of its repetition."""
+        for parameter in self._list_parameters():
+            parameter.grad = parameter.skipped_gradient = parameter.backward_group = None
+        for value in self._objects.values():
+            if isinstance(value, torch.nn.Module | torch.optim.Optimizer):
+                value.zero_grad()
 
     def _begin_training(self, parameters: list[ServerParameter]) -> None:
         """A batch's write is no initialization, even before this process's backward pass, or to a frozen module."""
@@ -273,6 +301,8 @@ class Job:
         """Saves the state before the batch `boundaries[0]`, and returns the schedule from there on."""
         self._client._run_deferred_writes()
         self._client._native.sync(None)  # A checkpoint that has this save then also has every rank's earlier pushes.
+        self._client._complete_jobs.pop(self.name, None)
+        self._client._record_later_stage()
         last_steps = self._ranks.gather_values(self._next_base_step)  # Also waits for the other ranks.
         schedule = Schedule(self._worker_ids, last_steps, last_steps[0], boundaries, self._list_gathered_tables())
         self._next_base_step = schedule.get_end_step()
@@ -303,6 +333,8 @@ class Job:
             client_steps |= zip(absent_ids, executor.map(self._fence_worker, absent_ids), strict=True)
         if self._store.version == 1:
             self._convert_record(record, client_steps)
+            if client_steps[schedule.worker_ids[0]] > record.client_step:
+                self._store.record_later_stage(schedule.get_end_step())
             self._store.write_snapshot(record, state)  # From now on, other pushes of the workers cannot affect it.
         stored_steps, load_steps = self._store.read_last_steps(len(schedule.worker_ids))
         record.load_end_index = max(record.load_end_index, schedule.find_group(max(load_steps)).stop)

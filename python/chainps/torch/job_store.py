@@ -1,5 +1,6 @@
 """Keeps a job's record and local state in a table, so that each cluster checkpoint has the state that fits its rows."""
 
+import contextlib
 import struct
 
 import numpy as np
@@ -7,7 +8,7 @@ from numpy.typing import NDArray
 
 from chainps import _native
 from chainps.client import Client
-from chainps.errors import ConflictError
+from chainps.errors import ConflictError, NotFoundError
 from chainps.table import Rows, Table
 from chainps.torch.job_record import JobRecord
 from chainps.torch.sessions import pull_rows, split_requests
@@ -23,9 +24,10 @@ _ROW_BYTES = _DIM * _BYTES_PER_VALUE
 # The table holds byte strings, each in consecutive rows from the id `region << 32`. Region 0 is the header: the format
 # version, the slot of the latest save, and the sizes of its record and state. Slot s has the regions 2s+1 and 2s+2.
 # Region 5 has a row for each rank, with the job steps of its last push and of its last load. Version 1 used the
-# client's last step instead.
+# client's last step instead. Region 6 has the end step of the last schedule that a later stage has followed.
 _HEADER = struct.Struct("<4Q")
 _PROGRESS_REGION = 5
+_LATER_STAGE_REGION = 6
 _STEP_BYTES = 24
 
 
@@ -75,6 +77,16 @@ class JobStore:
         self._slot, self._record_size, self._state_size = slot, len(content), len(state)
         self.table.client.sync()  # A checkpoint that has a later push of any rank then also has this save.
 
+    def record_later_stage(self, end_step: int) -> None:
+        """Stores that the program trains on, outside this job, after the schedule with `end_step`."""
+        self.table.client.forget_timed_out_pushes()  # An earlier call has assigned the same value.
+        with contextlib.suppress(NotFoundError):  # The program may have deleted the job.
+            self._write_region(_LATER_STAGE_REGION, end_step.to_bytes(_STEP_BYTES, "little"))
+            self.table.client.sync()  # A checkpoint that has a push of that stage then also has this record.
+
+    def has_later_stage(self, end_step: int) -> bool:
+        return int.from_bytes(self._read_region(_LATER_STAGE_REGION, _STEP_BYTES), "little") == end_step
+
     def _read_region(self, region: int, byte_count: int) -> bytes:
         words = pull_rows(self.table, _make_ids(region, byte_count)).astype("<u4")
         return words.view(np.uint8).reshape(-1, 4)[:, :_BYTES_PER_VALUE].tobytes()[:byte_count]
@@ -92,11 +104,11 @@ def make_progress_assignment(table: Table, rank: int, job_step: int, load_job_st
     return table._native, ids, _encode_rows(content), _native.WriteKind.ASSIGN
 
 
-def list_training_jobs(client: Client, table_name: str) -> list[str]:
-    """Returns the table names of the jobs that train `table_name`."""
+def list_training_jobs(client: Client, *table_names: str) -> list[str]:
+    """Returns the table names of the jobs that train any of `table_names`."""
     tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == _DIM]
     records = {table.name: JobStore(table).read_record() for table in tables}
-    return [name for name, record in records.items() if record is not None and table_name in record.table_names]
+    return [name for name, record in records.items() if record and set(table_names) & set(record.table_names)]
 
 
 def _encode_rows(content: bytes) -> Rows:

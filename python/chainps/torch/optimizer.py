@@ -63,6 +63,7 @@ class Optimizer(torch.optim.Optimizer):
         for entry in [entries] if isinstance(entries, torch.Tensor) else entries:
             parameter = entry[1] if isinstance(entry, tuple) else entry  # named_parameters() yields pairs.
             if isinstance(parameter, ServerParameter):
+                parameter.has_optimizer = True
                 entries_by_lr[parameter.table.lr if lr is None else lr].append(entry)
         for group_lr, group_entries in entries_by_lr.items():
             _check_options(param_group)

@@ -49,6 +49,7 @@ class ServerParameter(torch.nn.Parameter):
     backward_group: "distributed.ProcessGroup | None" = None
     # Whether all ranks take the next optimizer step together, although each pushes its own gradient.
     has_common_step = False
+    has_optimizer = False  # Whether a `chainps.torch.Optimizer` has received it.
     is_read = False  # Whether a forward pass has read the values since the last push.
 
     def register(self, table: Table) -> None:

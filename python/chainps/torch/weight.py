@@ -1,6 +1,7 @@
 """The `weight` of an embedding: a tensor without storage, whose operators read and write rows on the servers."""
 
 import contextlib
+import zlib
 from collections.abc import Iterator
 from typing import Any, Self, cast
 
@@ -267,7 +268,7 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
             ranges = [view._get_id_range() for view in matrix_views]
             ids = range(min(ids.start for ids in ranges), max(ids.stop for ids in ranges))
             if matrix in written_matrices:
-                rows = stack.enter_context(_edit_rows(matrix_views[0], ids, _get_edit_kind(operator, args)))
+                rows = stack.enter_context(_edit_rows(matrix_views[0], ids, operator, args))
             else:
                 rows = _convert_rows(matrix.read_rows(ids), matrix_views[0])
             for view in matrix_views:
@@ -293,13 +294,30 @@ def _get_edit_kind(operator: Operator, args: tuple[Any, ...]) -> EditKind:
     return get_edit_kind(name)
 
 
+def _check_equal_writes(
+    view: WeightView, ids: range, operator: Operator, args: tuple[Any, ...], group: "distributed.ProcessGroup"
+) -> None:
+    """Waits for all ranks. Only the first one's write is sent, so a write of another to other rows would be lost."""
+    tensors = [leaf for leaf in tree_leaves(args) if isinstance(leaf, torch.Tensor)]
+    indices = [tensor for tensor in tensors if tensor.dtype in (torch.int32, torch.int64)]
+    checksums = [zlib.crc32(index.numpy(force=True).tobytes()) for index in indices]
+    targets = [(view.matrix.table.name, ids, checksums)] * group.size()
+    with torch.inference_mode(False):  # The collective's thread could not write to an inference tensor.
+        distributed.all_gather_object(targets, targets[0], group)
+    if any(target != targets[0] for target in targets):
+        raise UnsupportedOperationError(
+            f"{operator.name()} writes to other rows of {view.matrix.table.name!r} than on another rank; under "
+            "DistributedDataParallel all ranks must make the same writes, so write a rank's own with Table.assign()"
+        )
+
+
 @contextlib.contextmanager
-def _edit_rows(view: WeightView, ids: range, kind: EditKind) -> Iterator[torch.Tensor]:
+def _edit_rows(view: WeightView, ids: range, operator: Operator, args: tuple[Any, ...]) -> Iterator[torch.Tensor]:
     # Under DistributedDataParallel every rank makes the same write, which must be applied once.
     group = view.matrix.writer_group if view.matrix.phase == Phase.TRAINING else None
     if group is not None:
         view.matrix.table.client.flush()
-        distributed.barrier(group)  # The rows include every rank's pushes.
+        _check_equal_writes(view, ids, operator, args, group)  # The rows now include every rank's pushes.
     if group is not None and group.rank() != 0:
         view.matrix.write_count += 1
         if find_loading_steps() is None:
@@ -309,7 +327,7 @@ def _edit_rows(view: WeightView, ids: range, kind: EditKind) -> Iterator[torch.T
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
     else:
-        with view.matrix.edit_rows(ids, kind) as rows:
+        with view.matrix.edit_rows(ids, _get_edit_kind(operator, args)) as rows:
             stored, converted = torch.from_numpy(rows), _convert_rows(rows, view)
             yield converted
             if converted.data_ptr() != stored.data_ptr():  # Elements that did not change keep their precision.
