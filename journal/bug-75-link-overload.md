@@ -29,8 +29,16 @@ lengthened the link timeout under overload, left up to 15 evictions, because the
 The two evictions began with a silence of 137 ms at a load average of 143 on 32 cores. The longer timeout for the heartbeats of a congested server
 was added after that run.
 
-**Cost.** A cut link of a congested server stalls its ranges for 5 s instead of 1 s, and a silent congested server for 500 ms instead of 100.
-A link with a round trip of over 100 ms also counts as congested. A worker that is cut off from a head, with over 256 KiB in that socket, changes to a
-gateway after about 1 s instead of 500 ms. `MapNotice` and `LinkPing` each have another field.
+**A regression, found by an independent, model-run check.** One lossy link under light load also counted as congested, so three servers kept it.
+Congestion now needs heavy traffic on a thread at either end. With half of one link's packets dropped for 15 s, three servers completed 13 pushes
+before (longest 6.1 s) and 587 after (1.5 s), in one run each. A minimum rate of the link itself was tried first and failed: a link that competes
+with 300 clients gets less than a lossy one, and three of four overloads evicted again.
+
+One of twelve overloads on a busy machine also evicted a server for a silence of 533 ms, so a congested server gets three failure timeouts,
+and stays congested while it is silent.
+
+**Cost.** A cut link of a congested server stalls its ranges for 5 s instead of 1 s, and a silent congested server for 1.5 s instead of 100 ms.
+A busy link with a round trip of over 100 ms also counts as congested. A worker that is cut off from a head, with over 256 KiB in that socket, changes to a
+gateway after about 1 s instead of 500 ms. `MapNotice`, `LinkReport` and `LinkPing` each have another field.
 
 **Tests.** `test_saturated_links_evict_no_server`, `LinkBacklogTest`, `CongestedRouterTest`, and the cases on congestion in `failure_detector_test.cc`.

@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "base/units.h"
 #include "wire/codec.h"
 
 namespace chainps {
 namespace {
 constexpr Duration kThroughputTimeConstant = 2s;
+/// Less traffic saturates no network, so a link that lags then is losing packets and must not pass for congested.
+constexpr uint64_t kMinHeavyBytesPerSecond = 512 * kKiB;
+constexpr Duration kHeavyTrafficRetention = 3 * kHeartbeatInterval;
 constexpr Duration kMinNewSilence = kHeartbeatInterval + 5ms;
 constexpr Duration kMaxNewSilence = 4 * kHeartbeatInterval;
 
@@ -97,6 +101,9 @@ void LinkSet::handle_tick(Duration pause) {
   const TimePoint now = transport_.get_time();
   const TimePoint previous_tick_time = std::exchange(tick_time_, now);
   const Duration elapsed = std::min(now - previous_tick_time, kThroughputTimeConstant);
+  const uint64_t previous_bytes = std::exchange(transferred_bytes_, transport_.get_transferred_bytes());
+  if (transferred_bytes_ - previous_bytes > kMinHeavyBytesPerSecond * (elapsed / 1us) / (1s / 1us))
+    heavy_traffic_deadline_ = now + kHeavyTrafficRetention;
   for (const auto& [key, link] : links_) {
     link->recent_bytes_ -= link->recent_bytes_ * (elapsed / 1us) / (kThroughputTimeConstant / 1us);
     if (!is_acquired(link)) {
@@ -130,11 +137,16 @@ void LinkSet::monitor_unanswered_ping(Link& link, TimePoint previous_tick_time) 
   link.send_frame(encode_message(LinkPing{.is_receipt = true}));
 }
 
-Duration LinkSet::get_backlog() const {
+Duration LinkSet::get_backlog(const Link& link) const {
   const TimePoint now = transport_.get_time();
+  if (now >= heavy_traffic_deadline_) return {};
+  return std::max(Duration{}, link.get_lag(now) - (now - link.last_frame_time_));
+}
+
+Duration LinkSet::get_backlog() const {
   Duration backlog{};
   for (const auto& [key, link] : links_) {
-    if (is_acquired(link)) backlog = std::max(backlog, link->get_lag(now) - (now - link->last_frame_time_));
+    if (is_acquired(link)) backlog = std::max(backlog, get_backlog(*link));
   }
   return backlog;
 }
@@ -154,7 +166,7 @@ std::vector<LinkReport> LinkSet::build_reports() const {
     if (!is_acquired(link)) continue;
     reports.push_back({key.peer, now - link->last_frame_time_, link->get_lag(now),
                        link->recent_bytes_ / (kThroughputTimeConstant / 1s), link->is_closed_, link->path_.get_delay(),
-                       link->path_.get_loss_ppm(now)});
+                       link->path_.get_loss_ppm(now), get_backlog(*link)});
   }
   return reports;
 }

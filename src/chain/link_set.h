@@ -81,7 +81,7 @@ class LinkSet final : public ConnectionHandler {
   /// Pings, reconnects and closes unused links. This thread did not run for the last `pause`.
   void handle_tick(Duration pause);
   [[nodiscard]] std::vector<LinkReport> build_reports() const;
-  /// The longest time that frames wait in a link. A link that delivers nothing is broken, so its silence is deducted.
+  /// The longest LinkReport::backlog.
   [[nodiscard]] Duration get_backlog() const;
   /// Whether a peer has been silent for longer than its pings explain, but not for long.
   [[nodiscard]] bool has_newly_silent_link() const;
@@ -103,6 +103,7 @@ class LinkSet final : public ConnectionHandler {
   void connect_link(ServerId peer, Link& link);
   void disconnect_link(Link& link);
   void monitor_unanswered_ping(Link& link, TimePoint previous_tick_time);
+  [[nodiscard]] Duration get_backlog(const Link& link) const;
 
   Transport& transport_;
   LinkObserver& observer_;
@@ -110,6 +111,8 @@ class LinkSet final : public ConnectionHandler {
   uint32_t thread_index_;
   uint64_t last_generation_ = 0;
   TimePoint tick_time_;
+  uint64_t transferred_bytes_ = 0;  // Of the whole thread, at the last tick.
+  TimePoint heavy_traffic_deadline_;
   std::map<Key, std::shared_ptr<Link>> links_;
   boost::unordered_flat_map<ConnectionId, Link*> connections_;
 };

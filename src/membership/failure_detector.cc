@@ -268,7 +268,7 @@ size_t FailureDetector::count_suspecting_peers(ServerId server, TimePoint now) c
 std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerView& server, TimePoint now) const {
   const Duration silence = server.get_silence_since_admission(now);
   if (!server.is_available() || silence < failure_timeout_) return std::nullopt;
-  Duration timeout = failure_timeout_;
+  Duration timeout = (server.is_congested() ? kCongestedSilenceFactor : 1) * failure_timeout_;
   for (const auto& [id, neighbour] : servers_) {
     const auto link = neighbour.links.find(server.info.id);
     if (link == neighbour.links.end() || !neighbour.is_available() || !neighbour.is_heard_within(report_lifetime_, now))

@@ -120,24 +120,26 @@ void merge_link_reports(ServerView& server, TimePoint now) {
     for (const LinkReport& report : thread.heartbeat.links) {
       LinkHealth& health = server.links[report.peer];
       if (std::exchange(health.update_time, now) != now) {
-        health.silence = health.lag = {};
+        health.silence = health.lag = health.backlog = {};
         health.bytes_per_second = 0;
       }
       health.bytes_per_second += report.bytes_per_second;
       health.silence = std::max(health.silence, report.silence);
       health.lag = std::max(health.lag, report.lag);
+      health.backlog = std::max(health.backlog, report.backlog);
     }
   }
 }
 
-/// Whether both ends of one of its links hear each other, while their pings wait.
+/// Whether both ends of one of its links hear each other, while their pings wait behind the traffic of either.
 bool has_congested_link(const ServerViews& servers, const ServerView& server) {
-  const auto has_backlog = [](const LinkHealth& health) { return health.lag - health.silence >= kMinCongestedBacklog; };
+  const auto is_lagging = [](const LinkHealth& health) { return health.lag - health.silence >= kMinCongestedBacklog; };
   return std::ranges::any_of(server.links, [&](const auto& entry) {
     const auto peer = servers.find(entry.first);
-    if (!has_backlog(entry.second) || peer == servers.end()) return false;
+    if (!is_lagging(entry.second) || peer == servers.end()) return false;
     const auto reverse = peer->second.links.find(server.info.id);
-    return reverse != peer->second.links.end() && has_backlog(reverse->second);
+    return reverse != peer->second.links.end() && is_lagging(reverse->second) &&
+           std::max(entry.second.backlog, reverse->second.backlog) >= kMinCongestedBacklog;
   });
 }
 
@@ -158,6 +160,7 @@ void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoin
     }
   }
   for (auto& [id, server] : servers) {
+    if (!server.is_heard_within(2 * kHeartbeatInterval, now)) continue;  // Congestion may be what silences it.
     const int sign = has_congested_link(servers, server) ? 1 : -1;
     server.congestion = std::clamp<Duration>(server.congestion + sign * kHeartbeatInterval, 0s, kMaxCongestion);
   }

@@ -17,6 +17,7 @@ namespace chainps {
 struct LinkHealth {
   Duration silence{};
   Duration lag{};
+  Duration backlog{};
   Duration smoothed_lag{};
   uint64_t bytes_per_second = 0;           // The sum over the threads.
   uint64_t baseline_bytes_per_second = 0;  // When the link last had no lag.
@@ -31,6 +32,9 @@ struct ThreadView {
 
   [[nodiscard]] bool has_reported() const { return heartbeat.server.id != ServerId{}; }
 };
+
+/// Multiplies the failure timeout of a congested server, whose network drops heartbeats and their retransmissions.
+inline constexpr int kCongestedSilenceFactor = 3;
 
 /// All that one manager knows about one server apart from the map.
 struct ServerView {

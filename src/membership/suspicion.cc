@@ -62,7 +62,7 @@ bool Suspicion::was_recently_silent(const ServerView& server, TimePoint now) con
 
 Duration Suspicion::get_eviction_timeout(const ClusterMap& map, const ServerViews& servers, const ServerView& server,
                                          bool has_other_failure) const {
-  if (server.is_congested()) return max_timeout_;        // Its network drops heartbeats.
+  if (server.is_congested()) return kCongestedSilenceFactor * max_timeout_;
   bool is_costly = map.durability == Durability::kDisk;  // A catch-up rewrites the replica's file.
   for (const RangeConfig& range : map.ranges) {
     if (range.members == std::vector{server.info.id} && !is_bug_seeded("sole_member_gets_short_timeout"))

@@ -205,6 +205,8 @@ ThreadTimes EventLoop::get_thread_times() const {
   return {TimePoint::clock::now() - start_time_ - idle_time_, cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns};
 }
 
+uint64_t EventLoop::get_transferred_bytes() const { return Socket::get_thread_transferred_bytes(); }
+
 Connection* EventLoop::find_connection(ConnectionId id) const {
   const auto entry = connections_.find(id);
   return entry != connections_.end() ? entry->second.get() : nullptr;

@@ -55,6 +55,7 @@ class EventLoop final : public Transport {
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override;
   [[nodiscard]] PathStatistics get_path_statistics(ConnectionId id) const override;
   [[nodiscard]] ThreadTimes get_thread_times() const override;
+  [[nodiscard]] uint64_t get_transferred_bytes() const override;
   [[nodiscard]] TimePoint get_time() const override;
   uint64_t generate_random() override;
   TimerId create_timer(std::function<void()> callback) override;

@@ -26,6 +26,8 @@ constexpr int kUserTimeoutMilliseconds = 60'000;
 constexpr int kTcpRtoMinUsOption = 45;                         // TCP_RTO_MIN_US. Kernels before 6.15 refuse it.
 constexpr int kMinRetransmissionTimeoutMicroseconds = 40'000;  // A peer may delay its ACK for this long.
 
+thread_local uint64_t thread_transferred_bytes = 0;
+
 tcp_info read_tcp_info(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof(info);
@@ -125,7 +127,10 @@ size_t Socket::receive_bytes(const ReceiveRegions& regions) const {
   msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   const ssize_t size = regions.first.empty() ? recv(descriptor_, regions.second.data(), regions.second.size(), 0)
                                              : recvmsg(descriptor_, &message, 0);
-  if (size > 0) return size;
+  if (size > 0) {
+    thread_transferred_bytes += size;
+    return size;
+  }
   if (size < 0 && errno == EAGAIN) return 0;
   // A socket reports its error once: after a failed send, a reset reads like FIN. EPIPE means that FIN came first.
   const int error = size < 0 ? errno : send_error_;
@@ -147,6 +152,7 @@ void Socket::send_queued(SendQueue& queue) {
     const size_t buffer_count = queue.get_buffers().size();
     const size_t batch_count = std::min<size_t>(buffer_count, IOV_MAX);
     if (const ssize_t size = send_buffers(queue.get_buffers().first(batch_count)); size >= 0) {
+      thread_transferred_bytes += size;
       queue.consume_bytes(size);
       if (queue.get_buffers().size() > buffer_count - batch_count) return;  // The socket is full.
     } else if (errno == EAGAIN) {
@@ -158,6 +164,8 @@ void Socket::send_queued(SendQueue& queue) {
   }
   queue.consume_bytes(queue.get_byte_count());
 }
+
+uint64_t Socket::get_thread_transferred_bytes() { return thread_transferred_bytes; }
 
 DeliveryState Socket::get_delivery_state() const {
   int output_bytes = 0;

@@ -146,6 +146,7 @@ struct LinkReport {
   bool is_closed = false;         // A connection or an attempt has ended, and none has opened since.
   Duration path_delay{};          // See PathMonitor.
   uint32_t loss_ppm = 0;
+  Duration backlog{};  // `lag` minus `silence` while the thread has heavy traffic, and 0 otherwise.
 };
 
 /// Shares of about the last half second. See ThreadTimes.

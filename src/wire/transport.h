@@ -106,6 +106,8 @@ class Transport {
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
   [[nodiscard]] virtual PathStatistics get_path_statistics(ConnectionId /*connection*/) const { return {}; }
   [[nodiscard]] virtual ThreadTimes get_thread_times() const { return {}; }
+  /// Sent and received on all connections, with incomplete frames.
+  [[nodiscard]] virtual uint64_t get_transferred_bytes() const = 0;
 
   /// The time at which the current loop iteration began.
   [[nodiscard]] virtual TimePoint get_time() const = 0;

@@ -36,6 +36,7 @@ ConnectionId VirtualLoop::open_connection(const Endpoint& endpoint, ConnectionHa
 }
 
 void VirtualLoop::send_frame(ConnectionId connection, Buffer frame) {
+  sent_bytes_ += frame.size();
   if (network_.queue_frame(connection, std::move(frame))) unflushed_connections_.push_back(connection);
   if (!is_iterating_) request_iteration(scheduler_.get_time());
 }

@@ -38,6 +38,7 @@ class VirtualLoop final : public Transport {
   }
   /// A slowed process spends the rest of each iteration waiting for a CPU.
   [[nodiscard]] ThreadTimes get_thread_times() const override { return thread_times_; }
+  [[nodiscard]] uint64_t get_transferred_bytes() const override { return sent_bytes_; }
   [[nodiscard]] TimePoint get_time() const override;
   uint64_t generate_random() override { return scheduler_.get_random().draw_bits(); }
   TimerId create_timer(Task callback) override;
@@ -57,6 +58,7 @@ class VirtualLoop final : public Transport {
 
   TimePoint next_iteration_time_ = TimePoint::max();
   TimePoint last_iteration_time_{};
+  uint64_t sent_bytes_ = 0;
   ThreadTimes thread_times_;
   bool is_paused_ = false;
   bool is_iterating_ = false;

@@ -47,6 +47,7 @@ class FailureDetectorTest : public testing::Test {
       const Duration delay = slow.contains(server) || slow.contains(peer) ? 400ms : 1ms;
       heartbeat.links.push_back(
           {ServerId{peer}, silence, std::max({silence, get_cut_duration(server, peer), delay}), link_bytes_per_second});
+      if (has_heavy_traffic) heartbeat.links.back().backlog = heartbeat.links.back().lag - silence;
     }
     return heartbeat;
   }
@@ -72,6 +73,7 @@ class FailureDetectorTest : public testing::Test {
   Numbers unheard;
   Numbers slow;
   uint64_t link_bytes_per_second = 0;
+  bool has_heavy_traffic = false;
   std::map<std::pair<uint64_t, uint64_t>, TimePoint> cut_times;
   std::vector<ServerId> peer_suspects;
 };
@@ -234,6 +236,7 @@ TEST_F(FailureDetectorTest, EvictsTheEndWithMoreBrokenLinks) {
 }
 
 TEST_F(FailureDetectorTest, ASilentLinkOfACongestedServerGetsFiveSeconds) {
+  has_heavy_traffic = true;
   slow = {1, 2, 3, 4, 5, 6};
   cut_link(2, 3);
   cut_link(3, 2);
@@ -241,17 +244,29 @@ TEST_F(FailureDetectorTest, ASilentLinkOfACongestedServerGetsFiveSeconds) {
   EXPECT_THAT(run_for(200ms), ElementsAre(testing::AnyOf(2, 3)));
 }
 
+TEST_F(FailureDetectorTest, LagWithoutHeavyTrafficDelaysNoEvictionAfterACut) {
+  slow = {1, 2, 3, 4, 5, 6};
+  cut_link(2, 3);
+  cut_link(3, 2);
+  EXPECT_THAT(run_for(1100ms), ElementsAre(testing::AnyOf(2, 3)));
+}
+
 TEST_F(FailureDetectorTest, AShortBacklogDelaysNoEvictionAfterACut) {
+  has_heavy_traffic = true;
   cut_link(2, 3);
   EXPECT_THAT(run_for(850ms), IsEmpty());
   slow = {2, 3};
   EXPECT_THAT(run_for(150ms), ElementsAre(testing::AnyOf(2, 3)));
 }
 
-TEST_F(AdaptiveTimeoutTest, ACongestedServerGetsTheFailureTimeout) {
+TEST_F(AdaptiveTimeoutTest, ACongestedServerGetsThreeFailureTimeouts) {
+  has_heavy_traffic = true;
   slow = {1, 2, 3, 4, 5, 6};
   EXPECT_THAT(run_for(2s), IsEmpty());
-  EXPECT_EQ(measure_timeout(2), 500ms);
+  isolate_server(2);
+  peer_suspects = {ServerId{2}};
+  EXPECT_THAT(run_for(1450ms), IsEmpty());
+  EXPECT_THAT(run_for(50ms), ElementsAre(2));
 }
 
 TEST_F(FailureDetectorTest, EvictsAPersistentlySlowServer) {

@@ -11,9 +11,10 @@ class LinkBacklogTest : public ScriptedServerTest {
     link_ = accept_link_at(2);
   }
 
-  void receive_incomplete_frame_for(Duration duration) {
+  void receive_incomplete_frame_for(Duration duration, uint64_t thread_bytes_per_tick = 100'000) {
     for (Duration elapsed{}; elapsed < duration; elapsed += kHeartbeatInterval) {
       transport_.connections.at(link_).path.received_bytes += 1000;
+      transport_.transferred_bytes += thread_bytes_per_tick;
       transport_.advance_time(kHeartbeatInterval);
     }
   }
@@ -43,6 +44,12 @@ TEST_F(LinkBacklogTest, ALinkThatDeliversBytesIsSilentAtNeitherEnd) {
   EXPECT_LE(take_reported_silence(), 2 * kHeartbeatInterval);
   EXPECT_GE(take_receipt_count(), 35U);
   EXPECT_GE(request_backlog(), 1800ms);
+}
+
+TEST_F(LinkBacklogTest, ALinkThatLagsWithoutHeavyTrafficHasNoBacklog) {
+  receive_incomplete_frame_for(1s);
+  receive_incomplete_frame_for(200ms, /*thread_bytes_per_tick=*/1000);
+  EXPECT_EQ(request_backlog(), 0ms);
 }
 
 TEST_F(LinkBacklogTest, ALinkThatDeliversNothingIsSilentAndHasNoBacklog) {

@@ -30,6 +30,7 @@ class FakeTransport : public Transport {
   std::map<ConnectionId, Connection> connections;
   size_t fired_timer_count = 0;
   size_t pending_request_count = 0;
+  uint64_t transferred_bytes = 0;
   size_t last_row_bytes = 0;
 
   /// Removes and returns the sent frames of one type.
@@ -86,6 +87,7 @@ class FakeTransport : public Transport {
   void remove_pending_request() override { --pending_request_count; }
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override { return connections.at(id).queued_bytes; }
   [[nodiscard]] PathStatistics get_path_statistics(ConnectionId id) const override { return connections.at(id).path; }
+  [[nodiscard]] uint64_t get_transferred_bytes() const override { return transferred_bytes; }
   [[nodiscard]] TimePoint get_time() const override { return time_; }
   uint64_t generate_random() override { return random_value_++; }
   TimerId create_timer(std::function<void()> callback) override {
