@@ -28,7 +28,7 @@ void Admission::submit_request(Buffer request, bool is_synced) {
   }
 }
 
-std::optional<Outcome> Admission::check_request(const Buffer& request) const {
+std::optional<Outcome> Admission::check_request(const Buffer& request) {
   if (is_stalled() || log_.get_retained_bytes() + held_bytes_ > server_.limits.retained_bytes) {
     record_probe("head_retry");
     return Outcome{ReplyCode::kRetry};
@@ -44,6 +44,7 @@ std::optional<Outcome> Admission::check_request(const Buffer& request) const {
   if (state.sessions.get_staged_bytes() > server_.limits.staged_bytes && header.sequence > header.commit.sequence + 1) {
     return Outcome{ReplyCode::kRetry};
   }
+  if (!disk_admission_.try_admit_fragment(request, held_bytes_)) return Outcome{ReplyCode::kRetry};
   return std::nullopt;
 }
 

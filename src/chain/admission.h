@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "chain/disk_admission.h"
 #include "chain/memory_admission.h"
 #include "chain/push_merger.h"
 #include "chain/reply_path.h"
@@ -13,7 +14,7 @@ namespace chainps {
 /// Takes a request from its arrival at the head to the log. Whatever may fail is refused here, so that applying an
 /// entry cannot. The stages are:
 ///
-///  1. Validation, and the limits on retained and staged bytes. Until SYNC, the request is then held.
+///  1. Validation, the limits on retained and staged bytes, and DiskAdmission. Until SYNC, the request is then held.
 ///  2. MemoryAdmission, which may defer a fragment that creates rows.
 ///  3. PushMerger, which may sum a fragment with those of other workers.
 class Admission {
@@ -22,8 +23,9 @@ class Admission {
   Admission(const ServerContext& server, const RangeConfig& config, const RangeLog& log, const ReplyPath& replies,
             std::function<void(Buffer)> append_entry);
 
-  /// Every member reports its memory through it, not only the head.
+  /// Every member reports its memory and its disk through them, not only the head.
   [[nodiscard]] MemoryAdmission& get_memory_admission() { return memory_admission_; }
+  [[nodiscard]] DiskAdmission& get_disk_admission() { return disk_admission_; }
 
   void submit_request(Buffer request, bool is_synced);
   /// Call it after SYNC.
@@ -38,7 +40,7 @@ class Admission {
 
  private:
   /// Returns the refusal of `request`, or nullopt to admit it.
-  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request) const;
+  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request);
   void hold_request(Buffer request);
   std::vector<Buffer> take_held_requests();
   void refuse_requests(const std::vector<Buffer>& requests) const;
@@ -49,6 +51,7 @@ class Admission {
   const RangeLog& log_;
   const ReplyPath& replies_;
   std::function<void(Buffer)> append_entry_;
+  DiskAdmission disk_admission_{server_, log_};
   MemoryAdmission memory_admission_;
   PushMerger merger_;
   std::vector<Buffer> held_requests_;

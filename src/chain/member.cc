@@ -70,6 +70,7 @@ ReplicaPhase Member::get_phase() const {
 }
 
 void Member::handle_tick() {
+  if (LogPersistence* persistence = log_->get_persistence()) persistence->compact_if_due();
   if (is_head()) admission_.detect_stall(is_synced_);
   if (is_synced_ && admission_.get_memory_admission().is_report_stale()) send_acknowledgement();
   if (Buffer release = successor_cache_.expire_requests(); !release.empty()) successor_->send_frame(std::move(release));
@@ -102,10 +103,14 @@ void Member::handle_link_open(Link& link) {
 }
 
 void Member::handle_link_close(Link& link) {
-  if (&link == predecessor_.get()) relay_cache_.clear();
+  if (&link == predecessor_.get()) {
+    relay_cache_.clear();
+    admission_.get_disk_admission().reset_report();
+  }
   if (&link == successor_.get()) {
     successor_index_.reset();
     successor_cache_.clear();
+    admission_.get_disk_admission().set_downstream_limit(DiskAdmission::kNoLimit);
   }
   for (CopyStream& stream : streams_) {
     if (!stream.uses_link(link)) continue;
@@ -179,6 +184,10 @@ void Member::handle_successor_frame(Buffer frame) {
       acknowledged_index_ = header.index;
       acknowledge_timer_.fire_within(0s);
       break;
+    case FrameType::kPushLimit:
+      admission_.get_disk_admission().set_downstream_limit(to_underlying(header.index));
+      report_push_limit();
+      break;
     case FrameType::kRelayedReply:
       replies_.handle_relayed_reply(frame);
       break;
@@ -198,6 +207,7 @@ void Member::finish_collection() {
 
 void Member::offer_log() {
   if (!predecessor_->is_open()) return;
+  report_push_limit();
   for (LogIndex index = log_->get_applied_index() + 1; index <= log_->get_last_index(); ++index) {
     predecessor_->send_frame(log_->stamp_entry(index, messages_.epoch));
   }
@@ -231,6 +241,7 @@ void Member::append_request(Buffer request) {
 
 void Member::propagate_entries() {
   if (!is_synced_) return;
+  if (syncs_entries_) report_push_limit();
   if (is_tail()) apply_replicated_entries();
   while (successor_index_ && *successor_index_ < log_->get_last_index()) {
     successor_->send_frame(successor_cache_.encode_entry(log_->stamp_entry(++*successor_index_, messages_.epoch)));
@@ -301,6 +312,12 @@ void Member::send_acknowledgement() {
   if (is_head()) return;
   predecessor_->send_frame(
       admission_.get_memory_admission().build_report_message(FrameType::kAcknowledge, log_->get_applied_index()));
+}
+
+void Member::report_push_limit() {
+  if (is_head() || !predecessor_->is_open()) return;
+  if (const std::optional<uint64_t> limit_bytes = admission_.get_disk_admission().take_report())
+    predecessor_->send_frame(messages_.build_message(FrameType::kPushLimit, LogIndex{*limit_bytes}));
 }
 
 }  // namespace chainps

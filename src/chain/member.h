@@ -63,6 +63,7 @@ class Member final : public Role {
   void apply_and_acknowledge();
   void apply_entries(LogIndex index);
   void send_acknowledgement();
+  void report_push_limit();
 
   const ServerContext& server_;
   ChainMessageBuilder messages_;

@@ -48,6 +48,16 @@ void SyncedEpochWriter::append_log_entries(LogIndex first_index) {
   log_file_->request_sync(log_.get_last_index());
 }
 
+void SyncedEpochWriter::compact_if_due() {
+  if (replica_writer_) replica_writer_->compact_if_due();
+}
+
+uint64_t SyncedEpochWriter::get_push_limit() const {
+  return replica_writer_
+             ? replica_writer_->get_push_limit()
+             : server_.directory.get_budget().get_push_limit(count_live_bytes(log_), /*awaits_snapshot=*/true);
+}
+
 std::optional<LogIndex> SyncedEpochWriter::get_durable_index() const {
   return log_end_bytes_ ? replica_writer_->get_durable_index() : log_file_->get_synced_index();
 }

@@ -39,6 +39,8 @@ class SyncedEpochWriter final : public LogPersistence {
   // Only a former member's entries are replaced, and its writer has been destroyed.
   void suspend_writes() override {}
   void start_snapshot() override {}
+  void compact_if_due() override;
+  [[nodiscard]] uint64_t get_push_limit() const override;
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const override;
   void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }
 

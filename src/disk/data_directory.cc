@@ -198,6 +198,11 @@ void DataDirectory::remove_superseded_files(const Arc& arc) {
   });
 }
 
+void DataDirectory::record_free_bytes(uint64_t free_bytes) {
+  if (std::exchange(budget_map_version_, map_.version) != map_.version) budget_.adopt_map(map_, server_);
+  budget_.set_free_bytes(free_bytes);
+}
+
 void DataDirectory::record_write_error(const Status& status) {
   if (get_write_error().empty()) write_error("{}", status.message);
   write_error_ = status.message;

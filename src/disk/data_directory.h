@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/disk_budget.h"
 #include "disk/stop_marker.h"
 #include "ring/cluster_map.h"
 #include "wire/file_system.h"
@@ -101,6 +102,10 @@ class DataDirectory {
   /// with durability = "disk", the logs. Otherwise a stop marker may list a log, which must then be readable.
   void remove_superseded_files(const Arc& arc);
 
+  void record_free_bytes(uint64_t free_bytes);
+  /// As of the thread's last sync.
+  [[nodiscard]] const DiskBudget& get_budget() const { return budget_; }
+
   void record_write_error(const Status& status);
   /// Returns an empty string unless a write has failed recently.
   [[nodiscard]] std::string get_write_error() const;
@@ -118,6 +123,8 @@ class DataDirectory {
   std::map<ServerId, std::optional<StopMarker>> marker_contents_;
   std::vector<DataFile> own_files_;
   uint64_t last_number_ = 0;
+  DiskBudget budget_;
+  MapVersion budget_map_version_{};
   std::string write_error_;
   TimePoint write_error_time_;
 };

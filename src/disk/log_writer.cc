@@ -50,6 +50,7 @@ void LogWriter::handle_sync(LogIndex index, uint64_t byte_count, const Status& s
     timer_.fire_within(kWriteRetryDelay);
     return;
   }
+  directory_.record_free_bytes(records_.get_file().get_free_bytes());
   const bool was_requested = requested_bytes_ > synced_bytes_;
   synced_index_ = index;
   synced_bytes_ = byte_count;

@@ -5,9 +5,19 @@
 
 namespace chainps {
 namespace {
+
 /// A file's name identifies the range, and only its kStreamApply messages carry an epoch.
 constexpr ChainMessageBuilder kStoredMessages;
+
+uint64_t subtract_or_zero(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
+
 }  // namespace
+
+uint64_t count_live_bytes(const RangeLog& log) {
+  const RangeState& state = log.get_state();
+  return state.tables.get_state_bytes() + state.tables.get_row_count() * sizeof(uint64_t) +
+         state.sessions.get_staged_bytes() + log.get_retained_bytes();
+}
 
 ReplicaWriter::ReplicaWriter(const DiskContext& disk, const Arc& arc, RangeLog& log, const ReplicaWriter* whole)
     : disk_(disk), arc_(arc), log_(log), epoch_(whole != nullptr ? whole->epoch_ : kFirstEpoch) {
@@ -57,6 +67,7 @@ Buffer ReplicaWriter::build_apply_message() const {
 }
 
 void ReplicaWriter::append_frame(const Buffer& frame) {
+  appended_bytes_ += frame.size();
   if (current_) current_->append_frame(frame);
   if (!next_) return;
   if (fragments_.empty() || get_frame_type(frame) != FrameType::kStreamApply) next_->append_frame(frame);
@@ -69,7 +80,9 @@ void ReplicaWriter::append_fragments(size_t credit_bytes) {
 }
 
 void ReplicaWriter::append_next_fragment() {
-  next_->append_frame(fragments_.take_message(kStoredMessages));
+  Buffer message = fragments_.take_message(kStoredMessages);
+  copied_bytes_ += message.size();
+  next_->append_frame(std::move(message));
   if (fragments_.empty()) next_->append_frame(build_apply_message());
 }
 
@@ -97,6 +110,8 @@ void ReplicaWriter::start_snapshot() {
   next_ = create_writer(DataFileKind::kSnapshot);
   scan_ = {};
   compensated_bytes_ = log_.get_state().tables.get_created_bytes();
+  next_start_ = {count_live_bytes(log_), appended_bytes_, compensated_bytes_};
+  copied_bytes_ = log_.get_retained_bytes();
   next_->append_frame(build_begin_message(kStoredMessages, log_));
   fragments_ = FragmentBacklog(log_);
   if (fragments_.empty()) next_->append_frame(build_apply_message());
@@ -148,12 +163,14 @@ void ReplicaWriter::continue_snapshot() {
     if (const auto chunk = scan_.take_chunk(tables, std::min<size_t>(step_bytes, 32 * kKiB))) {
       writer.append_frame(build_chunk_message(kStoredMessages, *chunk));
       row_bytes += chunk->get_byte_count();
+      copied_bytes_ += chunk->get_byte_count();
       continue;
     }
     // From now on a reader may prefer the new file, so only its syncs make entries durable.
     writer.append_frame(kStoredMessages.build_message(FrameType::kStreamEnd));
     retire_current_file();
     current_ = std::move(next_);
+    current_start_ = next_start_;
     epoch_bytes_ = snapshot_bytes_ = writer.get_byte_count();
     compaction_token_.reset();
   }
@@ -166,13 +183,34 @@ void ReplicaWriter::retire_current_file() {
   current_.reset();
 }
 
+bool ReplicaWriter::is_compaction_due() const {
+  if (!current_ || next_ || current_->get_synced_bytes() < snapshot_bytes_ || current_->has_failed()) return false;
+  if (snapshot_bytes_ == 0) return true;
+  const uint64_t live_bytes = count_live_bytes(log_);
+  // What has since been dropped or committed does not count as part of the snapshot.
+  const uint64_t released_bytes = subtract_or_zero(current_start_.live_bytes, live_bytes);
+  const uint64_t stored_bytes = current_start_.live_bytes + appended_bytes_ - current_start_.appended_bytes;
+  return current_->get_byte_count() >
+             2 * subtract_or_zero(snapshot_bytes_, released_bytes) + disk_.compaction_slack_bytes ||
+         disk_.directory.get_budget().needs_compaction(live_bytes, subtract_or_zero(stored_bytes, live_bytes));
+}
+
 void ReplicaWriter::compact_if_due() {
-  const bool is_due =
-      snapshot_bytes_ == 0 || current_->get_byte_count() > 2 * snapshot_bytes_ + disk_.compaction_slack_bytes;
-  if (!is_due || next_ || disk_.compaction_token.use_count() > 1 || log_.get_state().tables.is_shared()) return;
+  if (!is_compaction_due() || disk_.compaction_token.use_count() > 1 || log_.get_state().tables.is_shared()) return;
   record_probe("compaction");
   compaction_token_ = disk_.compaction_token;
   start_snapshot();
+}
+
+uint64_t ReplicaWriter::get_push_limit() const {
+  const DiskBudget& budget = disk_.directory.get_budget();
+  if (!next_) return budget.get_push_limit(count_live_bytes(log_), is_compaction_due());
+  // The snapshot includes the rows that are created meanwhile, and a staged fragment may create some at any time.
+  const RangeState& state = log_.get_state();
+  const uint64_t created_bytes =
+      state.tables.get_created_bytes() - next_start_.created_bytes + state.sessions.get_staged_bytes();
+  return budget.get_push_limit(subtract_or_zero(next_start_.live_bytes + created_bytes, copied_bytes_),
+                               /*awaits_snapshot=*/true);
 }
 
 }  // namespace chainps

@@ -11,11 +11,14 @@
 
 namespace chainps {
 
+/// Returns about the size of a snapshot of `log`: its rows, staged fragments and retained entries.
+uint64_t count_live_bytes(const RangeLog& log);
+
 /// Keeps a complete replica on disk, for durability = "disk", a synced epoch or a stop.
 ///
 /// The current file holds a snapshot, written like a copy stream while entries keep arriving, and every later entry.
-/// Once it has doubled, or a write has failed, a new snapshot replaces it. At every instant, the newest file whose
-/// snapshot is complete holds all entries up to get_durable_index(), and the replica's epoch.
+/// A new snapshot replaces it once it has doubled, disk space runs short, or a write has failed. At every instant, the
+/// newest file whose snapshot is complete holds all entries up to get_durable_index(), and the replica's epoch.
 class ReplicaWriter final : public LogPersistence {
  public:
   /// Starts a snapshot of `log`. If `log` is a part of a split, `whole` is the writer whose files it continues.
@@ -28,12 +31,20 @@ class ReplicaWriter final : public LogPersistence {
   void record_epoch(Epoch epoch) override;
   void suspend_writes() override;
   void start_snapshot() override;
+  void compact_if_due() override;
+  [[nodiscard]] uint64_t get_push_limit() const override;
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const override;
   void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }
   /// Only the observer may call it. The file then has a durable snapshot, or continues one.
   [[nodiscard]] const LogWriter& get_current_file() const { return *current_; }
 
  private:
+  struct SnapshotStart {
+    uint64_t live_bytes = 0;
+    uint64_t appended_bytes = 0;
+    uint64_t created_bytes = 0;
+  };
+
   [[nodiscard]] std::optional<LogIndex> get_synced_index() const;
   [[nodiscard]] Buffer build_apply_message() const;
   std::unique_ptr<LogWriter> create_writer(DataFileKind kind);
@@ -47,7 +58,7 @@ class ReplicaWriter final : public LogPersistence {
   void handle_current_sync();
   void continue_snapshot();
   void retire_current_file();
-  void compact_if_due();
+  [[nodiscard]] bool is_compaction_due() const;
 
   const DiskContext& disk_;
   Arc arc_;
@@ -57,6 +68,7 @@ class ReplicaWriter final : public LogPersistence {
   /// Never kNoEpoch, which marks the files of format version 1. A rebuild assumes that such a file is current.
   Epoch epoch_{};
   Epoch synced_epoch_ = kFirstEpoch;
+  uint64_t appended_bytes_ = 0;  // Of all entries and kStreamApply messages so far.
 
   std::vector<DataFile> retired_files_;  // Needed until a later snapshot is durable.
   std::optional<LogIndex> retired_index_;
@@ -64,8 +76,11 @@ class ReplicaWriter final : public LogPersistence {
   std::unique_ptr<LogWriter> current_;
   uint64_t snapshot_bytes_ = 0;  // The offset at which the snapshot of `current_` ends. 0 for a continuation.
   uint64_t epoch_bytes_ = 0;     // The offset in `current_` at which the record of `epoch_` ends.
+  SnapshotStart current_start_;
 
   std::unique_ptr<LogWriter> next_;  // Its snapshot is incomplete.
+  SnapshotStart next_start_;
+  uint64_t copied_bytes_ = 0;  // The fragments and rows in `next_`.
   FragmentBacklog fragments_;
   RowScan scan_;
   uint64_t compensated_bytes_ = 0;  // Follows TableSet::get_created_bytes().

@@ -35,6 +35,7 @@ class TimedFileSystem::Output final : public OutputFile {
     file_->sync_bytes(parent_.measure_operation(std::move(callback)));
   }
   [[nodiscard]] size_t get_queued_bytes() const override { return file_->get_queued_bytes(); }
+  [[nodiscard]] uint64_t get_free_bytes() const override { return file_->get_free_bytes(); }
 
  private:
   TimedFileSystem& parent_;

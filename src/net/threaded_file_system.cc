@@ -69,6 +69,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
         [state = state_] {
           state->run_unless_failed([&] { state->file->sync_file(); });
           throw_if_error(state->status);
+          if (!state->is_closed) state->free_bytes = state->file->get_free_bytes();
         },
         [state = state_, callback = std::move(callback)](const Status& status) {
           if (!state->is_closed) callback(status);
@@ -76,6 +77,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
   }
 
   [[nodiscard]] size_t get_queued_bytes() const override { return state_->queued_bytes; }
+  [[nodiscard]] uint64_t get_free_bytes() const override { return state_->free_bytes; }
 
  private:
   static constexpr size_t kMaxBatchBytes = 512 * kKiB;
@@ -87,6 +89,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
     std::atomic<bool> is_closed = false;
     std::atomic<size_t> queued_bytes = 0;
+    std::atomic<uint64_t> free_bytes = UINT64_MAX;
     // Only jobs use these.
     std::optional<DirectFile> file;
     Status status;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -58,6 +59,11 @@ void DirectFile::sync_file() {
   if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
   posix_fadvise(file_.get(), 0, static_cast<off_t>(offset_), POSIX_FADV_DONTNEED);
   if (!std::exchange(is_name_durable_, true)) sync_directories();
+}
+
+uint64_t DirectFile::get_free_bytes() const {
+  struct statvfs status{};
+  return fstatvfs(file_.get(), &status) == 0 && status.f_blocks > 0 ? status.f_bavail * status.f_frsize : UINT64_MAX;
 }
 
 void DirectFile::write_bytes(std::span<const std::byte> bytes) {

@@ -19,6 +19,8 @@ class DirectFile {
   void append_buffers(std::span<const Buffer> buffers);
   /// Makes the content and the name durable.
   void sync_file();
+  /// Returns UINT64_MAX if the file system does not tell.
+  [[nodiscard]] uint64_t get_free_bytes() const;
 
  private:
   /// Writes at `offset_`.

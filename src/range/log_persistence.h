@@ -27,6 +27,11 @@ class LogPersistence {
   /// Keeps the files as they are until start_snapshot(), so that a rebuild may replace entries of the log.
   virtual void suspend_writes() = 0;
   virtual void start_snapshot() = 0;
+  /// Starts a compaction if one is due and no other is running. A member calls it periodically.
+  virtual void compact_if_due() = 0;
+
+  /// Returns how many bytes of pending pushes the disk has room for, or 0 if all must wait for a snapshot.
+  [[nodiscard]] virtual uint64_t get_push_limit() const = 0;
 
   /// Returns nullopt until the first snapshot and the recorded epoch are durable. So a member acknowledges nothing in
   /// an epoch that its files do not name.

@@ -214,6 +214,12 @@ Outcome SessionTable::close_session(const RequestHeader& request) {
   return {};
 }
 
+bool SessionTable::has_fragment(const std::function<bool(const Buffer&)>& predicate) const {
+  return std::ranges::any_of(sessions_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.staged, predicate, &StagedFragment::frame);
+  });
+}
+
 LogIndex SessionTable::find_oldest_staged_index() const {
   LogIndex oldest = kMaxLogIndex;
   for (const auto& [worker, session] : sessions_) {

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -66,6 +67,7 @@ class SessionTable {
   /// Starts to load the record of `worker`, and the first ids of its oldest staged fragment.
   void prefetch_session(WorkerId worker) const;
 
+  [[nodiscard]] bool has_fragment(const std::function<bool(const Buffer&)>& predicate) const;
   /// Returns kMaxLogIndex if no fragment awaits its commit.
   [[nodiscard]] LogIndex find_oldest_staged_index() const;
   /// Returns the sessions with a fragment that already awaited its commit at the previous call. Moves fragments that

@@ -55,6 +55,7 @@ enum class FrameType : uint32_t {
   kDurable = 62,
   kCachedRequest = 63,
   kCachedEntry = 64,
+  kPushLimit = 65,
   kStreamReplay = 70,
   kReplayRefusal = 71,
 

@@ -1,9 +1,10 @@
-"""Disk durability on file systems of the documented size."""
+"""Replicas on file systems of the documented size."""
 
 import contextlib
 
 import numpy as np
 import pytest
+from harness import wait_until
 
 import chainps
 
@@ -12,28 +13,44 @@ TENSOR_MIB = 16
 DISK_MIB = 5 * TENSOR_MIB + 32
 
 
-@pytest.mark.xfail(reason="staged pushes are admitted whatever the free disk space")
-def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster):
+@pytest.mark.parametrize("durability", ["disk", "memory"])
+def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster, durability):
     cluster = namespace_cluster
-    cluster.configure_nodes("--durability", "disk", ranges=1)
+    cluster.configure_nodes("--durability", durability, ranges=1)
     for name in cluster.servers:  # The mounts end with the hosts.
         directory = cluster.get_data_directory(name)
         directory.mkdir(parents=True)
         cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_MIB}M", "none", directory)
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_until_ready()
+    if durability == "memory":
+        cluster.kill_nodes(cluster.servers[0])
     gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
-    clients = [chainps.connect(cluster.file, f"trainer-{index}") for index in range(WORKER_COUNT)]
-    try:
-        tensors = [client.create_tensor("tower", gradients.shape) for client in clients]
-        futures = [
-            client.push_async({tensor: (None, gradients)}) for client, tensor in zip(clients, tensors, strict=True)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(chainps.connect(cluster.file, f"w{index}")) for index in range(WORKER_COUNT)]
+        tensors = [
+            client.create_tensor("tower", gradients.shape, chainps.SGD(lr=1), chainps.Zeros()) for client in clients
         ]
-        for future in futures:
-            with contextlib.suppress(chainps.ResourceExhaustedError):
-                future.result(10)
-    finally:
+        for client, tensor in zip(clients, tensors, strict=True):
+            client.push_async({tensor: (None, gradients)})
         for client in clients:
-            with contextlib.suppress(chainps.Error):
-                client.close(timeout=0.1)
-    cluster.wait_for_status(lambda status: status["healthy"])
+            client.flush()
+        assert (tensors[0].pull() == -WORKER_COUNT).all()
+    if durability == "disk":
+        cluster.wait_for_status(lambda status: status["healthy"])
+
+
+def test_files_shrink_after_a_table_is_dropped(cluster):
+    cluster.start("--durability", "disk", ranges=1)
+    directory = cluster.data_directory / "servers" / "server-0"
+
+    def count_used_bytes():
+        with contextlib.suppress(FileNotFoundError):
+            return sum(path.stat().st_size for path in directory.iterdir())
+
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 256)
+        for ids in np.arange(60_000).reshape(-1, 2000):
+            table.assign(ids, np.ones((len(ids), 256), np.float32))
+        client.drop_table("item")
+    wait_until(count_used_bytes, lambda byte_count: byte_count is not None and byte_count < 17 << 20)
