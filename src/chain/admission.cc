@@ -1,6 +1,7 @@
 #include "chain/admission.h"
 
 #include "base/test_hooks.h"
+#include "chain/link_set.h"
 
 namespace chainps {
 namespace {
@@ -89,7 +90,10 @@ void Admission::detect_stall(bool is_synced) {
     progress_index_ = log_.get_applied_index();
     progress_time_ = now;
     is_stall_reported_ = false;
-  } else if (now - progress_time_ >= kStallTimeout && !std::exchange(is_stall_reported_, true)) {
+  } else if (now - progress_time_ >= kStallTimeout && !is_stall_reported_) {
+    // A backlog drains by itself, and refusals would make the clients send every request in it again.
+    if (is_synced && server_.links.get_backlog() >= kMinCongestedBacklog) return;
+    is_stall_reported_ = true;
     refuse_requests(take_held_requests());
     refuse_retained_entries();
   }
