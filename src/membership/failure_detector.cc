@@ -122,6 +122,8 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
     delay_next_copy(server, now);
   }
   if (thread.has_reported()) suspicion_.record_heartbeat_gap(server, now - thread.receive_time, now);
+  // Only thread 0 exchanges its registry. The others keep reporting the inherited one, which could seem newer for good.
+  if (heartbeat.thread_index != 0) heartbeat.registry = {};
   thread = {now, std::move(heartbeat), connection};
   const auto has_overdue_peer = [&](const LinkReport& link) {
     const auto peer = link.silence > kHeartbeatInterval ? servers_.find(link.peer) : servers_.end();

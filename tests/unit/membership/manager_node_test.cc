@@ -201,6 +201,23 @@ TEST_F(ManagerNodeTest, SendsANewProcessNoMapAfterAPauseUntilItHasReadTheStore) 
   }
 }
 
+TEST_F(ManagerNodeTest, IgnoresTheInheritedRegistryOfASecondThread) {
+  ServerInfo& server = servers.emplace_back(make_servers(3, 2).back());
+  server.thread_count = 2;
+  transport.open_connection({server.name}, *node);
+  const ConnectionId connection = transport.open_connection({"second thread"}, *node);
+  for (int count = 0; count < 20; ++count) {
+    const ServerHeartbeat heartbeat{.server = server,
+                                    .thread_index = 1,
+                                    .cluster_id = map.cluster_id,
+                                    .map_version = map.version,
+                                    .registry = {.change_count = 1, .change_digest = 1}};
+    transport.deliver_frame(connection, encode_message(heartbeat));
+    run_for(kHeartbeatInterval);
+  }
+  EXPECT_TRUE(call_manager<OpenSessionResponse>(OpenSessionRequest{}).status.is_ok());
+}
+
 TEST_F(ManagerNodeTest, SendsItsMapToAClientOfAnotherCluster) {
   transport.deliver_frame(client, encode_message(MapRequest{map.version, map.cluster_id}));
   EXPECT_FALSE(take_messages<MapUpdate>().contains(client));
