@@ -11,6 +11,7 @@ using Peer = CheckpointTaskPoller::Peer;
 
 constexpr Duration kCoordinatorTickInterval = 5ms;
 constexpr uint64_t kTicksPerMapRequest = 20;
+constexpr uint64_t kTicksPerMergeSuspension = 50;
 
 /// Every thread of every available server takes part, because a final checkpoint must also stop future heads.
 std::vector<Peer> assign_ranges(const ClusterMap& map, CheckpointId id, const CheckpointOptions& options) {
@@ -95,8 +96,17 @@ void CheckpointCoordinator::handle_tick() {
   tick_timer_.fire_within(kCoordinatorTickInterval);
   if (++tick_count_ % kTicksPerMapRequest == 0) managers_.request_map(router_->get_routes().get_map());
   tasks_->send_requests();
+  if (barrier_ && phase_ <= CheckpointPhase::kSync && ++cut_tick_count_ % kTicksPerMergeSuspension == 0)
+    suspend_merging();
   if (is_publishing) return check_publication();
   if (tasks_->is_phase_done() && !std::exchange(is_between_phases_, true)) finish_phase();
+}
+
+// The cut cannot divide merged pushes, and a barrier suspends merging for only a second.
+void CheckpointCoordinator::suspend_merging() {
+  merge_suspension_ = std::make_unique<BatchCall>(
+      *router_, [](const Status&) {}, std::vector{make_request({.operation = Operation::kBarrier})});
+  merge_suspension_->start();
 }
 
 Status CheckpointCoordinator::check_map() {

@@ -46,6 +46,7 @@ class CheckpointCoordinator {
  private:
   void start_scan(const OpenSessionResponse& response);
   void handle_tick();
+  void suspend_merging();
   [[nodiscard]] Status check_map();
   void finish_phase();
   /// Returns the completion of a barrier, which starts `phase` at the barrier's indexes.
@@ -63,10 +64,12 @@ class CheckpointCoordinator {
   ClusterMap initial_map_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<RangeCall> barrier_;
+  std::unique_ptr<RangeCall> merge_suspension_;
   std::unique_ptr<CheckpointTaskPoller> tasks_;
   CheckpointPhase phase_ = CheckpointPhase::kScan;
   bool is_between_phases_ = false;
   uint64_t tick_count_ = 0;
+  uint64_t cut_tick_count_ = 0;  // Since the first barrier.
   std::set<TableId> dropped_before_cut_;
   Manifest manifest_;
   std::optional<Status> outcome_;

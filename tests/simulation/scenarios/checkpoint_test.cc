@@ -71,6 +71,26 @@ TEST(Checkpoint, HoldsAPushThatASyncPutBeforeAnIncludedOne) {
   run_scenario({.cluster = {.range_count = 2}, .workload = {.worker_count = 0}}, script);
 }
 
+TEST(Checkpoint, CompletesAmidMergedPushesAlthoughItsCutTakesSeconds) {
+  SimulationOptions options{.workload = {.atomicity = Atomicity::kRange}};
+  options.workload.merge_pushes = true;
+  options.workload.worker_count = 3;
+  options.cluster.limits.merge_delay = 5ms;
+  const auto script = [](Scenario& scenario) {
+    const Checkpointer& checkpointer = scenario.start_checkpoint({});
+    const auto is_sync_request = [](const Buffer& frame) {
+      const auto request = decode_message<CheckpointRequest>(frame);
+      return request && request->phase == CheckpointPhase::kSync;
+    };
+    const RuleId rule = scenario.hold_frames(is_sync_request);
+    scenario.train_for(2s);
+    scenario.network.remove_rule(rule);
+    const Status status = wait_for_attempt(scenario, checkpointer);
+    EXPECT_TRUE(status.is_ok() || status.message == "a table was dropped during the cut") << status.message;
+  };
+  run_scenario(options, script, 3);
+}
+
 TEST(Checkpoint, ItsManifestMayBeLargerThanARequest) {
   const auto script = [](Scenario& scenario) {
     std::vector<SessionRecord> records(2 * kMaxRequestBytes / sizeof(WorkerCommit));
