@@ -8,7 +8,8 @@
 - **Cost.** If such a worker dies, that head reports its fragments after 5 s instead of at once.
 - **Connecting.** An anonymous worker needs a new owner number if a higher one closes before its own has reached every range. Each
   attempt took half a second to find the cut again, so five closes a second starved it. An attempt now inherits the silent peers.
-  A worker whose round trips alone outlast the interval between closes can still starve. Remembering closed numbers singly would
-  end that, but changes the range's stored state and the replay of earlier logs.
+  A worker whose round trips alone outlast the interval between closes starved too. From the second attempt on, the manager
+  therefore creates the worker's records as it issues the number, with a `FENCE` of round 0. That costs one request per range.
 - **Tests.** `Gateway.NoManagerRecoversAWorkerWhoseSlowPushReachesAHeadThroughAGateway`,
-  `Gateway.AnAnonymousWorkerConnectsThroughItWhileOthersConnectAndClose`.
+  `Gateway.AnAnonymousWorkerConnectsThroughItWhileOthersConnectAndClose`,
+  `Gateway.ADistantAnonymousWorkerConnectsWhileOthersConnectAndClose`.

@@ -169,12 +169,12 @@ void ManagerNode::handle_message(ConnectionId connection, const MapRequest& requ
 }
 
 void ManagerNode::handle_message(ConnectionId connection, const OpenSessionRequest& request) {
-  const auto answer = [this, connection, call_id = request.call_id](const Status& status, OwnerNumber owner) {
+  const auto answer = [this, connection, request](const Status& status, OwnerNumber owner) {
     if (!status.is_ok()) {
-      transport_.send_frame(connection, encode_message(OpenSessionResponse{call_id, status}));
+      transport_.send_frame(connection, encode_message(OpenSessionResponse{request.call_id, status}));
       return;
     }
-    opened_sessions_.push_back({connection, call_id, owner});
+    opened_sessions_.push_back({connection, request.call_id, owner, request.creates_records});
     answer_timer_.fire_within(0ms);
   };
   if (const Status status = check_readiness(); !status.is_ok()) return answer(status, 0);
@@ -371,6 +371,7 @@ void ManagerNode::answer_opened_sessions() {
   OpenSessionResponse response{.map = get_map()};
   for (int count = 0; count < kAnswersPerIteration && can_answer(); ++count) {
     const OpenedSession& session = opened_sessions_.front();
+    if (session.creates_records) recoveries_.create_records(session.owner, get_map());
     response.call_id = session.call_id;
     response.owner = session.owner;
     transport_.send_frame(session.connection, encode_message(response));

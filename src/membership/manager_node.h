@@ -49,6 +49,7 @@ class ManagerNode : public ConnectionHandler {
     ConnectionId connection{};
     uint64_t call_id = 0;
     OwnerNumber owner = 0;
+    bool creates_records = false;
   };
 
   void handle_message(ConnectionId connection, ServerHeartbeat& heartbeat);

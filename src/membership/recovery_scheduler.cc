@@ -24,6 +24,12 @@ void RecoveryScheduler::record_reports(const std::vector<WorkerId>& workers, Rec
   }
 }
 
+void RecoveryScheduler::create_records(OwnerNumber owner, const ClusterMap& map) {
+  if (map.ranges.empty()) return;
+  if (!recoverer_) recoverer_.emplace(transport_).update_map(map);
+  recoverer_->create_records(owner);
+}
+
 void RecoveryScheduler::update_map(const ClusterMap& map) {
   if (recoverer_) recoverer_->update_map(map);
 }

@@ -16,6 +16,8 @@ class RecoveryScheduler {
       : transport_(transport), manager_index_(manager_index), manager_count_(manager_count) {}
 
   void record_reports(const std::vector<WorkerId>& workers, RecoveryGoal goal, const ClusterMap& map);
+  /// See WorkerRecoverer::create_records().
+  void create_records(OwnerNumber owner, const ClusterMap& map);
   void update_map(const ClusterMap& map);
   /// Forgets the workers that are no longer reported, and closes the connections to servers once none is left.
   void handle_tick();

@@ -142,7 +142,9 @@ void Session::stop(const Status& reason) {
 }
 
 void Session::request_owner(CallId call) {
-  call_manager<OpenSessionResponse>(call, OpenSessionRequest{}, [this, call](const OpenSessionResponse& response) {
+  // A number that a range has refused was overtaken on its way. The next one takes the shorter path from the manager.
+  const OpenSessionRequest request{.creates_records = is_anonymous(worker_)};
+  call_manager<OpenSessionResponse>(call, request, [this, call](const OpenSessionResponse& response) {
     const Status status = response.status.is_ok() ? validate_successor_map({}, response.map) : response.status;
     if (!status.is_ok()) return stop(status);
     open_pipeline(call, response);

@@ -5,6 +5,18 @@ namespace chainps {
 void WorkerRecoverer::update_map(const ClusterMap& map) {
   if (router_) return router_->update_map(map);
   router_.emplace(transport_, map, RouterOptions{});
+  creations_.emplace(*router_);
+}
+
+// Invariant: however late this FENCE arrives, it disturbs no session. Its ballot is below that of every recovery, and a
+// range that has deleted the worker's record refuses the number.
+void WorkerRecoverer::create_records(OwnerNumber owner) {
+  constexpr size_t kMaxPendingCount = 1 << 14;
+  if (creations_->get_pending_count() > kMaxPendingCount) creations_->cancel_requests();
+  const RequestHeader header{.operation = Operation::kFence,
+                             .worker = WorkerId{owner | kAnonymousWorkerBit},
+                             .ballot = {.round = 0, .recoverer = ClientId{owner}}};
+  creations_->send_request(encode_frame(header, FenceRequest{owner}));
 }
 
 void WorkerRecoverer::recover_worker(WorkerId worker, RecoveryGoal goal) {

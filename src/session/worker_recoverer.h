@@ -28,16 +28,28 @@ class WorkerRecoverer {
   /// It gives up when it is preempted: servers report the worker again if necessary.
   void recover_worker(WorkerId worker, RecoveryGoal goal = RecoveryGoal::kResolvePushes);
 
-  [[nodiscard]] bool is_idle() const { return recoveries_.empty(); }
+  /// Creates the records of the anonymous worker with the new number `owner`, on each range that still accepts that.
+  /// There must be a map.
+  void create_records(OwnerNumber owner);
+
+  [[nodiscard]] bool is_idle() const {
+    return recoveries_.empty() && !(creations_ && creations_->has_pending_requests());
+  }
   [[nodiscard]] size_t get_active_count() const { return recoveries_.size(); }
 
  private:
+  struct UnawaitedRequests final : RequestGroup {
+    using RequestGroup::RequestGroup;
+    void handle_reply(const Reply& /*reply*/) override {}
+  };
+
   void handle_outcome(WorkerId worker, RecoveryGoal goal, const Status& status);
   void finish_recovery(WorkerId worker, const Status& status);
 
   Transport& transport_;
   Completion handle_failure_;
   std::optional<Router> router_;
+  std::optional<UnawaitedRequests> creations_;
   std::map<WorkerId, Recovery> recoveries_;
 };
 

@@ -14,6 +14,7 @@ namespace chainps {
 struct OpenSessionRequest {
   static constexpr FrameType kType = FrameType::kOpenSessionRequest;
   uint64_t call_id = 0;
+  bool creates_records = false;  // The manager also creates the records of the anonymous worker with the new number.
 };
 
 struct OpenSessionResponse {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/test_hooks.h"
 #include "scenarios/scenario.h"
 
@@ -63,12 +61,12 @@ TEST(Gateway, AnAnonymousWorkerConnectsThroughItWhileOthersConnectAndClose) {
   });
 }
 
-// Expected to fail: each close raises the range's owner floor before the distant worker's number has arrived.
-TEST(KnownIssue, ADistantAnonymousWorkerConnectsWhileOthersConnectAndClose) {
+// Each close raises the range's owner floor before the distant worker's number has arrived.
+TEST(Gateway, ADistantAnonymousWorkerConnectsWhileOthersConnectAndClose) {
   run_scenario({.cluster = {.range_count = 1}, .workload = {.worker_count = 0}}, [](Scenario& scenario) {
     Worker& worker = scenario.workload.start_worker("");
     scenario.network.add_rule({.sources = {&worker.get_host()}, .effect = RuleEffect::kDelay, .delay = 120ms});
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens_during_churn(scenario, worker)), "opens_during_churn");
+    EXPECT_TRUE(opens_during_churn(scenario, worker));
   });
 }
 
