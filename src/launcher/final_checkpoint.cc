@@ -29,6 +29,13 @@ bool is_map_blocked(const std::filesystem::path& data_directory, const ClusterRe
   return false;
 }
 
+bool is_range_reported_lost(const std::filesystem::path& data_directory) try {
+  const StatusResponse status = fetch_status(ClusterFile::read(data_directory / kClusterFileName), kSignalledTimeout);
+  return std::ranges::any_of(status.map.ranges, &RangeConfig::is_lost);
+} catch (const Error&) {
+  return false;
+}
+
 /// Resumes paused nodes, and restarts the dead ones that a checkpoint may need.
 void restart_required_nodes(const std::filesystem::path& data_directory, ClusterRecord& record, bool is_detached) {
   // After a restart of etcd, the managers wait for every server, or for a new process under its name.
@@ -85,9 +92,11 @@ FinalCheckpoint take_final_checkpoint(const std::filesystem::path& data_director
     return {absolute(output_directory)};
   } catch (const Error& error) {
     const StatusCode code = error.get_code();
-    const bool is_stalled = code == StatusCode::kTimeout || code == StatusCode::kUnavailable;
+    const bool is_stalled =
+        code == StatusCode::kTimeout || code == StatusCode::kUnavailable || code == StatusCode::kDataLoss;
+    // An unreadable etcd record is kDataLoss too, although the servers have every row.
+    const bool has_lost_range = code == StatusCode::kDataLoss && is_range_reported_lost(data_directory);
     // A lost range may return with the files of its crashed servers, and then needs the state of the live ones too.
-    const bool has_lost_range = code == StatusCode::kDataLoss;
     const bool is_stopping = has_lost_range || cancellation.stop_requested() ||
                              !has_running_role(record, NodeRole::kServer) ||
                              (is_stalled && (is_launcher || count_stop_markers(data_directory, record) > 0));

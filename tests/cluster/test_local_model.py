@@ -1,5 +1,6 @@
 """No command on a local cluster's data directory loses its model, or touches what is not its own."""
 
+import base64
 import contextlib
 import json
 import os
@@ -12,7 +13,17 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import TIMEOUT_S, Cluster, get_error, has_exited, kill_processes, list_pids, run_chainps, wait_until
+from harness import (
+    TIMEOUT_S,
+    Cluster,
+    call_etcd,
+    get_error,
+    has_exited,
+    kill_processes,
+    list_pids,
+    run_chainps,
+    wait_until,
+)
 from test_lifecycle import push_row
 
 import chainps
@@ -441,3 +452,19 @@ def test_down_fails_if_three_servers_crashed_after_another_had_stopped(cluster):
     cluster.wait_for_status(lambda status: status["healthy"])
     crash_cluster(cluster)
     assert "model is lost" in run_down(cluster, expect_success=False).stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--temporary"]], ids=["persistent", "temporary"])
+def test_down_keeps_the_cluster_running_if_an_etcd_record_is_unreadable(cluster, tmp_path, options):
+    def call_member(path, **request):
+        return wait_until(lambda: call_etcd(cluster.file, 0, path, request))
+
+    cluster.start(*options)
+    push_row(cluster)
+    entries = call_member("/v3/kv/range", key="AA==", range_end="AA==")["kvs"]
+    (entry,) = (entry for entry in entries if base64.b64decode(entry["key"]).endswith(b"owners"))
+    call_member("/v3/kv/put", key=entry["key"], value=base64.b64encode(b"corrupt").decode())
+    assert "keeps running" in run_down(cluster, "--output", tmp_path / "checkpoint", expect_success=False).stderr
+    call_member("/v3/kv/put", key=entry["key"], value=entry["value"])
+    assert push_row(cluster) == 2
+    cluster.stop("--output", tmp_path / "checkpoint")
