@@ -91,7 +91,9 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
   if (range.rebuild) return describe_rebuild(range, servers.at(range.rebuild->target));
   std::vector<ServerId> failed = range.list_participants();
   std::erase_if(failed, [&](ServerId server) {
-    return is_available(server) && servers.at(server).is_heard_within(failure_timeout, now);
+    // If all servers crash at once, closed connections are the only evidence until the failure timeout.
+    const ServerView& view = servers.at(server);
+    return is_available(server) && view.is_heard_within(failure_timeout, now) && !view.is_disconnected();
   });
   if (failed.empty()) return {};
   if (std::ranges::all_of(failed, is_available)) return fmt::format("no heartbeat from {}", map.format_names(failed));

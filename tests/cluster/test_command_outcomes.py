@@ -187,3 +187,9 @@ def test_init_can_be_repeated_after_a_full_disk_but_not_after_a_success(tmp_path
     get_error(*arguments, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0)))
     run_chainps(*arguments)
     assert "already exists" in get_error(*arguments)
+
+
+def test_status_is_not_healthy_right_after_all_servers_have_crashed(cluster):
+    cluster.start()
+    cluster.control_nodes("kill", "server-0", "server-1", "server-2")
+    assert not cluster.get_status()["healthy"]
