@@ -291,8 +291,15 @@ class RangePlanner {
                     : current_.crash_count + count_listed_crashes(map_, current_) - count_listed_crashes(map_, next);
   }
 
+  /// A disk may return, or become readable, until an operator removes its server.
+  [[nodiscard]] bool awaits_disk(const RangeConfig& range) const {
+    const auto is_removed = [&](ServerId server) { return map_.is_removed(server); };
+    return !std::ranges::all_of(range.members, is_removed) ||
+           !std::ranges::all_of(range.former_members, is_removed, &FormerMember::server);
+  }
+
   [[nodiscard]] bool is_lost(const RangeConfig& range) const {
-    if (map_.durability == Durability::kDisk) return false;  // A disk may always return, or become readable.
+    if (map_.durability == Durability::kDisk && awaits_disk(range)) return false;
     if (!std::ranges::all_of(range.members, std::bind_front(is_crash_presumed, std::cref(map_))) ||
         may_be_recovered(map_, range, observations_.stored_replicas)) {
       return false;

@@ -302,7 +302,8 @@ bool may_be_rebuilt(const ClusterMap& map, const RangeConfig& range) {
 
 bool may_be_recovered(const ClusterMap& map, RangeConfig range, const StoredReplicas& stored_replicas) {
   for (const ServerId member : range.members) {
-    if (!map.is_removed(member)) range.former_members.push_back({member, range.epoch + 1});
+    if (!map.is_removed(member) || map.durability == Durability::kDisk)
+      range.former_members.push_back({member, range.epoch + 1});
   }
   const RebuildPlan plan =
       RebuildPlanner(map, range, stored_replicas, AssumedReturns::kServersAndDirectories).make_plan();

@@ -4,11 +4,13 @@ import shutil
 
 import numpy as np
 import pytest
+from harness import list_servers, wait_until
 
 import chainps
 
 IDS = np.arange(200)
 SERVERS = ["server-0", "server-1", "server-2"]
+MANAGERS = ["manager-0", "manager-1", "manager-2"]
 
 
 def increment_rows(cluster, timeout=30):
@@ -56,4 +58,23 @@ def test_operator_can_accept_the_rows_of_an_old_directory(cluster, tmp_path):
     shutil.rmtree(cluster.data_directory / "servers/server-0")
     cluster.control_nodes("restart", "server-0", "server-2")
     cluster.run_command("remove", "--accept-data-loss", *wait_for_suggested_removal(cluster))
+    assert increment_rows(cluster) == {2}
+
+
+def test_range_is_lost_after_the_removal_of_all_its_servers_until_their_files_return(cluster):
+    cluster.start("--durability", "disk", ranges=3)
+    increment_rows(cluster)
+    server_ids = [server["id"] for server in cluster.get_status()["servers"]]
+    cluster.control_nodes("pause", *SERVERS, *MANAGERS)
+    cluster.control_nodes("kill", *SERVERS)
+    cluster.control_nodes("resume", *MANAGERS)
+    cluster.wait_for_status(lambda status: list_servers(status, "crashed") == SERVERS)
+    cluster.run_command("remove", "--accept-data-loss", *server_ids[:2])
+    assert not any(entry["lost"] for entry in cluster.get_status()["ranges"])
+    cluster.run_command("remove", "--accept-data-loss", server_ids[2])
+    cluster.wait_for_status(lambda status: all(entry["lost"] for entry in status["ranges"]))
+    with pytest.raises(chainps.DataLossError):
+        increment_rows(cluster)
+    cluster.control_nodes("restart", *SERVERS)
+    wait_until(lambda: all(cluster.get_status()["healthy"] for _ in range(30)))  # Each call asks a random manager.
     assert increment_rows(cluster) == {2}
