@@ -86,7 +86,10 @@ void Simulation::start() {
 bool Simulation::try_load_initial_rows() {
   Worker& loader = workload.start_worker("");
   const auto try_call = [&](const Call& call) {
-    if (wait_for_call(call).code == StatusCode::kSuperseded) return false;  // check_errors() requires a cause.
+    // check_errors() accepts kConflict only from a push with Atomicity::kRange, which the expiry has interrupted.
+    const StatusCode code = wait_for_call(call).code;
+    const bool has_expired = workload.get_history().expiry_events.contains(call.worker->id);
+    if (has_expired && (code == StatusCode::kSuperseded || code == StatusCode::kConflict)) return false;
     wait_for_success(call);
     return true;
   };
