@@ -14,7 +14,9 @@ void RangeWriter::detach_log() {
 
 void RangeWriter::handle_applied_entry(const Buffer& entry) {
   RequestHeader header = get_header<RequestHeader>(entry);
-  if (header.operation == Operation::kImportRows) return;  // A delayed repeat, since the restore has finished.
+  // A restore ends when the tails have its rows, so another member may apply them only now. The scan would miss them,
+  // so the attempt fails.
+  if (header.operation == Operation::kImportRows) return detach_log();
   // The cut cannot divide a sum, so the attempt fails. That is rare, because a barrier suspends merging.
   if (is_stopped_ && header.is_merged()) return detach_log();
   const bool is_closing = header.operation == Operation::kCloseSession;

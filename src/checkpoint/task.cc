@@ -62,7 +62,7 @@ bool CheckpointTask::advance_range(size_t index) {
     writers_.push_back(std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_));
   }
   if (index >= writers_.size() || !writers_[index]->can_continue(log)) {
-    status_ = make_status(StatusCode::kUnavailable, "range {} has moved, split or merged pushes",
+    status_ = make_status(StatusCode::kUnavailable, "range {} has moved, split, merged pushes or applied restored rows",
                           to_underlying(assignment.range));
     return false;
   }
