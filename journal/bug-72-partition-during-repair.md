@@ -11,4 +11,12 @@ In single runs of the reproductions, the longest call took 1.0 s in the first fo
 
 **Cost.** The dropped joiner's copy starts again after the partition, and the range syncs to disk meanwhile.
 
-**Not covered.** Joiners are still chosen without regard to cuts. By reading, a sole member on the evicted side gets none from its own side.
+## A sole member
+
+**Found by** the simulator's `CutDuringRepair.StopsNoTrainingWhileItLasts`, which failed in 15 of 120 runs with two crashes.
+
+A range's only member was evicted with the smaller side of a cut, while its joiners were on the other. It may not serve alone, so it was
+readmitted and evicted every 2 s, and training stalled until the cut ended. Evicted servers now survey each other, and such a member gets
+a joiner from its own side. All 120 runs then had no call of over 2 s. It was not tried on real processes.
+
+**Cost.** That joiner becomes a member only once it is admitted again, and the range syncs to disk meanwhile.

@@ -69,9 +69,10 @@ void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) 
 void assert_enough_participants(const ClusterMap& map, const RangeConfig& previous, const RangeConfig& next) {
   const std::vector<ServerId> participants = next.list_participants();
   CHAINPS_CHECK(!next.members.empty() && !next.is_lost);
-  const bool only_drops_joiners = participants == previous.members && !previous.joiners.empty();
+  const bool only_changes_joiners = next.members == previous.members && !previous.joiners.empty();
   CHAINPS_CHECK(std::ranges::all_of(participants, [&](ServerId server) {
-    return map.is_available(server) || (only_drops_joiners && participants.size() > 1);
+    const bool may_be_isolated = next.has_member(server) || map.find_server(server)->state == ServerState::kEvicted;
+    return map.is_available(server) || (only_changes_joiners && participants.size() > 1 && may_be_isolated);
   }));
   CHAINPS_CHECK(participants.size() >= map.replica_count || map.durability == Durability::kDisk || next.is_synced() ||
                 is_bug_seeded("no_synced_epoch"));

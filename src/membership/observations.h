@@ -36,6 +36,9 @@ using ShareLimits = std::map<ServerId, double>;
 /// Former members that can become members again with less traffic than a copy.
 using CatchUpCandidates = std::set<std::pair<RangeId, ServerId>>;
 
+/// For each range, the other evicted servers that its first member reaches.
+using IsolatedRanges = std::map<RangeId, std::vector<ServerId>>;
+
 /// What one manager has observed and the map does not reflect yet. Constant in a stable cluster.
 struct Observations {
   std::vector<ServerFailure> failures;
@@ -50,7 +53,7 @@ struct Observations {
   StoredReplicas stored_replicas;
   CatchUpCandidates catch_up_candidates;
   std::set<ServerId> witnessed_crashes;      // They ended too soon after a heartbeat for an orderly stop.
-  std::set<RangeId> isolated_ranges;         // Their members are evicted, but connected with each other.
+  IsolatedRanges isolated_ranges;            // Their members are evicted, but connected with each other.
   std::map<RangeId, Epoch> snapshot_epochs;  // Every member has a snapshot of this synced epoch or a later one.
 
   bool operator==(const Observations&) const = default;

@@ -83,12 +83,25 @@ class RangePlanner {
     return RangeDecision{std::move(next), cause};
   }
 
-  /// Members on the evicted side of a cut keep serving, but not with a joiner on the other side.
+  /// Members on the evicted side of a cut keep serving, but not with a joiner on the other side. A sole member
+  /// needs a second participant, so it gets a joiner from its own side.
   [[nodiscard]] std::optional<RangeDecision> plan_isolated_epoch() const {
     if (!observations_.isolated_ranges.contains(current_.id)) return std::nullopt;
-    record_probe("isolated_chain_drops_joiner");
     RangeConfig next = current_;
     next.joiners.clear();
+    if (next.members.size() == 1) {
+      std::vector<ServerId> peers = observations_.isolated_ranges.at(current_.id);
+      std::erase_if(peers, [&](ServerId peer) {
+        const ServerRecord* record = map_.find_server(peer);
+        return record == nullptr || record->state != ServerState::kEvicted ||
+               !is_independent_of_participants(map_, next, peer);
+      });
+      if (peers.empty()) return std::nullopt;
+      record_probe("isolated_member_gets_joiner");
+      const auto has_memory = [&](ServerId peer) { return budget_.has_memory_for_replica(peer, next); };
+      next.joiners = {std::ranges::max(peers, {}, has_memory)};
+    }
+    record_probe("isolated_chain_drops_joiner");
     return RangeDecision{std::move(next), EpochCause::kJoinerCutOff};
   }
 

@@ -41,15 +41,33 @@ bool holds_replicas(const ServerView& server) {
                              [](const ThreadView& thread) { return !thread.heartbeat.replicas.empty(); });
 }
 
-/// Whether the members of `range` are alive and hear each other, whatever their states in the map.
-bool is_chain_connected(const RangeConfig& range, const ServerViews& servers, Duration failure_timeout, TimePoint now) {
-  return !range.members.empty() && std::ranges::all_of(range.members, [&](ServerId member) {
+/// Whether the servers of `chain` are alive and hear each other, whatever their states in the map.
+bool are_servers_connected(const std::vector<ServerId>& chain, const ServerViews& servers, Duration failure_timeout,
+                           TimePoint now) {
+  return !chain.empty() && std::ranges::all_of(chain, [&](ServerId member) {
     const ServerView& server = servers.at(member);
     const auto is_silent_member = [&](const auto& link) {
-      return range.has_member(link.first) && link.second.silence >= failure_timeout;
+      return contains_value(chain, link.first) && link.second.silence >= failure_timeout;
     };
     return server.is_heard_within(failure_timeout, now) && std::ranges::none_of(server.links, is_silent_member);
   });
+}
+
+bool is_evicted_but_running(const ServerView& server, Duration failure_timeout, TimePoint now) {
+  return server.state == ServerState::kEvicted && server.stop.phase == StopPhase::kRunning &&
+         server.is_heard_within(failure_timeout / 2, now);
+}
+
+/// Returns the evicted servers that a survey has found connected to `server`.
+std::vector<ServerId> list_evicted_peers(const ServerViews& servers, const ServerView& server, Duration failure_timeout,
+                                         TimePoint now) {
+  std::vector<ServerId> peers;
+  for (const auto& [id, peer] : servers) {
+    if (is_evicted_but_running(peer, failure_timeout, now) &&
+        get_reachability(server, peer) == Reachability::kConnected)
+      peers.push_back(id);
+  }
+  return peers;
 }
 
 /// With only two servers to compare, the managers may have evicted the wrong end of a link. Once more servers are kept
@@ -99,6 +117,14 @@ std::map<ServerId, SurveyRequest> plan_surveys(const ServerViews& servers, Durat
       if (!is_symmetric) requests[info.id].peers.push_back({subject, servers.at(subject).info.address});
     }
   }
+  // A sole member on the evicted side of a cut needs a joiner from that side.
+  const auto is_evicted = [&](ServerId id) { return is_evicted_but_running(servers.at(id), failure_timeout, now); };
+  for (const ServerId subject : subjects) {
+    for (const ServerId peer : subjects) {
+      if (peer != subject && is_evicted(subject) && is_evicted(peer))
+        requests[subject].peers.push_back({peer, servers.at(peer).info.address});
+    }
+  }
   return requests;
 }
 
@@ -113,7 +139,8 @@ std::vector<ServerId> list_admission_obstacles(const ClusterMap& map, const Serv
   const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
   const auto needs_candidate = [&](const RangeConfig& range) {
     // A chain that lies entirely on the evicted side of a cut keeps its epoch, and keeps serving.
-    const bool is_intact = range.joiners.empty() && is_chain_connected(range, servers, failure_timeout, now);
+    const bool is_intact = !range.members.empty() && std::ranges::none_of(range.joiners, is_available) &&
+                           are_servers_connected(range.list_participants(), servers, failure_timeout, now);
     return !is_intact && std::ranges::none_of(range.members, is_available) &&
            contains_value(range.list_referenced_servers(), candidate.info.id);
   };
@@ -121,19 +148,21 @@ std::vector<ServerId> list_admission_obstacles(const ClusterMap& map, const Serv
   return may_have_kept_minority(map, servers, failure_timeout, now) ? std::vector<ServerId>{} : obstacles;
 }
 
-std::set<RangeId> find_isolated_ranges(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
-                                       TimePoint now) {
-  std::set<RangeId> ranges;
+IsolatedRanges find_isolated_ranges(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
+                                    TimePoint now) {
+  IsolatedRanges ranges;
   for (const RangeConfig& range : map.ranges) {
-    if (range.joiners.empty() || range.members.size() < 2) continue;
+    if (range.joiners.empty()) continue;
     const auto is_cut_off = [&](ServerId member) {
       const auto is_cut = [&](ServerId joiner) {
         return get_reachability(servers.at(member), servers.at(joiner)) == Reachability::kCut;
       };
       return !map.is_available(member) && std::ranges::any_of(range.joiners, is_cut);
     };
-    if (std::ranges::all_of(range.members, is_cut_off) && is_chain_connected(range, servers, failure_timeout, now))
-      ranges.insert(range.id);
+    if (std::ranges::all_of(range.members, is_cut_off) &&
+        are_servers_connected(range.members, servers, failure_timeout, now)) {
+      ranges[range.id] = list_evicted_peers(servers, servers.at(range.members.front()), failure_timeout, now);
+    }
   }
   return ranges;
 }

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "membership/observations.h"
 #include "membership/server_view.h"
 
 // Which servers can connect to each other, according to the surveys that the managers request.
@@ -25,7 +26,8 @@ std::vector<const ServerView*> list_working_servers(const ServerViews& servers, 
                                                     TimePoint now);
 
 /// Returns the peers that each server should survey. The subjects are the servers that wait for admission, and the ends
-/// of silent links between working servers. A subject and each working server survey each other.
+/// of silent links between working servers. A subject and each working server survey each other, and so do
+/// evicted subjects.
 std::map<ServerId, SurveyRequest> plan_surveys(const ServerViews& servers, Duration failure_timeout, TimePoint now);
 
 /// Returns the working members and joiners with which `candidate` is not known to be connected. It is not admitted
@@ -35,8 +37,8 @@ std::map<ServerId, SurveyRequest> plan_surveys(const ServerViews& servers, Durat
 std::vector<ServerId> list_admission_obstacles(const ClusterMap& map, const ServerViews& servers,
                                                const ServerView& candidate, Duration failure_timeout, TimePoint now);
 
-/// Returns the ranges whose members are all on the evicted side of a cut, and could serve without their joiners.
-std::set<RangeId> find_isolated_ranges(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
-                                       TimePoint now);
+/// Returns the ranges whose members are all on the evicted side of a cut, while a joiner is on the other side.
+IsolatedRanges find_isolated_ranges(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
+                                    TimePoint now);
 
 }  // namespace chainps

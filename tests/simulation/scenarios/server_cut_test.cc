@@ -46,6 +46,40 @@ TEST_P(ServerCut, EndsInOneStableChoice) {
                script, 2);
 }
 
+/// The parameters are the number of servers, and how many members of range 0 crash.
+using CutDuringRepair = testing::TestWithParam<std::tuple<uint32_t, uint32_t>>;
+INSTANTIATE_TEST_SUITE_P(Sizes, CutDuringRepair, testing::Combine(testing::Values(6U, 8U), testing::Values(1U, 2U)));
+
+/// Divides the live servers into two random sides of at least two, so that every member reaches another server.
+NetworkRule draw_server_cut(Cluster& cluster, Random& random) {
+  NetworkRule rule{.is_bidirectional = random.draw_boolean(70),
+                   .effect = random.draw_choice({RuleEffect::kHold, RuleEffect::kRefuse})};
+  while (rule.sources.size() < 2 || rule.destinations.size() < 2) {
+    rule.sources = rule.destinations = {};
+    for (const SimulatedServer* server : cluster.list_live_servers())
+      (random.draw_boolean() ? rule.sources : rule.destinations).push_back(&server->get_host());
+  }
+  return rule;
+}
+
+TEST_P(CutDuringRepair, StopsNoTrainingWhileItLasts) {
+  const auto script = [](Scenario& scenario) {
+    Random& random = scenario.scheduler.get_random();
+    scenario.train_for(1s);
+    for (uint32_t index = 0; index < std::get<1>(GetParam()); ++index)
+      scenario.get_member(static_cast<ChainPosition>(index)).crash();
+    scenario.wait_until("the repair begins", [&] { return !scenario.get_range().joiners.empty(); });
+    scenario.scheduler.run_for(random.draw_duration(20us, random.draw_choice({1ms, 10ms, 50ms})));
+    scenario.network.add_rule(draw_server_cut(scenario.cluster, random));
+    for (int count = 0; count < 4; ++count) {
+      scenario.expect_progress();
+      scenario.train_for(2s);
+    }
+  };
+  run_scenario({.cluster = {.server_count = std::get<0>(GetParam()), .range_count = 4}, .checks_latency = true},
+               script);
+}
+
 TEST(LinkCut, OfThreeServersTwoServeWhileOneLinkIsCut) {
   run_scenario({.cluster = {.server_count = 3}, .checks_latency = true}, [](Scenario& scenario) {
     const MapVersion version = scenario.cluster.get_map().version;
