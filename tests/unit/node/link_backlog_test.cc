@@ -52,6 +52,14 @@ TEST_F(LinkBacklogTest, ALinkThatLagsWithoutHeavyTrafficHasNoBacklog) {
   EXPECT_EQ(request_backlog(), 0ms);
 }
 
+TEST_F(LinkBacklogTest, TheHeadRefusesAPendingRequestOnlyOnceTheBacklogStopsMoving) {
+  deliver_frame(client_, allocate_frame(make_header(Operation::kCommit), 0));
+  receive_incomplete_frame_for(3s);
+  EXPECT_THAT(take_reply_codes(), testing::IsEmpty());
+  transport_.advance_time(1s);
+  EXPECT_THAT(take_reply_codes(), testing::ElementsAre(ReplyCode::kRetry));
+}
+
 TEST_F(LinkBacklogTest, ALinkThatDeliversNothingIsSilentAndHasNoBacklog) {
   transport_.advance_time(2s);
   EXPECT_GE(take_reported_silence(), 1900ms);
