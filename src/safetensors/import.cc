@@ -1,5 +1,7 @@
 #include "safetensors/import.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <deque>
@@ -72,8 +74,8 @@ struct ImportTarget {
 
 /// The imports in the order of their assignment.
 struct ImportPhases {
-  std::vector<ImportTarget> new_tables;
-  std::vector<ImportTarget> small_tables;  // Existing ones, with at most kImportBatchElements in total.
+  std::vector<ImportTarget> new_tables;    // Those that are not in `small_tables`.
+  std::vector<ImportTarget> small_tables;  // With at most kImportBatchElements in total.
   std::vector<ImportTarget> large_tables;  // The other existing ones.
 };
 
@@ -83,7 +85,7 @@ ImportPhases divide_imports(const ImportPlan& plan, std::span<const Table> table
   for (size_t index = 0; index < tables.size(); ++index) {
     const TableImport& table_import = plan.imports[index];
     const uint64_t element_count = table_import.get_row_count() * table_import.spec.dim;
-    const bool is_small = !table_import.is_new_table && small_element_count + element_count <= kImportBatchElements;
+    const bool is_small = small_element_count + element_count <= kImportBatchElements;
     if (is_small) small_element_count += element_count;
     auto& existing_tables = is_small ? phases.small_tables : phases.large_tables;
     (table_import.is_new_table ? phases.new_tables : existing_tables).push_back({table_import, tables[index]});
@@ -124,6 +126,21 @@ void assign_atomically(Client& client, const TensorReader& reader, std::span<con
   if (!pushes.empty()) client.assign(pushes);
 }
 
+/// Returns the names of the other new tables. Their rows may hold the pushes of a worker that has started meanwhile.
+std::vector<std::string> drop_empty_new_tables(Client& client, const ImportPlan& plan, std::span<const Table> tables) {
+  std::vector<std::string> kept_names;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    if (!plan.imports[index].is_new_table) continue;
+    const std::string& name = plan.imports[index].spec.name;
+    if (client.count_rows(tables[index]) == 0) {
+      client.drop_table(name);
+    } else {
+      kept_names.push_back(name);
+    }
+  }
+  return kept_names;
+}
+
 }  // namespace
 
 void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options,
@@ -147,10 +164,10 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
     client.sync();
     check_free_memory(client, reader, plan, tables, fetch_memory_status());
     // Invariant: no push after the first change of an existing table's values creates a row. Workers may take the free
-    // memory at any time, and only the import of a new table can be undone.
+    // memory at any time.
     const ImportPhases phases = divide_imports(plan, tables);
-    assign_in_batches(client, reader, phases.new_tables);
     for (const ImportTarget& target : phases.large_tables) create_missing_rows(client, reader, target);
+    assign_in_batches(client, reader, phases.new_tables);
     assign_atomically(client, reader, phases.small_tables);
     client.flush();
     has_changed_existing_table = true;
@@ -160,8 +177,11 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
     if (has_changed_existing_table || error.get_code() != StatusCode::kResourceExhausted) {
       throw_error(error.get_code(), "the import stopped and must be repeated: {}", error.get_status().message);
     }
-    for (const TableImport& table_import : std::span(plan.imports).first(tables.size())) {
-      if (table_import.is_new_table) client.drop_table(table_import.spec.name);
+    if (const auto kept_names = drop_empty_new_tables(client, plan, tables); !kept_names.empty()) {
+      throw_error(error.get_code(),
+                  "the import stopped and must be repeated: {}. It changed no value of an earlier table, and keeps the "
+                  "new tables that have rows: {:?}",
+                  error.get_status().message, fmt::join(kept_names, ", "));
     }
     throw_error(error.get_code(), "the import was undone, and changed no value: {}", error.get_status().message);
   }

@@ -45,3 +45,27 @@ def test_import_that_runs_out_of_memory_changes_no_value(cluster, start_process,
             client.drop_table("other")
             run_chainps("import", path, *options)
         assert (table.pull(ids) == 1).all() and (bias.pull() == 1).all()
+
+
+def test_failed_import_keeps_a_new_table_that_a_worker_has_trained(cluster, start_process, tmp_path):
+    cluster.start("--memory-limit", "256MiB", "--threads", 1, ranges=3)
+    path = tmp_path / "model.safetensors"
+    save_file({"item": np.ones((ROW_COUNT, DIM), np.float16)}, path)
+    options = ["--cluster", cluster.file, "--optimizer", "sgd", "--learning-rate", 1]
+    with chainps.connect(cluster.file) as client:
+        process = start_process("chainps", "import", path, *options)
+        while not client.list_tables() and process.poll() is None:
+            pass
+        process.send_signal(signal.SIGSTOP)
+        table, other = client.get_table("item"), client.create_table("other", DIM)
+        table.push([ROW_COUNT], np.ones((1, DIM), np.float32))
+        with contextlib.suppress(chainps.ResourceExhaustedError):
+            for other_ids in np.arange(100_000).reshape(-1, 5000):
+                other.assign(other_ids, np.ones((len(other_ids), DIM), np.float32))
+        process.send_signal(signal.SIGCONT)
+        if process.wait(2 * TIMEOUT_S) != 0:  # It succeeds if it had its memory before the pause.
+            assert 'keeps the new tables that have rows: "item"' in process.log_file.read_text()
+            client.drop_table("other")
+            run_chainps("import", path, *options)
+        client.sync()
+        assert table.pull([0, ROW_COUNT])[:, 0].tolist() == [1, -1]
