@@ -4,8 +4,17 @@
 - **Symptom:** `up` was killed while it restarted the nodes of a crashed cluster. The repeat said "already running", and the
   nodes that ran served nothing.
 - **Cause:** The record did not tell a node that this recovery had never started from one that had crashed.
-- **Fix:** A recovery first clears the recorded processes. The next `up` stops such a partial cluster in order, and recovers again.
+- **Fix:** The record says that a recovery has begun. The next `up` stops its cluster in order, and recovers again.
   After a recovery that has not succeeded, `down` exits with 1 unless it takes a checkpoint.
 - **Cost:** One more write of processes.json.
 - **Test:** tests/cluster/test_interrupted_commands.py: `test_killed_up`; tests/cluster/test_local_model.py:
   `test_down_lets_the_live_servers_save_although_a_range_is_lost`
+
+## In the foreground
+
+- **Found by:** an independent, model-run check of the operator's tools.
+- **Symptom:** SIGKILL to an `up` without `--detach`, before it had reported that it serves, lost the whole saved model.
+- **Cause:** The servers delete their saved replicas as each range recovers, and the kernel killed them with the launcher.
+- **Fix:** The nodes of a recovery outlive the launcher.
+- **Cost:** They also survive a later SIGKILL to `up`, until `down`. SIGKILL to the servers themselves is still a crash of all.
+- **Test:** tests/cluster/test_local_model.py: `test_foreground_up_that_is_killed_during_a_recovery_can_be_repeated`

@@ -70,6 +70,7 @@ struct ClusterRecord {
   std::set<uint16_t> ports;         // Every port that the nodes listen on.
   /// A stop has found a lost range, or a recovery from the servers' files has begun and has not succeeded.
   bool may_lack_ranges = false;
+  std::set<std::string> unused_servers;  // The names of those that no range needed when the cluster stopped.
 
   /// Returns nothing if no cluster was ever started in `data_directory`.
   static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);

@@ -68,14 +68,17 @@ FinalCheckpoint take_final_checkpoint(const std::filesystem::path& data_director
   if (!has_running_role(record, NodeRole::kServer)) return {};
   const size_t initial_marker_count = count_stop_markers(data_directory, record);
   const bool is_launcher = record.launcher == get_current_process();
+  // The servers may be exiting after a stop, and those that are restarted here cannot serve without them.
+  const std::vector<LocalNode> initial_nodes = record.nodes;
   std::stop_source cancellation;
   try {
     release_space(data_directory);
     restart_required_nodes(data_directory, record, is_detached);
     // A scheduler signals every process of a job, in any order.
     const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
-      const auto roles = {NodeRole::kServer, NodeRole::kManager, NodeRole::kEtcd};
+      const auto roles = {NodeRole::kManager, NodeRole::kEtcd};
       if (!std::ranges::all_of(roles, std::bind_front(has_running_role, std::cref(record))) ||
+          std::ranges::none_of(initial_nodes, is_running_server) ||
           count_stop_markers(data_directory, record) > initial_marker_count)
         cancellation.request_stop();
     });

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "base/text.h"
+#include "client/blocking_calls.h"
 #include "etcd/configuration.h"
 #include "launcher/cluster_directory.h"
 #include "launcher/final_checkpoint.h"
@@ -54,13 +55,35 @@ ProcessId ask_launcher_to_stop(const ClusterRecord& record) {
   return record.launcher;
 }
 
+/// Asks the managers which servers no range needs, if only some servers have saved their replicas.
+void record_unused_servers(const fs::path& data_directory, ClusterRecord& record) try {
+  std::set<std::string> names;
+  bool has_manager = false;
+  for (const LocalNode& node : record.nodes) {
+    if (node.role == NodeRole::kServer) names.insert(node.name);
+    has_manager = has_manager || (node.role == NodeRole::kManager && is_running(node.process));
+  }
+  const size_t saved_count = count_stop_markers(data_directory, record);
+  if (!has_manager || saved_count == 0 || names.size() - saved_count < record.options.replica_count) return;
+  const ClusterMap map = fetch_status(ClusterFile::read(data_directory / kClusterFileName), 5s).map;
+  if (map.ranges.empty()) return;
+  for (const RangeConfig& range : map.ranges) {
+    for (const ServerId server : range.list_referenced_servers()) names.erase(map.find_server(server)->info.name);
+  }
+  record.unused_servers = std::move(names);
+  record.write(data_directory);
+} catch (const Error& error) {
+  write_warning("cannot record which servers the ranges need: {}", error.what());
+}
+
 /// Says what became of the model of a stopped cluster that has taken no final checkpoint in this stop.
-StopOutcome describe_unsaved_model(const fs::path& data_directory, const ClusterRecord& record,
+StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord record,
                                    const fs::path& output_directory) {
   const LocalModel model(data_directory);
   std::string location = "the cluster had no model to save";
   StopOutcome outcome;
   if (is_resumable(data_directory, record)) {
+    std::erase_if(record.nodes, [&](const LocalNode& node) { return record.unused_servers.contains(node.name); });
     const size_t server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
     const size_t saved_count =
         record.options.durability == Durability::kDisk ? server_count : count_stop_markers(data_directory, record);
@@ -177,10 +200,12 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
   if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
   for (const uint16_t port : record.ports) planner_->reserve_port(port);
   record.may_lack_ranges = true;
-  for (LocalNode& node : record.nodes) node.process = {};  // See stop_interrupted_recovery().
+  record.unused_servers.clear();
   record.write(data_directory_);
   stops_on_destruction_ = true;
-  for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, options.is_detached);
+  // Invariant: killing this process destroys no saved model. The servers delete their files as the ranges recover, so
+  // the nodes must outlive it.
+  for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, /*is_detached=*/true);
 }
 
 void LocalCluster::start_nodes(const LocalClusterOptions& options,
@@ -246,7 +271,6 @@ void LocalCluster::stop_interrupted_recovery(const fs::path& data_directory) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory);
   const std::optional<ClusterRecord> record = try_read_own_record(data_directory);
   if (!record || !record->may_lack_ranges || is_running(record->launcher) ||
-      find_element(record->nodes, ProcessId{}, &LocalNode::process) == nullptr ||
       std::ranges::none_of(record->nodes, is_running, &LocalNode::process)) {
     return;
   }
@@ -345,6 +369,7 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
     };
     checkpoint =
         take_final_checkpoint(data_directory_, record, options.output_directory, !stops_on_destruction_, delegate_stop);
+    if (!checkpoint.directory) record_unused_servers(data_directory_, record);
   }
   const ProcessId launcher = ask_launcher_to_stop(record);
   end_nodes(record, options.discards_model);
