@@ -145,6 +145,7 @@ class ThreadedFileSystem::Input final : public InputFile {
           if (!state->file) state->file = chainps::open_file(path, O_RDONLY);
           *bytes = read_file_range(state->file, path, state->offset, kMiB);
           state->offset += bytes->size();
+          if (is_descriptor_scarce(state->file)) state->file = {};
         },
         [state = state_, bytes, callback = std::move(callback)](const Status& status) {
           if (!state->is_closed) callback(status, std::move(*bytes));

@@ -29,12 +29,17 @@ dev_t get_device(const std::filesystem::path& path) {
 
 }  // namespace
 
+// open(2) returns the lowest free number, so all descriptors below that of `file` were in use.
+bool is_descriptor_scarce(const FileDescriptor& file) { return file.get() >= getdtablesize() / 2; }
+
 DirectFile::DirectFile(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
   create_parent_directories(path_);
   file_ = open_file(path_, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode);
+  if (is_descriptor_scarce(file_)) file_ = {};
 }
 
 void DirectFile::append_buffers(std::span<const Buffer> buffers) {
+  reopen_file();
   const std::span<std::byte> aligned = get_aligned_buffer();
   size_t used_bytes = std::ranges::copy(partial_block_, aligned.data()).out - aligned.data();
   for (Buffer buffer : buffers) {
@@ -52,18 +57,29 @@ void DirectFile::append_buffers(std::span<const Buffer> buffers) {
   write_bytes(aligned.first(whole_block_bytes));
   offset_ += whole_block_bytes;
   partial_block_.assign(aligned.data() + whole_block_bytes, aligned.data() + used_bytes);
+  // A writeback error may never be reported to a later descriptor, so the file is only closed after a sync.
+  if (is_descriptor_scarce(file_)) sync_file();
+}
+
+void DirectFile::reopen_file() {
+  if (file_) return;
+  file_ = open_file(path_, O_WRONLY | O_NOFOLLOW);
+  is_direct_ = false;
 }
 
 void DirectFile::sync_file() {
+  reopen_file();
   write_bytes(partial_block_);
   if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
   posix_fadvise(file_.get(), 0, static_cast<off_t>(offset_), POSIX_FADV_DONTNEED);
+  if (is_descriptor_scarce(file_)) file_ = {};
   if (!std::exchange(is_name_durable_, true)) sync_directories();
 }
 
 uint64_t DirectFile::get_free_bytes() const {
   struct statvfs status{};
-  return fstatvfs(file_.get(), &status) == 0 && status.f_blocks > 0 ? status.f_bavail * status.f_frsize : UINT64_MAX;
+  const int result = file_ ? fstatvfs(file_.get(), &status) : statvfs(path_.c_str(), &status);
+  return result == 0 && status.f_blocks > 0 ? status.f_bavail * status.f_frsize : UINT64_MAX;
 }
 
 void DirectFile::write_bytes(std::span<const std::byte> bytes) {

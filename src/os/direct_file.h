@@ -8,6 +8,10 @@
 
 namespace chainps {
 
+/// Whether half of RLIMIT_NOFILE was in use when `file` was opened. Such a file is closed between its operations,
+/// because a server may have more ranges than descriptors.
+bool is_descriptor_scarce(const FileDescriptor& file);
+
 /// A new file whose large appends use O_DIRECT, so that it fills neither the page cache nor the writeback queue. Small
 /// appends stay in the page cache until the next sync, which then needs fewer disk operations in series.
 /// The methods block, and throw an Error that names the path.
@@ -23,6 +27,7 @@ class DirectFile {
   [[nodiscard]] uint64_t get_free_bytes() const;
 
  private:
+  void reopen_file();
   /// Writes at `offset_`.
   void write_bytes(std::span<const std::byte> bytes);
   void sync_directories() const;

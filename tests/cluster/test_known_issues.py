@@ -14,21 +14,6 @@ def assign_rows(table, row_count):
     table.assign(np.arange(row_count), np.ones((row_count, table.dim), np.float32))
 
 
-@pytest.mark.xfail(reason="a range with two servers keeps files open on each", strict=False)
-def test_one_crash_stalls_nothing_with_as_many_ranges_as_descriptors(namespace_cluster):
-    cluster = namespace_cluster
-    cluster.configure_nodes(ranges=256, thread_count=1)
-    for name in cluster.servers:
-        cluster.node_commands[name] = ["prlimit", "--nofile=256", *cluster.node_commands[name]]
-    cluster.start_nodes(*cluster.node_commands)
-    cluster.wait_until_ready()
-    with chainps.connect(cluster.file, timeout=10) as client:
-        table = client.create_table("item", 1)
-        assign_rows(table, 10_000)
-        cluster.kill_nodes(cluster.servers[0])
-        assign_rows(table, 10_000)
-
-
 @pytest.mark.xfail(reason="a range takes a second participant whatever its memory", strict=False)
 def test_servers_that_start_far_apart_stay_within_their_memory(namespace_cluster):
     cluster = namespace_cluster

@@ -41,3 +41,17 @@ def test_second_server_on_a_data_directory_is_refused(cluster):
     arguments = ["--cluster", cluster.file, "--listen", "127.0.0.1:0", "--data-dir", directory]
     assert "no other server may use" in get_error("server", *arguments)
     assert len(list_servers(cluster.get_status(), "serving")) == 3
+
+
+def test_one_crash_stalls_nothing_with_as_many_ranges_as_descriptors(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes(ranges=256, thread_count=1)
+    for name in cluster.servers:
+        cluster.node_commands[name] = ["prlimit", "--nofile=256", *cluster.node_commands[name]]
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file, timeout=10) as client:
+        table = client.create_table("item", 1)
+        table.assign(np.arange(10_000), np.ones((10_000, 1), np.float32))
+        cluster.kill_nodes(cluster.servers[0])
+        table.assign(np.arange(10_000), np.ones((10_000, 1), np.float32))

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <random>
@@ -29,6 +30,27 @@ TEST(DirectFile, HoldsExactlyTheBufferedAndDirectAppendsAfterEachSync) {
     file.sync_file();
     ASSERT_TRUE(read_file(path) == expected_content) << "after append " << append_index;
   }
+}
+
+TEST(DirectFile, WritesMoreFilesThanTheDescriptorLimit) {
+  const TemporaryDirectory directory("chainps-direct-file");
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit limit{64, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  const std::array parts = {std::string(300'001, 'a'), std::string(5000, 'b'), std::string(300'001, 'c')};
+  const auto write_files = [&] {
+    std::vector<DirectFile> files;
+    while (files.size() < limit.rlim_cur) files.emplace_back(directory.get_path() / std::to_string(files.size()));
+    for (const std::string& part : parts) {
+      for (DirectFile& file : files) file.append_buffers(std::array{Buffer::copy_from(std::as_bytes(std::span(part)))});
+    }
+    for (DirectFile& file : files) file.sync_file();
+  };
+  EXPECT_NO_THROW(write_files());
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path()))
+    EXPECT_TRUE(read_file(entry) == parts[0] + parts[1] + parts[2]) << entry;
 }
 
 TEST(DirectFile, SyncsNoDirectoryOfAnotherFileSystem) {
