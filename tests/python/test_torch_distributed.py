@@ -2,6 +2,7 @@
 
 import copy
 import datetime
+import functools
 import importlib
 import multiprocessing
 import os
@@ -684,6 +685,35 @@ def step_without_output_tensor(client, rank, name, is_wrapped):
 @pytest.mark.parametrize("is_wrapped", [False, True])
 def test_backward_pass_that_bypasses_the_outputs_averages_the_row_gradients(run_ranks, name, is_wrapped):
     assert run_ranks(step_without_output_tensor, name, is_wrapped) == [[1]] * RANK_COUNT
+
+
+class CheckpointedLayer(nn.Linear):
+    def forward(self, inputs):
+        function = super().forward
+        for _ in range(self.checkpoint_depth):
+            function = functools.partial(checkpoint, function, use_reentrant=True)
+        self.loss = function(inputs).neg().sum()
+
+
+def step_through_reentrant_checkpoints(client, rank, name, is_wrapped, checkpoint_depth):
+    embedding, tower = build_counters(client, name, RANK_COUNT), CheckpointedLayer(1, 1)
+    tower.checkpoint_depth = checkpoint_depth
+    nn.init.ones_(tower.weight)
+    model = nn.Sequential(embedding, tower if is_wrapped else DistributedDataParallel(tower))
+    model = DistributedDataParallel(model) if is_wrapped else model
+    for _ in range(2):
+        model.zero_grad()
+        model(torch.tensor([rank]))
+        tower.loss.backward()
+        norm = embedding.weight.grad.norm(torch.inf).item()
+        Optimizer(embedding).step()
+    return norm, read_rows_of_all_ranks(embedding.table, [0, 1])
+
+
+@pytest.mark.parametrize("checkpoint_depth", [1, 2])
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_gradients_are_averaged_after_the_outermost_backward_pass(run_ranks, name, is_wrapped, checkpoint_depth):
+    assert run_ranks(step_through_reentrant_checkpoints, name, is_wrapped, checkpoint_depth) == [(0.5, [1, 1])] * 2
 
 
 def compute_norm_beside_evaluator(client, rank, name, is_used_by_first_rank):

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from torch import distributed
 from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils.hooks import RemovableHandle
 
 from chainps.client import Client
 from chainps.errors import UnsupportedOperationError
@@ -48,6 +49,7 @@ class _GradientExchange:
         self._wrapped_parameters = _index_parameters(select_server_parameters(wrapper_parameters))
         self._is_due = False
         self._is_expected = False  # Whether the wrapper will reduce the gradients of the next backward pass.
+        self._outer_pass_hooks: list[RemovableHandle] = []
         # The loss may bypass the outputs that this class can find, as an attribute of the module does.
         hook = functools.partial(_notify_exchange, weakref.ref(self))
         for parameter in wrapper_parameters:
@@ -66,9 +68,10 @@ class _GradientExchange:
                     tensor.register_hook(self._schedule_exchange)
 
     def handle_gradient(self, parameter: torch.Tensor) -> None:
-        """An output's hook comes first, and so keeps the exchange out of the nested pass of a reentrant checkpoint."""
+        """Schedules the exchange, unless an output's hook has done that."""
         if self._is_expected and not self._is_due:
-            self._schedule_exchange(parameter)
+            self._is_due = True
+            self._watch_current_pass(parameter)
 
     def shadow_exchange(self) -> None:
         """Takes part for a rank that has exhausted its inputs under `Join`."""
@@ -77,6 +80,21 @@ class _GradientExchange:
     def _schedule_exchange(self, _: torch.Tensor) -> None:
         self._is_due = True
         torch.autograd.Variable._execution_engine.queue_callback(self._exchange_gradients)
+
+    @run_eagerly
+    def _watch_current_pass(self, _: object) -> None:
+        torch.autograd.Variable._execution_engine.queue_callback(self._finish_pass)
+
+    @run_eagerly
+    def _finish_pass(self) -> None:
+        """The nested pass of a reentrant checkpoint ends inside a node of the outer pass, which has more gradients."""
+        while self._outer_pass_hooks:
+            self._outer_pass_hooks.pop().remove()
+        if (outer_node := torch._C._current_autograd_node()) is not None:
+            next_nodes = [node for node, _ in outer_node.next_functions if node is not None]
+            self._outer_pass_hooks = [node.register_prehook(self._watch_current_pass) for node in next_nodes]
+        if not self._outer_pass_hooks:
+            self._exchange_gradients()
 
     @run_eagerly
     def _exchange_gradients(self) -> None:
