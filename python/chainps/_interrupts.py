@@ -4,9 +4,11 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from chainps import _native
-from chainps.errors import Error
+from chainps.errors import Error, PushTimeoutError
 
 Result = TypeVar("Result")
+
+_STEP_ATTRIBUTE = "_chainps_step"
 
 
 def run_push(call: Callable[[_native.PushReceipt], Result]) -> Result:
@@ -21,6 +23,11 @@ def run_push(call: Callable[[_native.PushReceipt], Result]) -> Result:
         return call(receipt)
     except Error:
         raise
-    except BaseException:
-        receipt.mark_interrupted()
+    except BaseException as error:
+        vars(error)[_STEP_ATTRIBUTE] = receipt.mark_interrupted()
         raise
+
+
+def get_interrupted_step(error: BaseException) -> int | None:
+    """Returns the step of the submitted push that `error` has left without an outcome, if there is one."""
+    return error.step if isinstance(error, PushTimeoutError) else vars(error).get(_STEP_ATTRIBUTE)

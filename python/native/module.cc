@@ -48,8 +48,11 @@ class PushReceipt {
   PushOptions make_options(std::optional<uint64_t> step, Timeout timeout) {
     return {step, timeout, [this](const Future& future) { future_ = future; }};
   }
-  void mark_interrupted() const {
-    if (future_) future_->mark_interrupted();
+  /// Returns the step of the push, unless it was not submitted.
+  std::optional<uint64_t> mark_interrupted() const {
+    if (!future_) return std::nullopt;
+    future_->mark_interrupted();
+    return future_->get_step();
   }
 
  private:

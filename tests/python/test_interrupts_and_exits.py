@@ -1,5 +1,6 @@
 """Pushes that an exception or the end of a child process interrupts."""
 
+import importlib
 import signal
 import subprocess
 import sys
@@ -91,6 +92,32 @@ def test_spawned_child_that_fails_sends_no_initialization(cluster, client, name,
     command = [sys.executable, script, cluster.cluster_file, name, connect_time]
     assert "second half" in subprocess.run(command, capture_output=True, text=True, timeout=120).stderr
     assert client.get_table(name).count_rows() == 0
+
+
+LATE_FINALIZER_SCRIPT = """
+import multiprocessing.util, sys
+import torch, chainps.torch
+
+def initialize_embedding():
+    multiprocessing.util._exit_function = lambda: None  # As in Python 3.13, only `atexit` runs the finalizers.
+    embedding = chainps.torch.Embedding(4, 1, client=chainps.connect(sys.argv[1]), name=sys.argv[2])
+    torch.nn.init.ones_(embedding.weight)
+    sys.exit(int(sys.argv[3]))
+
+if __name__ == "__main__":
+    multiprocessing.get_context("spawn").Process(target=initialize_embedding).start()
+"""
+
+
+@pytest.mark.parametrize(("exit_code", "expected_row_count"), [("0", 4), ("1", 0), ("invalid", 0)])
+def test_exit_code_determines_whether_a_child_sends_its_initialization(
+    client, name, tmp_path, exit_code, expected_row_count
+):
+    pytest.importorskip("torch", minversion="2.3")
+    script = tmp_path / "worker.py"
+    script.write_text(LATE_FINALIZER_SCRIPT)
+    subprocess.run([sys.executable, script, client.cluster_file, name, exit_code], check=True, timeout=120)
+    assert client.get_table(name).count_rows() == expected_row_count
 
 
 IMPORT_TIME_CLIENT_SCRIPT = """
@@ -186,3 +213,26 @@ def test_error_after_an_interrupt_names_a_way_to_continue_without_that_push(clie
     table.push(1, [2, 2])
     assert_array_equal(table.pull(1), [-3, -3])
     assert client.last_step == 2
+
+
+@pytest.mark.parametrize("continuation", ["forget", "retry", "retry_unsubmitted"])
+def test_skipped_gradient_of_an_interrupted_step_is_applied_once(client, table, monkeypatch, continuation):
+    torch = pytest.importorskip("torch", minversion="2.3")
+    chainps_torch = importlib.import_module("chainps.torch")
+    model = chainps_torch.Embedding.from_table(table)
+    local_optimizer, optimizer = torch.optim.SGD(model.parameters(), lr=1), chainps_torch.Optimizer(model)
+    model(torch.tensor([1])).sum().backward()
+    local_optimizer.step()
+    local_optimizer.zero_grad()
+    # The auxiliary client creates an anonymous worker's step count before that worker's first push.
+    target = chainps_torch.sessions.get_auxiliary_client(client) if continuation == "retry_unsubmitted" else client
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(target, "_native", InterruptingProxy(target._native, "push"))
+        optimizer.step()
+    if continuation == "forget":
+        client.forget_timed_out_pushes()
+    elif continuation == "retry":
+        with pytest.raises(chainps.ConflictError, match="step=1"):
+            optimizer.step()
+    optimizer.step(step=1 if continuation == "retry" else None)
+    assert_array_equal(table.pull(1), [-1, -1])

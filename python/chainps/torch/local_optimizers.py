@@ -100,7 +100,7 @@ def _finish_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
                 "previous gradient was not pushed; also call step() of chainps.torch.Optimizer(model.parameters()) in "
                 "every step, or freeze the module with requires_grad_(False)"
             )
-        parameter.skipped_gradient = dataclasses.replace(rows)
+        parameter.skipped_gradient, parameter.skipped_gradient_step = dataclasses.replace(rows), None
 
 
 torch.optim.Optimizer.load_state_dict = _load_state_dict  # type: ignore[method-assign]

@@ -11,7 +11,9 @@ from typing import Any
 import torch
 from torch import distributed
 
-from chainps.errors import ArgumentTypeError, InvalidArgumentError, PushTimeoutError, UnsupportedOperationError
+from chainps._interrupts import get_interrupted_step
+from chainps.client import FIRST_AUXILIARY_STEP
+from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Table
 from chainps.torch.anonymous_trainers import push_counted
 from chainps.torch.dense_parameter import DenseParameter
@@ -45,7 +47,6 @@ class Optimizer(torch.optim.Optimizer):
 
     # GradScaler then calls step() after an overflow too, and sets the attributes `found_inf` and `grad_scale`.
     _step_supports_amp_scaling = True
-    _timed_out_step: int | None = None
 
     def __init__(self, params: torch.nn.Module | Iterable[Any], lr: float | None = None, **options: Any) -> None:
         if unknown_keys := options.keys() - _UNSUPPORTED_OPTIONS:
@@ -132,9 +133,6 @@ class Optimizer(torch.optim.Optimizer):
                 )
 
     def _push_gradients(self, step: int | None, timeout: float | None) -> None:
-        if self._timed_out_step not in (None, step):  # That push has its gradients, unless the program repeats it.
-            self._drop_pushed_gradients()
-        self._timed_out_step = None
         parameters, averaged_parameters = [], []
         updates: dict[Table, tuple[Ids, torch.Tensor]] = {}
         learning_rates = {}
@@ -142,7 +140,7 @@ class Optimizer(torch.optim.Optimizer):
         for group in self.param_groups:
             _check_options(group)
             for parameter in group["params"]:
-                if (rows := self._take_gradient(parameter)) is None or has_overflow:
+                if (rows := self._take_gradient(parameter, step)) is None or has_overflow:
                     continue
                 parameters.append(parameter)
                 parameter.enter_phase(Phase.TRAINING)
@@ -157,8 +155,12 @@ class Optimizer(torch.optim.Optimizer):
             try:
                 push = functools.partial(self.client.push, step=step, lr=learning_rates, timeout=timeout)
                 push_counted(self.client, updates, push)
-            except PushTimeoutError as error:
-                self._timed_out_step = error.step
+            except BaseException as error:
+                pending_step = get_interrupted_step(error)
+                # A push of the auxiliary client may precede that of the gradients.
+                if pending_step is not None and (pending_step == step or pending_step < FIRST_AUXILIARY_STEP):
+                    for parameter in parameters:
+                        parameter.skipped_gradient_step = pending_step
                 raise
             finally:  # A push that is interrupted or has timed out still takes effect.
                 for parameter in parameters:
@@ -169,11 +171,6 @@ class Optimizer(torch.optim.Optimizer):
                 parameter.is_read = False
         for store in {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
             store.pull_stepped_parameters(timeout)
-
-    def _drop_pushed_gradients(self) -> None:
-        for parameter in list_server_parameters(self):
-            if parameter.skipped_gradient is not None and parameter.skipped_gradient.is_pushed:
-                parameter.skipped_gradient = None
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)
@@ -186,8 +183,9 @@ class Optimizer(torch.optim.Optimizer):
         for parameter in list_server_parameters(self):
             self.state[parameter] = {}
 
-    def _take_gradient(self, parameter: ServerParameter) -> GradientRows | None:
-        rows, skipped_rows = parameter.get_gradient_rows(), parameter.skipped_gradient
+    def _take_gradient(self, parameter: ServerParameter, step: int | None) -> GradientRows | None:
+        rows = parameter.get_gradient_rows()
+        skipped_rows = parameter.skipped_gradient if parameter.skipped_gradient_step in (None, step) else None
         if (rows is None or rows.is_cleared) and skipped_rows is not None and not skipped_rows.is_cleared:
             rows = skipped_rows
         if skipped_rows is not None:

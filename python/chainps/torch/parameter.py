@@ -45,6 +45,8 @@ class ServerParameter(torch.nn.Parameter):
     # The gradient that a local optimizer's step has skipped. It outlives that optimizer's zero_grad() until the push.
     skipped_gradient: GradientRows | None = None
     skipping_optimizer_id: int | None = None
+    # The step of an interrupted or timed-out push that has `skipped_gradient`. Only a retry may send it again.
+    skipped_gradient_step: int | None = None
     # From a common backward pass until the push: the ranks that share the step.
     backward_group: "distributed.ProcessGroup | None" = None
     # Whether all ranks take the next optimizer step together, although each pushes its own gradient.
