@@ -5,9 +5,11 @@ The durability checks have [their own table](bug-81-82-simulator-durability-chec
 
 | Narrowing, gap or flaky test | Outcome |
 |---|---|
-| The next fault waited until an unmarked rollback was revealed (a9c1fa8) | Replaced: `restore_old_map` strikes at any time, and `rollback_limit.cc` excludes the rollbacks that docs/guarantees.md calls undetectable. The wait for a replaced disk's process was not judged. |
-| Runs that expire sessions have no bootstrap faults (4bbbca9) | **Still open.** docs/resizing.md lets the anonymous loader expire, but the loader could connect again instead. That changes the schedules of seeds. |
-| Those runs excuse every anonymous `kSuperseded` (c026e23) | **Still open.** Only a worker that was cut off may expire, and the checker does not require that. Scripted scenarios in `expiry_test.cc` cover connected workers. |
+| The next fault waited until an unmarked rollback was revealed (a9c1fa8) | Replaced: `restore_old_map` strikes at any time, beside `remove_server`, and `replace_data_disks` combines old disks with an old map. No operator marks the rollback to disk images; the store records only that its members restarted. |
+| No disk was replaced until the process of the previous one was evicted (a9c1fa8) | Undone. `try_lose_disk` excludes only a second lost disk of one range, for which docs/guarantees.md promises nothing. |
+| `rollback_limit.cc` gives the store the latest map if a rollback is undetectable | Kept. It acts only once the managers continue, and only if no server that they must wait for has a newer map, as docs/guarantees.md states. It trusts that list of servers; `store_restart_test.cc` checks the list |
+| Runs that expire sessions have no bootstrap faults (4bbbca9) | Undone. A loader whose session was reported expired connects again. |
+| Those runs excuse every anonymous `kSuperseded` (c026e23) | Undone. The error needs an earlier report by a server thread without a connection to that worker. The seeded bug `connected_session_expires` fails the check. |
 | A scenario repeats its removal request (2d90e8b) | Kept. `chainps remove` also repeats it after `kUnavailable`. |
 | The final read waits until verdicts on live servers are withdrawn (2d90e8b) | Kept. Guarantee 5 lets a range be reported lost until a falsely crashed server is heard again, and the wait fails if the verdict stays. |
 | A scenario waited 2 s between two crashes and a joiner's stop (ef68514) | Undone, as is the same wait in `AJoinerLogSurvivesWhetherOrNotItHasSpilled`. Both pass on seeds 1 to 200. |
@@ -18,13 +20,39 @@ The durability checks have [their own table](bug-81-82-simulator-durability-chec
 | The server fuzzer discards held replies (81fd2f6) | Kept. They answer earlier input, 150 ms is within guarantee 4, and the last pull must still get exactly one reply. |
 | No test used `no_map_fence` or `no_row_reservation` | Already fixed: `seeded_progress_bugs.cmake` requires a scenario to fail under each. |
 | `head_acknowledges_duplicate` fired on every push through a gateway | Already fixed: it fires only if the log has an unapplied entry of the same fragment. |
-| The simulator never restores a checkpoint | **Still open.** `checkpoint_cut.cc` reads checkpoints with the restore's `RangeReader`, but no simulated cluster starts from one. |
-| The simulator had no late copies of catalog requests | Partly fixed: `Catalog.LateCopiesOfRequestsChangeNothing` scripts them, but no random fault targets them. |
+| The simulator never restores a checkpoint | Fixed: each seed that confirms a checkpoint restores one under faults. That found [a loss of rows](bug-checkpoint-omits-restored-rows.md). |
+| The simulator had no late copies of catalog requests | Fixed: `repeat_manager_requests` sends them, and catches the seeded bugs `drop_by_name` and `creation_ignores_drops`. |
 | `is_in_ring_order` in test_status.py | [Fixed in `up`](bug-83-up-returns-before-a-manager-has-the-map.md). |
 | test_resize.py read the managers' logs before they were written | Fixed: it waits for the line. A false eviction on an overloaded machine would still fail it. |
-| test_bench.py expects exactly one eviction, and exactly four late calls | **Still open.** A stall beyond the failure timeout adds an eviction, and a worker that stalls for 300 ms may have no late call. Wider margins would loosen both. |
+| test_bench.py expects exactly one eviction, and exactly four late calls | Unchanged, and **still sensitive to load**. A stall beyond the failure timeout adds an eviction, and a worker that stalls for 300 ms may have no late call. Both need saturated CPUs, which guarantee 4 excludes, and wider margins would loosen both. |
 | `ConnectorTest.RepeatsAnUnansweredSynOnNewSockets` counts sockets in real time | Fixed. It supplies the time, and requires exactly one new socket per 200 ms. |
 | `LargeCallTest.TheLargestPushOfNarrowRowsEvictsNobody` failed in 2 of 12 runs at a load of 100 on 32 cores | **Still sensitive to load**; no regression was found. In four paired runs of such a push and pull, the longest loop iteration of a server took 38 to 46 ms of CPU time, and 39 to 42 ms on 4d97cfa. With a third of a core, either exceeds the failure timeout of 100 ms. |
 
 The two `Supervisor.*WithoutAFreeDescriptor` tests run in the release and TSan builds, but not with ASan and UBSan: UBSan's vptr check
 needs a pipe, and reports a valid object as invalid when it cannot open one.
+
+## Later changes to existing tests
+
+A model-run check that wrote none of them read those from f4844c5 to 00274a2 outside `tests/simulation`, and b3cc7aa. Changes that only
+add cases or remove an expected-failure mark are not listed.
+
+| Change | Verdict |
+|---|---|
+| Baselines wait for a manager with a map, and `check_crash_is_repaired` for a confirmed one | Accepted. Guarantee 4 requires the confirmation, and the waits fail if it never comes. |
+| test_stop.py fills the last server's disk only after the first has exited | Accepted. With both disks full the first must now keep running, which a new test requires. |
+| A restore beside paused servers passes `--assume-stopped` | As strict. A new test requires the refusal without it. |
+| Four expected failures of PyTorch now require a refusal: a late buffer, an edit before the first forward pass, a load only in a repeated batch, a flattened optimizer state | Accepted as tests against silently wrong values. The last three demanded success; those uses remain unsupported. |
+| `test_write_is_one_push_that_keeps_the_optimizer_state` counts `_send_write` | As strict, since each call sends at most one push. |
+| The tests of clipping norms, integer buffers, ended etcd members and small disks were rewritten | Stricter in their values. The last no longer limits each push to 10 s, but accepts no refusal. |
+| The expected failure of an import that runs out of memory now compares values, not the row count | **Weaker** in that rows with initial values may remain, and stricter on values; see [the import's entry](bug-40-import-duplicates-and-aliases.md). |
+| Two rollback scenarios connect before they hold registry updates (b3cc7aa) | Accepted. A connect now needs that update, and a new scenario checks the owner number. |
+| Congestion in the unit tests needs heavy traffic, and triples the failure timeout (915bba6) | As strict, for a changed rule. New tests cover the original inputs. |
+
+## Seeds that still fail
+
+Three of the 440,000 seeds from 20,000,000 on 2883887 fail for these causes. No fault was narrowed to hide them.
+
+| Seeds | Cause |
+|---|---|
+| 20149387, 20206604 | After a rollback of etcd, a former member has a newer map and refuses the recovered one. The simulated operator empties its directory as the message advises, although a rebuild needs it, so the range waits forever. |
+| 20334781 | etcd is wiped while the only server with a map is paused, and three empty servers found a new cluster. The frame monitor sees two maps with version 1. |

@@ -17,6 +17,9 @@ void MapHistory::record_map(const ClusterMap& map) {
   for (const ServerRecord& server : map.servers) {
     if (server.state == ServerState::kRemoved) removed_servers_.insert(server.info.id);
   }
+  // Two recoveries from one map may also have consecutive versions.
+  const bool is_successor = map.version == previous_map.version + 1 && map.lineage.size() > 1 &&
+                            !previous_map.lineage.empty() && map.lineage.rbegin()[1] == previous_map.lineage.back();
   for (const RangeConfig& range : map.ranges) {
     const RangeConfig* previous_range = previous_map.find_range(range.id);
     if (previous_range != nullptr && *previous_range == range) continue;
@@ -25,8 +28,7 @@ void MapHistory::record_map(const ClusterMap& map) {
     if (previous_range != nullptr && std::ranges::any_of(previous_range->joiners, has_failed))
       record_probe("joiner_failure");
     if (range.members.size() == map.replica_count && !range.joiners.empty()) record_probe("planned_move");
-    if (previous_range != nullptr && map.version == previous_map.version + 1 &&
-        range.members.size() < previous_range->members.size() &&
+    if (previous_range != nullptr && is_successor && range.members.size() < previous_range->members.size() &&
         std::ranges::none_of(previous_range->members, has_failed)) {
       throw Violation("replication: {} lost a member without a failure", describe_range(map, range));
     }

@@ -109,6 +109,14 @@ TEST_F(MapDecisionTest, NextServerFillsInUntilTheEvictedOneReturns) {
   EXPECT_EQ(report_caught_up({2}), "4: [s1, s2, s3]");
 }
 
+TEST_F(MapDecisionTest, AProcessOnTheDataDirectoryOfAMemberIsNoJoiner) {
+  start_cluster(3);
+  EXPECT_EQ(crash_servers({2}), "2: [s1, s3] s2@2");
+  ServerInfo restarted_server = make_server(4);
+  restarted_server.predecessors = make_ids({1});
+  EXPECT_EQ(apply_observations({.candidates = {restarted_server}}), "2: [s1, s3] s2@2");
+}
+
 TEST_F(MapDecisionTest, TwoJoinersArePromotedTogether) {
   start_cluster(3, 2);
   EXPECT_EQ(crash_servers({1, 3}), "2: [s2] joiners [s4, s5] s1@2 s3@2");
