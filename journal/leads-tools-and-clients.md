@@ -1,0 +1,26 @@
+# Leads on the tools and the clients
+
+Model-run checks left these without a script. A file name is the journal entry with the cause and the test.
+
+| Lead | Outcome | Evidence |
+|---|---|---|
+| `down` promises a recovery that `up` refuses | Fixed | `test_down_fails_if_three_servers_crashed_after_another_had_stopped` |
+| A moved data directory hides its checkpoints; the printed `up --restore` repeats no option | Fixed | bug-recovery-ignores-options.md |
+| `down --discard` forgets the durability | Fixed | `LocalModel::get_durability` falls back on the cluster's record. |
+| A full model that grew from 4 to 5 servers did not restore | Ruled out | Filled before and after the growth (64 MiB, 64 ranges), it restored on 5 servers. On 4 it exceeds their memory: `up` says so and keeps the checkpoint. |
+| Retention during a restore | Fixed | `test_failed_checkpoint_keeps_a_restored_one_that_had_expired` |
+| An exported `Dense` with batch normalization does not load | Fixed | bug-exported-integer-buffers.md |
+| A start record that times out skips a checkpoint interval | Fixed | `test_manager_takes_a_checkpoint_whose_start_etcd_did_not_confirm` |
+| `gather` onto a full disk blames the copies | Fixed | bug-29-gather-takes-old-manifest.md |
+| `status` prints a `gather` command that fails | Fixed | bug-39-restore-steps-destroy-first.md |
+| `down` right after `stop` fails once | Fixed | `test_down_right_after_stop_keeps_the_model`, bug-down-after-stop.md |
+| `limited_copy.py` raises without a joiner | Fixed | It prints the repair time and returns. Checked by reading. |
+| `down` takes any `kDataLoss` for a lost range | Fixed | bug-down-after-unreadable-record.md |
+| A disk range stays stalled after `remove --accept-data-loss` | Fixed | bug-disk-range-never-lost.md |
+| `status` is healthy right after all servers crashed | Fixed | bug-healthy-after-all-crashed.md |
+| `merge_pushes` during a slow checkpoint | Fixed | bug-merged-pushes-starve-checkpoint.md |
+| Two unawaited failures under one step | Fixed | bug-48-retried-step-reports-old-failure.md |
+| `tensor.pull([])` raises | Fixed | bug-empty-ids-of-a-tensor.md |
+| A `push_pull` retried every 40 ms stalled for 3.8 s behind a cut | Fixed | bug-short-timeouts-hide-a-cut.md. In network namespaces, the longest step of an 8 s run took 0.74 s. |
+| Dropping only large packets gave calls of 5.8 s | Not reproduced | Longest call in 8 s with 500 rows of 16 values: 0.76 s (worker to server), 0.75 s (back), 1.07 s (all to one server), 0.68 s (one server to all). |
+| A paused worker blocks the `sync()` of others for 5 s | Reproduced (5.2 s), and not changed | Its last push may be acknowledged, so `sync()` must wait until a manager has recovered it, after 5 s of silence. Pulls, pushes and `flush()` took under 10 ms. |
