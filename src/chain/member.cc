@@ -251,7 +251,8 @@ void Member::propagate_entries() {
 
 LogIndex Member::get_durable_index() const {
   // A recovery from an older map could choose a replica that lacks the entries of this epoch.
-  const bool has_files = syncs_entries_ || server_.directory.has_stop_marker(server_.map.cluster_id);
+  const bool has_files =
+      syncs_entries_ || server_.is_stored_map_synced() || server_.directory.has_inherited_files(server_.map.cluster_id);
   if (has_files && server_.stored_map_version < map_version_) return kNoLogIndex;
   const LogIndex index = log_->get_durable_index().value_or(kNoLogIndex);
   if (is_head() || !syncs_entries_ || is_bug_seeded("only_tail_syncs")) return index;

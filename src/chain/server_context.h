@@ -32,6 +32,8 @@ struct ServerContext {
   DataDirectory& directory;
   /// The latest map that is durable in `directory`.
   MapVersion stored_map_version{};
+  /// The latest adopted map in which a rebuild may need synced files of this server.
+  MapVersion synced_map_version{};
   /// Of all joiner logs in memory.
   mutable size_t joiner_log_bytes = 0;
   /// Of all replay logs.
@@ -46,6 +48,10 @@ struct ServerContext {
                    .compaction_slack_bytes = limits.compaction_slack_bytes};
 
   [[nodiscard]] bool is_durable() const { return map.durability == Durability::kDisk; }
+  /// Whether the stored map may rely on synced files. Their removal is not durable, so they may outlast a crash.
+  [[nodiscard]] bool is_stored_map_synced() const {
+    return stored_map_version != kNoMapVersion && stored_map_version <= synced_map_version;
+  }
 
   /// With durability = "disk", starts to keep the complete replica `log` on disk, unless it is kept already.
   void attach_persistence(RangeLog& log, const Arc& arc) const {

@@ -155,10 +155,6 @@ bool DataDirectory::has_data_files() const {
          });
 }
 
-bool DataDirectory::has_stop_marker(ClusterId cluster) const {
-  return find_element(stop_markers_, cluster, &DataFileName::cluster) != nullptr;
-}
-
 bool DataDirectory::has_stopped_without_map(ServerId server) const {
   const DataFileName* marker = find_element(stop_markers_, server, &DataFileName::server);
   return marker != nullptr && std::ranges::none_of(inherited_files_, [&](const DataFileName& name) {

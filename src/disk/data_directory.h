@@ -90,7 +90,6 @@ class DataDirectory {
   [[nodiscard]] bool has_inherited_files(ClusterId cluster) const;
   /// Whether data or a stop marker remains, so that the next process would start from the stored map.
   [[nodiscard]] bool has_data_files() const;
-  [[nodiscard]] bool has_stop_marker(ClusterId cluster) const;
   /// Whether the earlier process `server` stopped before its first map, and left nothing but its marker.
   [[nodiscard]] bool has_stopped_without_map(ServerId server) const;
 

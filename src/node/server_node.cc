@@ -247,6 +247,9 @@ void ServerNode::adopt_map(const Buffer& frame) {
   prefetch_server_addresses(transport_, map_);
   map_frame_ = frame.compact();
   is_map_inherited_ = false;
+  has_synced_range_ = std::ranges::any_of(
+      map_.ranges, [this](const RangeConfig& range) { return range.has_synced_participant(options_.info.id); });
+  if (has_synced_range_) context_.synced_map_version = map_.version;
   map_error_.clear();
   history_guard_.record_adopted_map();
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
@@ -278,7 +281,11 @@ void ServerNode::handle_stored_map(MapVersion version) {
   tick_timer_.fire_within(0s);  // Resumes the members that wait for it.
 }
 
-bool ServerNode::stores_configuration() const { return context_.is_durable() || stop_ || directory_.has_data_files(); }
+bool ServerNode::stores_configuration() const {
+  // Only thread 0 has the registry, so it also stores it for the synced files of the other threads.
+  return context_.is_durable() || has_synced_range_ || context_.is_stored_map_synced() || stop_ ||
+         directory_.has_data_files();
+}
 
 void ServerNode::handle_tick() {
   const TimePoint now = transport_.get_time();
@@ -333,8 +340,9 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .load = load_meter_.get_load(),
           .origin = map_.origin,
           .abandoning_recovery = history_guard_.get_abandoning_recovery(),
-          .stored_registry =
-              context_.is_durable() ? std::optional(configuration_file_.get_stored_registry()) : std::nullopt,
+          .stored_registry = context_.is_durable() || has_synced_range_
+                                 ? std::optional(configuration_file_.get_stored_registry())
+                                 : std::nullopt,
           .has_final_checkpoint = service_ != nullptr && service_->has_final_checkpoint()};
 }
 

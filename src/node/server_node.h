@@ -86,6 +86,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   Buffer map_frame_;
   MapFence fence_;
   bool is_map_inherited_;  // An earlier process adopted `map_`, perhaps in a cluster that has been replaced since.
+  bool has_synced_range_ = false;  // A rebuild may need the synced files of some thread of this server.
   HistoryGuard history_guard_{transport_, options_.info, map_};
   MapSubscriptions map_subscriptions_{transport_};
   MapVersion refused_map_version_{};

@@ -81,6 +81,23 @@ TEST(SyncedEpoch, APauseTwoCrashesAndAWipeOfEtcdLoseNothing) {
   });
 }
 
+TEST(SyncedEpoch, TheNextEpochAcknowledgesNothingWhileTheStoredMapCallsTheFilesCurrent) {
+  run_scenario(kSlowSnapshotOptions, [](Scenario& scenario) {
+    SimulatedServer& paused = evict_tail(scenario);
+    scenario.wait_until("the snapshots", [&] { return has_synced_snapshots(scenario); });
+    Worker& worker = scenario.open_worker("writer");
+    scenario.train_for(200ms);
+    VirtualDisk& disk = scenario.cluster.get_server(scenario.get_range().members.back()).data_disk;
+    disk.added_latency = 200ms;
+    paused.resume();
+    scenario.wait_until("an epoch without syncs", [&] { return !scenario.get_range().is_synced(); });
+    scenario.wait_for_success(worker.push({scenario.create_row()}));
+    EXPECT_FALSE(read_configuration(disk).map.ranges.at(0).is_synced());
+    scenario.cluster.end_disk_faults();
+    expect_full_repair(scenario);
+  });
+}
+
 TEST(SyncedEpoch, TwoCrashesBeforeTheFirstWriteLoseNothing) {
   run_scenario(kOneChainOptions, [](Scenario& scenario) {
     for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->data_disk.is_hung = true;

@@ -60,5 +60,21 @@ TEST_F(MemberTest, TheSoleMemberOfANewDurableRangeAnswersOnlyAfterAPromotion) {
   EXPECT_THAT(take_indexes(FrameType::kDurable), ElementsAre(1));
 }
 
+TEST_F(ScriptedServerTest, TheFirstThreadStoresTheCatalogForTheSyncedRangesOfOtherThreads) {
+  for (ServerRecord& server : map_.servers) server.info.thread_count = 2;
+  get_range().thread_key = 1;
+  start_server(1);
+  get_range().epoch = Epoch{2};
+  get_range().members = make_ids({1, 2});
+  get_range().former_members = {{ServerId{3}, Epoch{2}}};
+  map_.record_serving_epoch(get_range());
+  publish_map();
+  deliver_frame(transport_.find_connection("manager"),
+                encode_message(RegistryUpdate{.changes = {CatalogChange{}}, .cluster_id = map_.cluster_id}));
+  transport_.advance_time(2 * kHeartbeatInterval);
+  const auto heartbeat = decode_message<ServerHeartbeat>(transport_.take_frames(ServerHeartbeat::kType).back().frame);
+  EXPECT_EQ(heartbeat.value_or(ServerHeartbeat{}).stored_registry.value_or(RegistryVersion{}).change_count, 1);
+}
+
 }  // namespace
 }  // namespace chainps
