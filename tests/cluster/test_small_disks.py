@@ -1,6 +1,8 @@
 """Replicas on file systems of the documented size."""
 
 import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -13,9 +15,7 @@ TENSOR_MIB = 16
 DISK_MIB = 5 * TENSOR_MIB + 32
 
 
-@pytest.mark.parametrize("durability", ["disk", "memory"])
-def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster, durability):
-    cluster = namespace_cluster
+def start_on_small_disks(cluster, durability):
     cluster.configure_nodes("--durability", durability, ranges=1)
     for name in cluster.servers:  # The mounts end with the hosts.
         directory = cluster.get_data_directory(name)
@@ -23,6 +23,39 @@ def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster, du
         cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_MIB}M", "none", directory)
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_until_ready()
+
+
+@pytest.mark.xfail(reason="beyond the disk limit, the lowest sequence is always preferred", strict=False)
+def test_worker_with_more_pushes_does_not_starve(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_small_disks(cluster, "disk")
+    gradients = np.ones(TENSOR_MIB * 2**17, np.float32)
+    stop_event = threading.Event()
+
+    def push_until_stopped(index):
+        with chainps.connect(cluster.file, f"w{index}") as client:
+            tensor = client.create_tensor("tower", gradients.shape)
+            while not stop_event.is_set():
+                client.push({tensor: (None, gradients)})
+
+    with chainps.connect(cluster.file, "first") as client, ThreadPoolExecutor(5) as executor:
+        table = client.create_table("item", 1)
+        for _ in range(500):
+            table.push(np.arange(1), np.ones((1, 1), np.float32))
+        tensor = client.create_tensor("tower", gradients.shape)
+        results = executor.map(push_until_stopped, range(5))
+        try:
+            for _ in range(10):
+                client.push_async({tensor: (None, gradients)}).result(10)
+        finally:
+            stop_event.set()
+        list(results)
+
+
+@pytest.mark.parametrize("durability", ["disk", "memory"])
+def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster, durability):
+    cluster = namespace_cluster
+    start_on_small_disks(cluster, durability)
     if durability == "memory":
         cluster.kill_nodes(cluster.servers[0])
     gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
