@@ -6,10 +6,10 @@
   stored map still described the files as complete. And only thread 0 has the catalog, but stored it only for files of its own, and
   confirmed changes before they were stored.
 - **Fix.** A tail with inherited files, or whose stored map relies on synced files, acknowledges only once it has stored the map of
-  the epoch. A recovery waits for that server. While a rebuild may need
+  the epoch. When the repair ends, every member with such a map delays the SYNC until then, because the new tail has no files. While a rebuild may need
   a server's synced files, all its threads store their configuration, and it confirms only stored catalog changes.
 - **Cost.** During such a repair, each new epoch and each catalog change waits for a synced write, and so for a writable disk.
-- **Not covered.** As after a stop, the acknowledgement does not wait for the maps of the other members.
+- **Not covered.** While a range has joiners, only the map of its tail is awaited.
   Another thread does not wait for the first write of thread 0.
 - **Tests.** `SyncedEpoch.TheNextEpochAcknowledgesNothingWhileTheStoredMapCallsTheFilesCurrent` and
   `TheFirstThreadStoresTheCatalogForTheSyncedRangesOfOtherThreads`.

@@ -50,6 +50,7 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
       messages_{config.id, config.epoch},
       map_version_(server.map.version),
       syncs_entries_(server.is_durable() || config.is_synced()),
+      is_repaired_(!syncs_entries_ && config.joiners.empty()),
       log_(std::move(log)),
       predecessor_(acquire_neighbour_link(server, config, LinkDirection::kUpstream)),
       successor_(acquire_neighbour_link(server, config, LinkDirection::kDownstream)),
@@ -70,6 +71,7 @@ ReplicaPhase Member::get_phase() const {
 }
 
 void Member::handle_tick() {
+  if (!is_collected_ && (is_tail() || successor_index_)) finish_collection();
   if (LogPersistence* persistence = log_->get_persistence()) persistence->compact_if_due();
   if (is_head()) admission_.detect_stall(is_synced_);
   if (is_synced_ && admission_.get_memory_admission().is_report_stale()) send_acknowledgement();
@@ -197,6 +199,9 @@ void Member::handle_successor_frame(Buffer frame) {
 }
 
 void Member::finish_collection() {
+  // A promoted joiner has no files, so as the tail it would acknowledge while this member's stored map calls its files
+  // complete. A copy must not wait here, because only the end of the repair frees a full disk.
+  if (is_repaired_ && server_.is_stored_map_synced() && server_.stored_map_version < map_version_) return;
   is_collected_ = true;
   if (is_head()) {
     finish_sync();

@@ -69,6 +69,7 @@ class Member final : public Role {
   ChainMessageBuilder messages_;
   MapVersion map_version_;  // Of the first map with this epoch that the thread adopted.
   bool syncs_entries_;
+  bool is_repaired_;  // The chain is complete, and keeps its entries only in memory.
   std::unique_ptr<RangeLog> log_;
   std::shared_ptr<Link> predecessor_;
   std::shared_ptr<Link> successor_;
