@@ -1,8 +1,12 @@
 """Converts callers' arguments to the exact types of the extension module, which checks their meaning."""
 
+import contextlib
+import contextvars
 import numbers
 import operator
 import sys
+import time
+from collections.abc import Iterator
 from typing import Any, TypeVar
 
 import numpy as np
@@ -13,6 +17,8 @@ from chainps.errors import ArgumentTypeError, InvalidArgumentError
 Value = TypeVar("Value")
 
 _MAX_TIMEOUT_S = 1e9  # Fits 64 bits of nanoseconds.
+
+_deadline: contextvars.ContextVar[float | None] = contextvars.ContextVar("chainps_deadline", default=None)
 
 
 def check_type(parameter: str, value: Value, expected_type: Any, description: str) -> Value:
@@ -50,12 +56,24 @@ def convert_step(step: int | None) -> int | None:
 
 
 def convert_timeout(timeout: float | None) -> float | None:
+    """Inside `share_timeout`, None stands for the time that remains."""
     if timeout is None:
-        return None
+        return None if (deadline := _deadline.get()) is None else max(deadline - time.monotonic(), 0.0)
     seconds = convert_float("timeout", timeout)
     if not seconds >= 0:
         raise InvalidArgumentError(f"timeout must be at least 0 seconds, got {timeout}")
     return min(seconds, _MAX_TIMEOUT_S)
+
+
+@contextlib.contextmanager
+def share_timeout(timeout: float | None) -> Iterator[None]:
+    """Limits all calls in this block together, unless they have their own timeout."""
+    seconds = convert_timeout(timeout)
+    token = _deadline.set(None if seconds is None else time.monotonic() + seconds)
+    try:
+        yield
+    finally:
+        _deadline.reset(token)
 
 
 def convert_ids(ids: object) -> NDArray[np.uint64]:

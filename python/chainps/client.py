@@ -20,6 +20,7 @@ from chainps._arguments import (
     convert_step,
     convert_string,
     convert_timeout,
+    share_timeout,
 )
 from chainps._child_exit import register_child_exit_handler
 from chainps._command import run_command
@@ -107,6 +108,7 @@ class Client:
         # Each publishes writes to the parameters of chainps.torch. By key, then by owner. Any use of a table runs those
         # whose key is its name.
         self._deferred_writes: dict[Hashable, dict[object, Callable[[], None]]] = {}
+        self._sync_handlers: list[Callable[[], None]] = []  # Each updates local copies after a sync.
         self._deferred_write_lock = threading.RLock()
         weakref.finalize(self, _close_abandoned_client, native)
         _live_clients.add(self)
@@ -245,14 +247,15 @@ class Client:
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all workers see this one's pushes. Raises the error of a failed push that nobody awaited."""
-        self._run_deferred_writes()
-        self._native.flush(convert_timeout(timeout))
+        self._native.flush(self._run_deferred_writes(timeout))
 
     def sync(self, timeout: float | None = None) -> None:
         """Flushes, then waits until this worker sees every push that was acknowledged to any worker before the call."""
         self._sync_count += 1
-        self._run_deferred_writes()
-        self._native.sync(convert_timeout(timeout))
+        with share_timeout(timeout):
+            self._native.sync(self._run_deferred_writes(timeout))
+            for handler in list(self._sync_handlers):
+                handler()
 
     def forget_timed_out_pushes(self) -> None:
         """Permits pushes without a step again after a timeout or Ctrl-C. The caller must not repeat the earlier push.
@@ -276,14 +279,14 @@ class Client:
     def close(self, timeout: float | None = None) -> None:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
         try:
-            self._run_deferred_writes()
+            timeout = self._run_deferred_writes(timeout)
         finally:
             self._end_deferred_writes()
             self._native.close(convert_timeout(timeout))
 
-    def _open_session(self, worker_id: str | None) -> "Client":
-        """Returns another client of this cluster, with the same timeout, that does not round values."""
-        session = connect(self.cluster_file, worker_id, timeout=self._timeout)
+    def _open_session(self, worker_id: str | None, timeout: float | None = None) -> "Client":
+        """Returns another client of this cluster, by default with the same timeout, that does not round values."""
+        session = connect(self.cluster_file, worker_id, timeout=self._timeout if timeout is None else timeout)
         session._native.set_min_default_step(FIRST_AUXILIARY_STEP)
         return session
 
@@ -323,14 +326,20 @@ class Client:
                     if write := self._deferred_writes.get(key, {}).get(owner):  # An earlier one may have run it.
                         write()
 
-    def _run_deferred_writes(self) -> None:
+    def _run_deferred_writes(self, timeout: float | None = None) -> float | None:
+        """Returns what remains of `timeout`."""
         self._update_count += 1
-        for key in list(self._deferred_writes):
-            self._run_deferred_write(key)
-        if self._auxiliary_client is not None:
-            self._auxiliary_client.flush()
+        if not self._deferred_writes and self._auxiliary_client is None:
+            return convert_timeout(timeout)
+        with share_timeout(timeout):
+            for key in list(self._deferred_writes):
+                self._run_deferred_write(key)
+            if self._auxiliary_client is not None:
+                self._auxiliary_client.flush()
+            return convert_timeout(None)
 
     def _end_deferred_writes(self) -> None:
+        self._sync_handlers.clear()
         for key, writes in list(self._deferred_writes.items()):
             for owner in list(writes):
                 self._remove_deferred_write(key, owner)
@@ -386,14 +395,14 @@ class Client:
             self._assign_without_step([push])
         elif self._admit_push(pushes := [push], None, None, is_write=True):
             last_step = self._native.get_last_step()
-            self._run_push(lambda receipt: self._native.assign(pushes, None, None, receipt))
+            self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
             self._write_step_count += self._native.get_last_step() - last_step
-        self._native.flush(None)
+        self._native.flush(convert_timeout(None))
 
     def _assign_without_step(self, pushes: list["_native.Push"]) -> None:
         """Uses this session, because the successor of a worker fences no other."""
         self._update_count += 1
-        self._native.assign_without_step(pushes, None)
+        self._native.assign_without_step(pushes, convert_timeout(None))
 
 
 def _close_abandoned_client(native: _native.Client) -> None:

@@ -581,6 +581,25 @@ def test_repeated_batches_do_not_update_the_buffers_of_a_dense_again(cluster, na
     assert (model.module.num_batches_tracked, model.module.running_mean.item()) == (5, pytest.approx(2))
 
 
+@pytest.mark.parametrize("is_direct_write", [False, True])
+def test_repeated_batches_do_not_repeat_buffer_updates_outside_the_forward_pass(cluster, name, is_direct_write):
+    for crash_index in (3, None):
+        with open_attempt(cluster, name) as client:
+            counter, _ = build_counter(client, f"{name} counter", is_dense=False)
+            model = Dense(torch.nn.BatchNorm1d(1), client=client, name=name)
+            for batch in resume(client, {}).iterate_batches(range(5)):
+                if batch == crash_index:
+                    raise SimulatedCrashError
+                if is_direct_write:
+                    increment_counter(counter)
+                    model.module.num_batches_tracked.add_(1)
+                else:
+                    model.module(torch.tensor([[-1.0], [1.0]])).sum().backward()
+                    Optimizer(model).step()
+            client.sync()
+    assert model.module.num_batches_tracked == 5
+
+
 @pytest.mark.parametrize("is_dense", [False, True])
 def test_write_to_a_frozen_module_after_a_step_is_no_initialization_outside_a_job(cluster, name, is_dense):
     for _ in range(2):
@@ -681,3 +700,18 @@ def test_second_resume_discards_the_gradients_of_the_interrupted_batch(cluster, 
                     optimizer.step()
                     optimizer.zero_grad()
         assert (layer.weight.item(), bias[0].item()) == (4, 4)
+
+
+@pytest.mark.xfail(strict=True, reason="the only copy of the trained values ends with the process")
+def test_crash_while_other_values_are_swapped_in_keeps_the_trained_ones(cluster, name):
+    for crash_index in (1, None):
+        with open_attempt(cluster, name) as client:
+            model, _ = build_counter(client, name, is_dense=False)
+            for batch in resume(client, {}).iterate_batches(range(3)):
+                increment_counter(model)
+                backup = model.weight.detach().clone()
+                model.weight.data.fill_(100)
+                if batch == crash_index:
+                    raise SimulatedCrashError
+                model.weight.data.copy_(backup)
+    assert read_counts(cluster, name, 1) == [3]

@@ -169,7 +169,6 @@ def test_dtype_conversion_is_no_write(cluster, client, name, is_trainer):
     assert model().item() == read_stored_weight(model) == 101 + 2**-14
 
 
-@pytest.mark.xfail(reason="a deferred write waits for the client's timeout instead of the call's")
 def test_flush_applies_its_timeout_to_a_deferred_write():
     with chainps.LocalCluster(ranges=1) as cluster, cluster.connect() as client:
         model = build_trained_model(client, "head")
@@ -219,3 +218,12 @@ def test_compiled_forward_pass_may_write_to_data_that_the_backward_pass_needs(cl
 def test_first_read_after_a_step_may_be_inside_a_gradient_transform(client, name):
     weight = build_trained_model(client, name).module.weight
     assert torch.func.grad(lambda inputs: (inputs * weight.data).sum())(torch.ones(1)).item() == 1
+
+
+def test_sync_updates_the_buffers_of_the_inner_module(cluster, client, name):
+    trainer = Dense(nn.BatchNorm1d(1, momentum=1), client=client, name=name)
+    with cluster.connect() as other_client:
+        evaluator = Dense(nn.BatchNorm1d(1), client=other_client, name=name, create=False).eval()
+        trainer(torch.tensor([[1.0], [3.0]]))
+        other_client.sync()
+        assert evaluator.module.running_mean.item() == 2

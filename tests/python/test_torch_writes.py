@@ -675,3 +675,43 @@ def test_unchanged_state_that_follows_the_training_of_others_loads_into_any_tabl
             take_steps(model)
             model.load_state_dict(state)
             assert list_values(model(IDS)) == [3] * 4
+
+
+def test_in_place_load_that_keeps_the_server_rows_does_not_change_a_dense(client, name, tmp_path):
+    model, _ = build_model(client, name, is_dense=True)
+    take_steps(model)
+    with keep_server_rows():
+        distributed_checkpoint.save(model.state_dict(), checkpoint_id=tmp_path)
+        take_steps(model, 2)
+        distributed_checkpoint.load(state := model.state_dict(), checkpoint_id=tmp_path)
+        model.load_state_dict(state)
+    assert list_values(model(IDS)) == [3] * 4
+
+
+def test_write_to_a_dense_parameter_after_a_save_is_no_load(empty_cluster):
+    with empty_cluster.connect("first") as client, empty_cluster.connect("second") as other_client:
+        take_steps(build_model(other_client, "item")[0])
+        average = build_model(client, "average", is_dense=True)[0].requires_grad_(False)
+        take_steps(build_model(client, "item")[0])
+        for _ in range(2):
+            _state = average.state_dict()
+            average.module.weight.detach().add_(1)
+        assert list_values(average(IDS)) == [2] * 4
+
+
+@pytest.mark.xfail(strict=True, reason="the servers record neither writes without a step nor anonymous assignments")
+@pytest.mark.parametrize("worker_id", ["editor", None])
+def test_load_does_not_erase_the_write_of_another_worker(empty_cluster, worker_id):
+    with empty_cluster.connect("loader") as client:
+        model, _ = build_model(client, "item")
+        state = copy.deepcopy(model.state_dict())
+        take_steps(model)
+        with empty_cluster.connect(worker_id) as other_client:
+            other_model, _ = build_model(other_client, "item")
+            if worker_id is None:
+                other_model.table.assign([0], [[5, 5]])
+            else:
+                other_model(IDS).sum().backward()
+                other_model.weight.data.add_(4)
+        with pytest.raises(chainps.ConflictError):
+            model.load_state_dict(state)

@@ -13,6 +13,7 @@ from chainps.errors import InvalidArgumentError
 from chainps.initializers import Zeros
 from chainps.optimizers import Optimizer
 from chainps.table import Table
+from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.dense_state import register_load_hooks
 from chainps.torch.dense_store import DenseStore
 from chainps.torch.load_policy import is_keeping_rows, read_worker_steps, record_worker_steps
@@ -149,8 +150,15 @@ class Dense(ServerModule):
     def _finish_state_dict(self, destination: dict[str, Any], prefix: str, local_metadata: object) -> None:
         record_worker_steps(self._saved_steps, destination, prefix)
         for key, tensor in self.module.state_dict(keep_vars=True).items():
-            if isinstance(tensor, torch.Tensor):
-                register_copied_entry(destination, f"{prefix}module.{key}", tensor)
+            if not isinstance(tensor, torch.Tensor):
+                continue
+            entry = destination.get(entry_key := f"{prefix}module.{key}")
+            if type(entry) is torch.Tensor and entry is not tensor:  # With keep_vars, it is the module's own tensor.
+                if is_keeping_rows():
+                    destination[entry_key] = entry.clone()  # A load into the entry must not reach the servers.
+                elif isinstance(tensor, DenseParameter):
+                    destination[entry_key] = self._store.watch_entry(tensor.key, entry)
+            register_copied_entry(destination, entry_key, tensor)
 
 
 class LocalDense(torch.nn.Module):

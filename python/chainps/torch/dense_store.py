@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from torch import distributed
 from torch.nn.modules.module import register_module_parameter_registration_hook
 
+from chainps._arguments import convert_timeout
 from chainps.client import FIRST_AUXILIARY_STEP, Client, Updates, _make_pushes
 from chainps.errors import ConflictError, Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
@@ -32,7 +33,7 @@ from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
-from chainps.torch.writes import EditKind, edit_rows, follow_edit, load_once, overwrite_rows
+from chainps.torch.writes import EditKind, edit_rows, follow_edit, is_interruption, load_once, overwrite_rows
 
 _CHECKSUM_MODULUS = 1 << 32
 
@@ -52,6 +53,8 @@ class DenseStore:
         self.parameters: dict[str, DenseParameter] = {}
         self._stepped_keys: set[str] = set()  # Of the parameters that were pushed since their last pull.
         self._saved_keys: set[str] = set()  # Of those whose memory a state dictionary may share.
+        # For those, a tensor with the version counter of the entries, and its value at the last published write.
+        self._entry_versions: dict[str, tuple[torch.Tensor, int]] = {}
         self._created_values: dict[str, Rows] = {}  # Of the tensors that this module was the first to assign.
         self._loaded_steps: WorkerSteps | None = None  # If each of several ranks holds the values of a load.
         self._shared_write_keys: set[str] = (
@@ -76,7 +79,7 @@ class DenseStore:
         for key, values in list(self._known_values.items()):
             self._open_tensor(key, values.shape, settings)
         self._auxiliary_tables = self._open_tables(get_auxiliary_client(self._client))
-        self._published_checksum = self._compute_checksum(self._known_values)
+        self._published_checksum = self._submitted_checksum = self._compute_checksum(self._known_values)
         if settings.create:
             initialize_once(
                 self._client, self._session_name, lambda: bool(_list_empty(self.tables)), self._assign_empty_tensors
@@ -86,6 +89,8 @@ class DenseStore:
         self.pull_parameters()
         self.pull_buffers()
         self._client._defer_write(("dense", name), self._synchronize_parameters, self)
+        if self._buffer_keys:
+            self._client._sync_handlers.append(self._synchronize_buffers)
         self._hook_handles = [layer.register_forward_pre_hook(_begin_reading) for layer in module.modules()]
 
     def adopt_parameter(self, key: str, parameter: torch.nn.Parameter) -> None:
@@ -160,7 +165,7 @@ class DenseStore:
         """A write or a saved state must start from unrounded values that include the client's pushes."""
         if not self._client._is_bfloat16 or not keys:
             return self._pull(self.tables, keys)
-        self._client._native.flush(None)
+        self._client._native.flush(convert_timeout(None))
         return self._pull(self._auxiliary_tables, keys)
 
     def invalidate_parameters(self, parameters: Iterable[DenseParameter]) -> None:
@@ -190,6 +195,14 @@ class DenseStore:
         if self.phase != Phase.INITIALIZING:
             self.invalidate_parameters(self.parameters.values())
 
+    def _synchronize_buffers(self) -> None:
+        """Runs after each sync of the client, because the use of a buffer cannot trigger a pull."""
+        with self._lock, contextlib.suppress(NotFoundError):
+            values = self._pull_exact_values(self._buffer_keys)
+            changed_keys = [key for key in values if not np.array_equal(values[key], self._known_values[key])]
+            # A forward pass in another thread may have modified a buffer, and is going to publish it.
+            self._set_buffers({key: values[key] for key in changed_keys if not self._is_modified(key)})
+
     @torch.inference_mode(False)  # Inference tensors could not be trained later.
     def set_parameters(self, values: Mapping[Table, Rows]) -> None:
         with self._lock:
@@ -207,6 +220,7 @@ class DenseStore:
                     # Copying in place would change a saved state, or the graph of an earlier forward pass.
                     parameter.data = torch.from_numpy(known).to(parameter, copy=True)
                     self._saved_keys.discard(key)
+                    self._entry_versions.pop(key, None)
                 self._stepped_keys.discard(key)
             self.watch_parameters()
 
@@ -243,6 +257,20 @@ class DenseStore:
         for key in self.parameters:
             table, values = self.tables[key], self._known_values[key]
             record_saved_rows(table, None if table.shape else range(len(values)), np.ascontiguousarray(values))
+
+    @torch.inference_mode(False)  # An inference tensor has no version counter.
+    def watch_entry(self, key: str, entry: torch.Tensor) -> torch.Tensor:
+        """Returns an alias of a state's `entry`, whose version tells writes to it from writes to the parameter."""
+        if key not in self._entry_versions or not self._entry_versions[key][0].is_set_to(entry):
+            self._entry_versions[key] = (entry.data, 0)
+        return self._entry_versions[key][0].detach()
+
+    def _record_writes(self, values: Mapping[str, Rows]) -> None:
+        self._known_values.update(values)
+        self.write_count += 1
+        for key in values.keys() & self._entry_versions.keys():
+            alias, _ = self._entry_versions[key]
+            self._entry_versions[key] = (alias, alias._version)
 
     def pull_stepped_parameters(self, timeout: float | None) -> None:
         """Call it after a step. Neither `torch.tensor(parameter)` nor the use of an alias can trigger the pull."""
@@ -300,7 +328,7 @@ class DenseStore:
                 if self.phase == Phase.TRAINING:
                     if kind is None:
                         self._authorize_state_writes(values)
-                    self._edit_tensors(values, kind or EditKind.ASSIGNMENT)
+                    self._edit_tensors(values, kind)
                 else:
                     initialize_once(
                         self._client,
@@ -308,12 +336,12 @@ class DenseStore:
                         lambda: True,
                         lambda session: self._reinitialize(session, values),
                     )
-                self._known_values |= values
-                self.write_count += 1
+                self._record_writes(values)
 
     def _authorize_state_writes(self, values: Mapping[str, Rows]) -> None:
         """A write to the memory of a state dictionary is a load, as by torch.distributed.checkpoint."""
-        if keys := [key for key in values if key in self._saved_keys and key not in self._stepped_keys]:
+        written_keys = {key for key, (alias, version) in self._entry_versions.items() if alias._version != version}
+        if keys := [key for key in values if key in written_keys and key not in self._stepped_keys]:
             self._authorize_load(keys[0], {})
 
     def _authorize_load(self, key: str, saved_steps: WorkerSteps) -> None:
@@ -344,11 +372,10 @@ class DenseStore:
             load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, saved_steps))
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
-            self._known_values |= values
-            self.write_count += 1
+            self._record_writes(values)
 
     def _write_differences(self, values: Mapping[str, Rows], saved_steps: WorkerSteps) -> None:
-        self._client._native.sync(None)
+        self._client._native.sync(convert_timeout(None))
         current_values = self._pull(self._auxiliary_tables, list(values))
         if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
             for key in changed_keys:
@@ -388,9 +415,11 @@ class DenseStore:
         """Assigns `values` if the parameters are still those of any worker's constructor, or of this one's writes."""
         tables = self._open_tables(session)
         current_values = self._pull(tables, self._parameter_keys)
-        if self._compute_checksum(current_values) in (session.last_step % _CHECKSUM_MODULUS, self._published_checksum):
+        checksums = (session.last_step % _CHECKSUM_MODULUS, self._published_checksum, self._submitted_checksum)
+        if self._compute_checksum(current_values) in checksums:
+            self._submitted_checksum = self._compute_checksum(current_values | values)  # A timeout may still apply it.
             self._assign(tables, values)
-            self._published_checksum = self._compute_checksum(current_values | values)
+            self._published_checksum = self._submitted_checksum
             return
         # A layer that was added to a trained module is still untrained.
         current_values |= self._pull(tables, [key for key in self._buffer_keys if key in self._created_values])
@@ -409,26 +438,34 @@ class DenseStore:
         for key in self._buffer_keys:
             values.pop(key, None)
 
-    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind) -> None:
+    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
-        self._client._native.flush(None)
+        self._client._native.flush(convert_timeout(None))
         for key, new_values in values.items():
             ids, rows = self._split_blocks(key, new_values)
-            if key in self._buffer_keys:  # The words of an integer change together.
-                overwrite_rows(self.tables[key], ids, rows, is_load=False)
-                continue
-            old_values = np.where(new_values == self._round_known_values(key), new_values, self._known_values[key])
-            self._known_values[key] = new_values  # An edit that times out is still applied, and must not be sent again.
             window = self._client._get_push_window()
             is_skipped = window is not None and window.is_next_write_skipped(self.tables[key].name)
+            if key in self._buffer_keys:  # The words of an integer change together.
+                overwrite_rows(self.tables[key], ids, rows, is_load=False)
+                if is_skipped:  # The known values already include the first run of this write.
+                    values[key] = self._known_values[key]
+                    self._set_buffers({key: values[key]})
+                continue
+            known_values = self._known_values[key]
+            old_values = np.where(new_values == self._round_known_values(key), new_values, known_values)
+            self._known_values[key] = new_values  # An edit that times out is still applied, and must not be sent again.
             if self._write_flags is not None:
                 self._write_flags.set_flag(key, True)
             try:
-                edit_rows(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind)
+                edit_rows(
+                    self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind or EditKind.ASSIGNMENT
+                )
                 if is_skipped:  # The operation has started from values that included its first run.
                     values[key] = self._pull(self._auxiliary_tables, [key])[key]
                     self._copy_in_place(key, values[key])
-            except BaseException:
+            except BaseException as error:
+                if kind is None and window is None and is_interruption(error):  # An assignment is safe to repeat.
+                    self._known_values[key] = known_values
                 self.parameters[key].__class__ = StaleParameter
                 self.write_count += 1
                 raise

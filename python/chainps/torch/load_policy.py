@@ -14,6 +14,7 @@ import numpy as np
 import torch
 from torch import distributed
 
+from chainps._arguments import convert_timeout
 from chainps.client import FIRST_AUXILIARY_STEP, Client
 from chainps.errors import ConflictError, TimeoutError
 from chainps.table import Rows, Table
@@ -76,7 +77,8 @@ def read_worker_steps(table: Table) -> dict[int, int]:
     """Returns those of the cluster of `table`, once pulls reflect them."""
     client = table.client
     steps = _read_anonymous_steps(client) | _await_last_steps(client) | read_step_counts(client)
-    client._native.sync(None)  # One range's report of a push does not mean that all have applied it.
+    # One range's report of a push does not mean that all have applied it.
+    client._native.sync(convert_timeout(None))
     return steps | {_CLUSTER_KEY: table._native.get_cluster_id()}
 
 
@@ -111,7 +113,7 @@ def has_trainers(table: Table) -> bool:
 
 def _read_anonymous_steps(client: Client, table: Table | None = None) -> dict[int, int]:
     """Returns steps of the latest anonymous trainers of `table`, or of any table, even if they have closed."""
-    workers = client._native.list_anonymous_trainers(None if table is None else table._native, None)
+    workers = client._native.list_anonymous_trainers(None if table is None else table._native, convert_timeout(None))
     return {worker.worker_hash: worker.last_step for worker in workers}
 
 
@@ -121,7 +123,7 @@ def _await_last_steps(client: Client) -> dict[int, int]:
     # If this rank has pushed its share of a common backward pass, a saved state must have the other ranks' shares too.
     has_pushed = own_hash in client._rank_steps and client._native.get_last_step() > client._rank_steps[own_hash]
     while True:
-        workers = client._native.list_workers(None)
+        workers = client._native.list_workers(convert_timeout(None))
         steps = {worker.worker_hash: worker.last_step for worker in workers if worker.last_step < FIRST_AUXILIARY_STEP}
         if not has_pushed or all(steps.get(worker, 0) > step for worker, step in client._rank_steps.items()):
             return steps

@@ -11,6 +11,7 @@ import torch
 from numpy.typing import NDArray
 from torch import distributed
 
+from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import ConflictError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
@@ -147,6 +148,7 @@ class TableMatrix:
             all_ids = np.arange(self.shape[0])
             if self.phase == Phase.READING and not self._test_untrained(self.get_exact_table(), all_ids).all():
                 raise make_ambiguous_write_error(self.table.name)
+            get_auxiliary_client(self.table.client)  # Opening it in a flush would ignore that call's timeout.
             self._draft = self._published_rows.copy()
             self.table.client._defer_write(self.table.name, self._publish_draft, self)
         yield self._draft[ids.start : ids.stop]
@@ -275,7 +277,7 @@ class TableMatrix:
     def get_exact_table(self) -> Table:
         """Returns a handle that reads unrounded values, with all pushes of the module's client."""
         self.table.client._run_deferred_write(self.table.name)
-        self.table.client._native.flush(None)
+        self.table.client._native.flush(convert_timeout(None))
         return self._auxiliary_table
 
     @functools.cached_property

@@ -15,7 +15,7 @@ from chainps.table import Rows, Table
 from chainps.torch.load_policy import WorkerSteps, authorize_overwrite
 from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_requests
 from chainps.torch.stored_rows import StoredRows, convert_to_rows
-from chainps.torch.writes import assign_states, keep_state_after_overwrite, load_once
+from chainps.torch.writes import assign_states, is_interruption, keep_state_after_overwrite, load_once
 
 # In `worker_steps`, because torch.distributed.checkpoint could not load an earlier state that lacks a new key.
 _VALUES_CHECKSUM_KEY = -(1 << 62)
@@ -31,6 +31,7 @@ class OptimizerStateWatcher:
         self._table, self._index = table, index
         self._push_position = table.client._get_push_position()
         self._rows = states[index].get("rows")
+        self._interrupted_state: Mapping[str, Any] | None = None
         # The program may write to these and drop them before the next check. get_state_dict() keeps only the second.
         self._retained_targets: list[Any] = [states, states[index]]
         self._references = list(map(weakref.ref, self._retained_targets))
@@ -47,7 +48,8 @@ class OptimizerStateWatcher:
         self._retained_targets = [get_target() for get_target in self._references]
         if self._retained_targets[1] is None:
             self._table.client._remove_deferred_write(self._table.name, self)
-        return written_state
+        interrupted_state, self._interrupted_state = self._interrupted_state, None
+        return interrupted_state if written_state is None else written_state
 
     def _publish_write(self) -> None:
         if (state := self.take_written_state()) is None:
@@ -57,7 +59,13 @@ class OptimizerStateWatcher:
                 f"the optimizer state of {self._table.name!r} was modified in a state_dict() that predates the last "
                 "push; pass the state to load_state_dict() to apply it, or modify a copy"
             )
-        load_optimizer_state(self._table, state)
+        try:
+            load_optimizer_state(self._table, state)
+        except BaseException as error:
+            if is_interruption(error):
+                self._interrupted_state = state
+                self._table.client._defer_write(self._table.name, self._publish_write, self)
+            raise
 
 
 def save_optimizer_state(table: Table, worker_steps: WorkerSteps) -> dict[str, Any]:

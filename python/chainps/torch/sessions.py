@@ -8,8 +8,9 @@ from collections.abc import Callable, Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from chainps._arguments import convert_timeout
 from chainps.client import Client
-from chainps.errors import SupersededError
+from chainps.errors import SupersededError, TimeoutError
 from chainps.table import Rows, Table
 
 _REQUEST_ELEMENT_COUNT = 1 << 22
@@ -32,8 +33,10 @@ def initialize_once(
     """
     backoff_s = _FIRST_BACKOFF_S
     while is_pending():
+        if (timeout := convert_timeout(None)) == 0:
+            raise TimeoutError(f"the timeout expired before the initialization of {name!r}")
         try:
-            with contextlib.closing(client._open_session(f"initializer/{name}")) as session:
+            with contextlib.closing(client._open_session(f"initializer/{name}", timeout)) as session:
                 session.sync()
                 initialize(session)
                 session.sync()  # A checkpoint that has a later push of any worker then also has these values.

@@ -21,6 +21,7 @@ from chainps.torch.load_policy import (
 from chainps.torch.matrix import TableMatrix, compute_initial_rows
 from chainps.torch.saved_checksums import record_saved_rows
 from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_rows
+from chainps.torch.writes import is_interruption
 
 _MAX_MATRIX_BYTES = 1 << 30  # A larger table is saved as StoredRows.
 _MAX_RECHECKED_BYTES = 1 << 16
@@ -72,6 +73,7 @@ class WeightState:
         self.matrix = matrix
         self._client = matrix.table.client
         self._saved_entries: list[_SavedEntry] = []
+        self._interrupted_entries: list[tuple[_SavedEntry, object]] = []
 
     def save_entry(self, destination: dict[str, Any], prefix: str) -> None:
         matrix, table, key = self.matrix, self.matrix.get_exact_table(), prefix + "weight"
@@ -111,19 +113,27 @@ class WeightState:
 
     def publish_writes(self) -> None:
         """Loads the saved entries that the program has overwritten in place."""
-        for saved, entry in self._take_written_entries():
+        entries = self._take_written_entries()
+        for index, (saved, entry) in enumerate(entries):
             if saved.push_position != self._client._get_push_position():
                 raise ConflictError(
                     f"{saved.key} was modified in a state_dict() that predates the last push; pass the state to "
                     "load_state_dict() to apply it, or modify a clone"
                 )
-            self.load_entry(saved.key, entry, saved.worker_steps)
+            try:
+                self.load_entry(saved.key, entry, saved.worker_steps)
+            except BaseException as error:
+                if is_interruption(error):
+                    self._interrupted_entries = entries[index:]
+                    self._client._defer_write(self.matrix.table.name, self.publish_writes, self)
+                raise
 
     def discard_writes(self) -> None:
         self._take_written_entries()
 
     def _take_written_entries(self) -> list[tuple[_SavedEntry, object]]:
         entries = [(saved, saved.take_written_entry()) for saved in self._saved_entries]
+        entries, self._interrupted_entries = self._interrupted_entries + entries, []
         self._saved_entries = [saved for saved in self._saved_entries if not saved.release_unused_target()]
         if not self._saved_entries:
             self._client._remove_deferred_write(self.matrix.table.name, self)

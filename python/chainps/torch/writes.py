@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainps import _native
+from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
@@ -40,6 +41,11 @@ def get_edit_kind(operator_name: str) -> EditKind:
     return _EDIT_KINDS.get(operator_name.removeprefix("_foreach_"), EditKind.ASSIGNMENT)
 
 
+def is_interruption(error: BaseException) -> bool:
+    """Returns whether a deferred write stays pending after `error`. A write that is refused raises only once."""
+    return isinstance(error, TimeoutError) or not isinstance(error, Exception)
+
+
 def load_once(table: Table, load: Callable[[], None]) -> None:
     """Calls `load`, which overwrites rows or their optimizer state, unless a job's batch has already done that.
 
@@ -51,7 +57,8 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
         return
     if not window.is_next_write_skipped(table.name):
         load()
-        table.client._native.sync(None)  # A checkpoint that has the job step then also has the writes.
+        # A checkpoint that has the job step then also has the writes.
+        table.client._native.sync(convert_timeout(None))
         window.mark_next_write_as_load()
     elif not window.has_applied_load and not window.is_padding:
         raise ConflictError(

@@ -1,0 +1,93 @@
+"""Writes that a flush sends: its timeout applies to them, and they survive its interruption."""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Dense, Embedding, Optimizer
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+WRITE_KINDS = ["initialization", "dense initialization", "dense", "state entry"]
+
+
+def defer_write(client, name, kind):
+    """Returns a table of zeros. The next flush assigns 5 to its only value."""
+    if "dense" in kind:
+        layer = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+        model = Dense(layer, client=client, name=name)
+    else:
+        model = layer = Embedding(1, 1, client=client, name=name, initializer=chainps.Zeros())
+    if "initialization" not in kind:
+        model(torch.tensor([0])).sum().backward()
+    (model.state_dict()["weight"] if kind == "state entry" else layer.weight.detach()).fill_(5)
+    return layer.weight.table
+
+
+@contextlib.contextmanager
+def pause_servers(cluster):
+    pids = [server["pid"] for server in cluster.get_status()["servers"]]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        for pid in pids:
+            while any("T (stopped)" not in file.read_text() for file in Path(f"/proc/{pid}/task").glob("*/status")):
+                time.sleep(0.001)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("kind", WRITE_KINDS)
+def test_flush_and_sync_apply_their_timeout_to_a_deferred_write(kind):
+    with chainps.LocalCluster(ranges=1) as cluster, cluster.connect(timeout=60) as client:
+        table = defer_write(client, "item", kind)
+        with pause_servers(cluster):
+            for call in (client.flush, client.sync):
+                start_time = time.monotonic()
+                with pytest.raises(chainps.TimeoutError):
+                    call(timeout=0.05)
+                assert time.monotonic() - start_time < 30
+        client.flush()
+        client.push({})
+        assert table.pull([0]).item() == 5
+
+
+def interrupt_flush(client, monkeypatch):
+    def raise_interrupt(_):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(client, "_assign_without_step", raise_interrupt)
+        client.flush()
+
+
+@pytest.mark.parametrize("kind", ["dense", "state entry"])
+def test_flush_sends_the_write_of_an_interrupted_flush(client, name, kind, monkeypatch):
+    table = defer_write(client, name, kind)
+    interrupt_flush(client, monkeypatch)
+    client.flush()
+    assert table.pull([0]).item() == 5
+
+
+def test_flush_sends_the_optimizer_state_of_an_interrupted_flush(client, name, monkeypatch):
+    model = Embedding(1, 1, client=client, name=name, optimizer=chainps.Adagrad())
+    optimizer, states, expected_rows = Optimizer(model), [], []
+    for _ in range(2):
+        optimizer.step(lambda: model(torch.tensor([0])).sum().backward())
+        states.append(optimizer.state_dict()["state"])
+        expected_rows.append(model.table.pull_optimizer_state([0]).tolist())
+    states[1][0]["rows"] = states[0][0]["rows"]
+    interrupt_flush(client, monkeypatch)
+    client.flush()
+    assert model.table.pull_optimizer_state([0]).tolist() == expected_rows[0]
