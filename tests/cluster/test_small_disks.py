@@ -73,6 +73,31 @@ def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster, du
         cluster.wait_for_status(lambda status: status["healthy"])
 
 
+@pytest.mark.xfail(reason="fragments from before a synced epoch were admitted without a disk limit", strict=False)
+def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_small_disks(cluster, "memory")
+    gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
+    barrier = threading.Barrier(WORKER_COUNT + 1, timeout=30)
+
+    def run_pushes(index):
+        with chainps.connect(cluster.file, f"w{index}", timeout=10) as client:
+            tensor = client.create_tensor("tower", gradients.shape)
+            client.push_async({tensor: (None, gradients)})
+            barrier.wait()
+            result = client.push_async({tensor: (None, gradients)})
+            barrier.wait()
+            result.result(10)
+
+    tail = cluster.get_chain()[-1]
+    with ThreadPoolExecutor(WORKER_COUNT) as executor:
+        results = executor.map(run_pushes, range(WORKER_COUNT))
+        barrier.wait()
+        barrier.wait()
+        cluster.kill_nodes(tail)
+        list(results)
+
+
 def test_files_shrink_after_a_table_is_dropped(cluster):
     cluster.start("--durability", "disk", ranges=1)
     directory = cluster.data_directory / "servers" / "server-0"

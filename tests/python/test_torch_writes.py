@@ -1,6 +1,7 @@
 """Writes and loads keep the optimizer state, and erase no push."""
 
 import copy
+import subprocess
 
 import pytest
 import torch
@@ -715,3 +716,14 @@ def test_load_does_not_erase_the_write_of_another_worker(empty_cluster, worker_i
                 other_model.weight.data.add_(4)
         with pytest.raises(chainps.ConflictError):
             model.load_state_dict(state)
+
+
+@pytest.mark.xfail(reason="the command deletes the session that records the initialization", strict=False)
+def test_relative_initialization_restarts_after_inactive_workers_were_forgotten(empty_cluster):
+    for _ in range(2):
+        with empty_cluster.connect("trainer") as client:
+            model = Embedding(100, 2, client=client, name="item")
+            model.weight.data.mul_(0.1)
+            take_steps(model)
+        command = ["chainps", "forget-workers", "--inactive", "--cluster", empty_cluster.cluster_file]
+        subprocess.run(command, check=True)
