@@ -114,6 +114,9 @@ Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
   if (!hello) return make_malformed_status(frame);
   if (map_.version == kNoMapVersion || is_map_inherited_)
     return {StatusCode::kUnavailable, "the server has no cluster map yet"};
+  // kWrongCluster ends the client, whose cluster is the current one if this server has outlived a restore.
+  if (hello->restore_generation > map_.origin.restore_generation)
+    return {StatusCode::kUnavailable, "the server belongs to a cluster that a restore has replaced"};
   if (hello->cluster_id != map_.cluster_id) {
     return make_status(StatusCode::kWrongCluster, "server '{}' has cluster id {:x}, but the client has {:x}",
                        options_.info.name, to_underlying(map_.cluster_id), to_underlying(hello->cluster_id));

@@ -76,7 +76,10 @@ Router::Router(Transport& transport, const ClusterMap& map, RouterOptions option
       permits_merging_(options.merge_pushes),
       groups_ranges_(options.group_ranges),
       shared_client_count_(options.shared_client_count),
-      routes_(transport, *this, {map.cluster_id, select_client_id(transport, options.client), options.coalesce}, map),
+      routes_(transport, *this,
+              {map.cluster_id, select_client_id(transport, options.client), options.coalesce,
+               map.origin.restore_generation},
+              map),
       map_fetcher_(transport, routes_, options.managers),
       timer_(transport, [this] { handle_timer(); }) {}
 

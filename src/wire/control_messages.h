@@ -20,6 +20,7 @@ struct ClientHello {
   ClusterId cluster_id{};
   ClientId client{};
   bool coalesce = true;
+  uint64_t restore_generation = 0;  // See ClusterOrigin.
 };
 
 /// A head reports a worker with staged fragments whose owner has sent it no frame for this long.
