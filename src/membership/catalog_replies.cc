@@ -22,8 +22,13 @@ void CatalogReplies::send_stored_responses() {
   }
 }
 
-OwnerNumber CatalogReplies::get_stored_owner() const {
-  return get_stored_position(registry_.get_highest_owner(), [](const ServerHeartbeat& heartbeat) {
+OwnerNumber CatalogReplies::get_stored_owner(Duration failure_timeout) const {
+  // A server that only its neighbours hear is evicted after ten timeouts. Two copies outlast one old or empty disk.
+  const size_t heard_count = std::ranges::count_if(servers_, [&](const auto& entry) {
+    return entry.second.is_available() && entry.second.get_silence(transport_.get_time()) < failure_timeout;
+  });
+  const size_t server_count = std::min<size_t>(map_.replica_count, std::max<size_t>(heard_count, 2));
+  return get_stored_position(registry_.get_highest_owner(), server_count, [](const ServerHeartbeat& heartbeat) {
     // A checkpoint to another disk needs an owner number too, and a lost number only fails a later connect.
     if (!heartbeat.write_error.empty()) return heartbeat.registry.highest_owner;
     return heartbeat.stored_registry.value_or(heartbeat.registry).highest_owner;
@@ -31,13 +36,15 @@ OwnerNumber CatalogReplies::get_stored_owner() const {
 }
 
 uint64_t CatalogReplies::count_stored_changes() const {
-  return get_stored_position(registry_.get_changes().size(), [this](const ServerHeartbeat& heartbeat) {
-    const RegistryVersion version = heartbeat.stored_registry.value_or(heartbeat.registry);
-    return registry_.has_prefix(version) ? version.change_count : 0;
-  });
+  return get_stored_position(registry_.get_changes().size(), map_.replica_count,
+                             [this](const ServerHeartbeat& heartbeat) {
+                               const RegistryVersion version = heartbeat.stored_registry.value_or(heartbeat.registry);
+                               return registry_.has_prefix(version) ? version.change_count : 0;
+                             });
 }
 
-uint64_t CatalogReplies::get_stored_position(uint64_t own_position, const PositionGetter& get_position) const {
+uint64_t CatalogReplies::get_stored_position(uint64_t own_position, size_t server_count,
+                                             const PositionGetter& get_position) const {
   // No data is left to protect.
   if (std::ranges::all_of(map_.ranges, &RangeConfig::is_lost)) return own_position;
   std::vector<uint64_t> positions;
@@ -48,7 +55,7 @@ uint64_t CatalogReplies::get_stored_position(uint64_t own_position, const Positi
   }
   if (positions.empty()) return 0;
   std::ranges::sort(positions, std::greater());
-  return positions[std::min<size_t>(map_.replica_count, positions.size()) - 1];
+  return positions[std::min(server_count, positions.size()) - 1];
 }
 
 }  // namespace chainps

@@ -22,8 +22,9 @@ class CatalogReplies {
   void send_response(ConnectionId connection, const TableResponse& response);
   /// Call it after the map or a heartbeat has changed.
   void send_stored_responses();
-  /// Returns the highest owner number that as many servers have stored, or failed to, as a range has replicas.
-  [[nodiscard]] OwnerNumber get_stored_owner() const;
+  /// Returns the highest owner number that as many servers have stored, or failed to, as a range has replicas. Two
+  /// suffice if the others have been silent for `failure_timeout`.
+  [[nodiscard]] OwnerNumber get_stored_owner(Duration failure_timeout) const;
 
  private:
   using PositionGetter = std::function<uint64_t(const ServerHeartbeat&)>;
@@ -36,8 +37,10 @@ class CatalogReplies {
 
   /// Returns the length of the registry's prefix that as many servers have stored as a range has replicas.
   [[nodiscard]] uint64_t count_stored_changes() const;
-  /// Returns the highest result of `get_position` that so many servers reach, or `own_position` if none holds data.
-  [[nodiscard]] uint64_t get_stored_position(uint64_t own_position, const PositionGetter& get_position) const;
+  /// Returns the highest result of `get_position` that `server_count` servers reach, or else all available ones.
+  /// Returns `own_position` if no server holds data.
+  [[nodiscard]] uint64_t get_stored_position(uint64_t own_position, size_t server_count,
+                                             const PositionGetter& get_position) const;
 
   Transport& transport_;
   const Registry& registry_;

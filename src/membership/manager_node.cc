@@ -364,8 +364,9 @@ void ManagerNode::answer_opened_sessions() {
   channels_.broadcast_registry();
   // Invariant: with disk durability, no worker gets an owner number that a power loss could take from etcd and the
   // servers' registries. The ranges would keep it, and refuse the lower number of the worker's next process.
-  const OwnerNumber max_owner =
-      get_map().durability == Durability::kDisk ? catalog_replies_.get_stored_owner() : UINT64_MAX;
+  const OwnerNumber max_owner = get_map().durability == Durability::kDisk
+                                    ? catalog_replies_.get_stored_owner(settings_.failure_timeout)
+                                    : UINT64_MAX;
   const auto can_answer = [&] { return !opened_sessions_.empty() && opened_sessions_.front().owner <= max_owner; };
   if (!can_answer()) return;
   OpenSessionResponse response{.map = get_map()};

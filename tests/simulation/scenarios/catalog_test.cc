@@ -132,5 +132,28 @@ TEST(Catalog, AnIssuedOwnerNumberSurvivesAPowerLossThatWipesTheStore) {
   });
 }
 
+TEST(Catalog, AConnectDoesNotWaitForADiskServerThatIsCutFromTheManagersOnly) {
+  SimulationOptions options = kCatalogOptions;
+  options.cluster.server_count = 3;
+  options.cluster.durability = Durability::kDisk;
+  run_scenario(options, [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    scenario.scheduler.run_for(2s);
+    const std::array heard_servers = {&scenario.get_member(kMiddle), &scenario.get_member(kTail)};
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) {
+      scenario.hold_frames(cluster.get_manager(index), scenario.get_member(kHead));
+      scenario.hold_frames(scenario.get_member(kHead), cluster.get_manager(index));
+    }
+    const auto read_stored_owner = [](const SimulatedServer* server) {
+      return read_configuration(server->data_disk).registry.highest_owner;
+    };
+    const OwnerNumber earlier_owner = read_stored_owner(heard_servers[0]);
+    const TimePoint start_time = scenario.scheduler.get_time();
+    scenario.open_worker("writer");
+    EXPECT_LT(scenario.scheduler.get_time() - start_time, 1s);
+    for (const SimulatedServer* server : heard_servers) EXPECT_GT(read_stored_owner(server), earlier_owner);
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
