@@ -37,6 +37,14 @@ void add_witnesses_for_old_directories(const ClusterMap& map, std::set<ServerId>
   }
 }
 
+/// Invariant: no recovery abandons the map of a server without which a range cannot continue. That server would refuse
+/// the recovered map, and an operator could add it only by emptying its data directory. Its crash verdict may be wrong.
+void add_witnesses_for_rebuild(const ClusterMap& map, const RangeConfig& range, std::set<ServerId>& witnesses) {
+  for (const ServerId server : range.list_referenced_servers()) {
+    if (!map.is_removed(server)) witnesses.insert(server);
+  }
+}
+
 /// Whether the machine of `witness` has returned without its data, so that waiting for it would reveal nothing.
 bool has_returned_without_data(const ServerInfo& witness, const ServerViews& servers) {
   const ServerView& view = servers.at(witness.id);
@@ -103,6 +111,10 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
       return entry.second->has_promises_of(info) || is_bug_seeded("one_witness_confirms_map");
     });
   };
+  for (const RangeConfig& range : map.ranges) {
+    if (!is_recovered && std::ranges::none_of(range.members, is_confirmed))
+      add_witnesses_for_rebuild(map, range, witnesses);
+  }
   const bool relies_on_files = std::ranges::any_of(
       witnesses, [&](ServerId witness) { return !confirmers.contains(witness) && is_confirmed(witness); });
   if (is_recovered || cause == RecoveryCause::kRestart) {

@@ -17,7 +17,8 @@
 //  3. They store the recovered map, which repeats the configuration above every lost version and epoch.
 //  4. Once each witness has that map too, they remove the fence, and reconfiguration resumes.
 //
-// The witnesses are the available servers, and those from whose data any later epoch of a range must start.
+// The witnesses are the available servers, and those from whose data any later epoch of a range must start. If no
+// member of a range confirms, that includes its former members and past joiners.
 // After a mere restart of the store, spares may be missing among them, or else machines that have returned empty.
 // journal/configuration-store.md explains why no smaller quorum suffices, and which rollbacks remain undetectable.
 namespace chainps {

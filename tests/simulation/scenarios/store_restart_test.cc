@@ -151,6 +151,78 @@ TEST(StoreRestart, NeedsNoOperatorIfSparesAreGoneOrTwoMembersReturnEmpty) {
   }
 }
 
+TEST(StoreRestart, NeedsNoOperatorIfTwoServersCrashAtAnyTimeAroundItAndReturnEmpty) {
+  for (const uint32_t server_count : {3, 5}) {
+    SimulationOptions options = make_store_restart_options(server_count, Durability::kMemory);
+    options.cluster.range_count = server_count;
+    options.cluster.max_thread_count = 2;
+    options.cluster.spare_count = server_count == 5 ? 1 : 0;
+    options.workload.worker_count = 1;
+    const auto script = [](Scenario& scenario) {
+      Cluster& cluster = scenario.cluster;
+      Random& random = scenario.scheduler.get_random();
+      const Duration period = random.draw_choice<Duration>({5ms, 200ms, 1500ms});
+      const auto draw_delay = [&] { return Duration(random.draw_integer(0, period.count())); };
+      for (uint64_t count = random.draw_integer(1, 2); count > 0; --count) {
+        scenario.scheduler.schedule_task(draw_delay(), [&cluster, restarts_managers = random.draw_boolean()] {
+          cluster.get_store().restart_members();
+          if (restarts_managers) cluster.restart_managers();
+        });
+      }
+      for (const ChainPosition position : {kHead, kTail}) {
+        SimulatedServer& server = scenario.get_member(position);
+        const Duration crash_delay = draw_delay();
+        const CrashKind kind = random.draw_choice({CrashKind::kProcessExit, CrashKind::kPowerLoss});
+        scenario.scheduler.schedule_task(crash_delay, [&server, kind] { server.crash(kind); });
+        scenario.scheduler.schedule_task(crash_delay + 1us + draw_delay(), [&, is_erased = random.draw_boolean(30)] {
+          if (is_erased) server.data_disk.restore_image({});
+          cluster.restart_server(server);
+        });
+      }
+      scenario.train_for(2 * period + 3s);
+      EXPECT_TRUE(cluster.get_manager(0).node.get_status().store_status.is_ok());
+    };
+    run_scenario(options, script, 30);
+  }
+}
+
+// The lost maps serve nothing, but the former member would refuse a recovered map that needs its replica.
+TEST(StoreRestart, ARangeWithoutAConfirmedMemberWaitsForItsFormerMembers) {
+  for (const bool is_member_removed : {false, true}) {
+    SimulationOptions options = make_store_restart_options(3, Durability::kMemory);
+    options.cluster.replica_count = 2;
+    options.cluster.limits.copy_delay = 1s;
+    options.workload.worker_count = 0;
+    run_scenario(options, [&](Scenario& scenario) {
+      Cluster& cluster = scenario.cluster;
+      SimulatedServer& former_member = scenario.get_member(kHead);
+      SimulatedServer& member = scenario.get_member(kMiddle);
+      RuleId isolation = scenario.isolate_process(former_member);
+      scenario.wait_for_eviction(former_member);
+      scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+      const VirtualStore::Records image = cluster.get_store().records;
+      const MapVersion version = cluster.get_map().version;
+
+      const RuleId joiner_isolation = scenario.isolate_process(scenario.get_joiner(), RuleEffect::kRefuse);
+      member.crash(CrashKind::kPowerLoss);
+      scenario.network.remove_rule(isolation);
+      scenario.wait_until("a later map", [&] { return former_member.nodes[0].get_map().version > version; });
+      isolation = scenario.isolate_process(former_member, RuleEffect::kRefuse);
+      revert_manager_disks(scenario, image);
+      scenario.network.remove_rule(joiner_isolation);
+      scenario.scheduler.run_for(3s);
+      is_member_removed ? accept_loss_of_server(scenario, member) : void(cluster.restart_server(member));
+      expect_wait_for_servers(scenario, {&former_member});
+
+      scenario.network.remove_rule(isolation);
+      scenario.scheduler.run_for(1s);
+      accept_loss_of_server(scenario, member);
+      scenario.wait_for_repair();
+      EXPECT_FALSE(take_probe_counts().contains("abandoned_history_kept"));
+    });
+  }
+}
+
 TEST(StoreRestart, LosesNothingIfAnOperatorRemovesAMemberThatIsGone) {
   for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
     run_scenario(make_store_restart_options(4, durability), [](Scenario& scenario) {
