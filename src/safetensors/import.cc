@@ -126,21 +126,6 @@ void assign_atomically(Client& client, const TensorReader& reader, std::span<con
   if (!pushes.empty()) client.assign(pushes);
 }
 
-/// Returns the names of the other new tables. Their rows may hold the pushes of a worker that has started meanwhile.
-std::vector<std::string> drop_empty_new_tables(Client& client, const ImportPlan& plan, std::span<const Table> tables) {
-  std::vector<std::string> kept_names;
-  for (size_t index = 0; index < tables.size(); ++index) {
-    if (!plan.imports[index].is_new_table) continue;
-    const std::string& name = plan.imports[index].spec.name;
-    if (client.count_rows(tables[index]) == 0) {
-      client.drop_table(name);
-    } else {
-      kept_names.push_back(name);
-    }
-  }
-  return kept_names;
-}
-
 }  // namespace
 
 void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options,
@@ -154,15 +139,14 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
     check_finite_values(reader, table_import);
     check_distinct_ids(reader, table_import);
   }
+  client.sync();
+  check_free_memory(client, reader, plan, fetch_memory_status());
   for (const auto& [key, reason] : plan.skipped_tensors) report(fmt::format("Skipped {:?}, because {}.", key, reason));
 
   std::vector<Table> tables;
   bool has_changed_existing_table = false;
   try {
-    // The range of a row depends on the id of its table, so the memory check needs the new tables.
     for (const TableImport& table_import : plan.imports) tables.push_back(client.create_table(table_import.spec));
-    client.sync();
-    check_free_memory(client, reader, plan, tables, fetch_memory_status());
     // Invariant: no push after the first change of an existing table's values creates a row. Workers may take the free
     // memory at any time.
     const ImportPhases phases = divide_imports(plan, tables);
@@ -177,13 +161,16 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
     if (has_changed_existing_table || error.get_code() != StatusCode::kResourceExhausted) {
       throw_error(error.get_code(), "the import stopped and must be repeated: {}", error.get_status().message);
     }
-    if (const auto kept_names = drop_empty_new_tables(client, plan, tables); !kept_names.empty()) {
-      throw_error(error.get_code(),
-                  "the import stopped and must be repeated: {}. It changed no value of an earlier table, and keeps the "
-                  "new tables that have rows: {:?}",
-                  error.get_status().message, fmt::join(kept_names, ", "));
+    // Invariant: an import drops no table, not even an empty one that it has created. A worker may push to it at any
+    // time.
+    std::vector<std::string> new_names;
+    for (const TableImport& table_import : std::span(plan.imports).first(tables.size())) {
+      if (table_import.is_new_table) new_names.push_back(table_import.spec.name);
     }
-    throw_error(error.get_code(), "the import was undone, and changed no value: {}", error.get_status().message);
+    throw_error(error.get_code(),
+                "the import stopped and must be repeated: {}. It changed no value of an earlier table, and keeps the "
+                "tables that it has created: {}",
+                error.get_status().message, new_names);
   }
   for (const TableImport& table_import : plan.imports) {
     report(fmt::format("Imported {} {} into {:?}.", table_import.get_row_count(),

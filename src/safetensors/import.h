@@ -12,7 +12,7 @@ namespace chainps {
 /// `fetch_memory_status` returns the current memory usage of every member. Throws Error.
 ///
 /// It checks every header, id and value, and each server's free memory, before it assigns a row, so a refused input
-/// changes nothing. If other workers use up the memory later, it drops the new tables and changes no value of an
+/// changes nothing. If other workers use up the memory later, it keeps the new tables and changes no value of an
 /// existing one; the rows that it has created there keep their initial values.
 void import_tensors(Client& client, const TensorReader& reader, const ImportOptions& options,
                     const std::function<StatusResponse()>& fetch_memory_status,

@@ -27,8 +27,8 @@ struct ServerGrowth {
   uint64_t max_alignment_bytes = 0;
   bool extends_existing_table = false;
 
-  /// The import of a new table can be undone, so it may try to use the last byte. That of an existing table needs a
-  /// margin: pending fragments reserve estimates, and admission does not count a table's unused capacity as free.
+  /// The import of a new table overwrites no value, so it may try to use the last byte. That of an existing table needs
+  /// a margin: pending fragments reserve estimates, and admission does not count a table's unused capacity as free.
   [[nodiscard]] uint64_t compute_required_bytes() const {
     if (!extends_existing_table) return byte_count;
     return (byte_count + max_alignment_bytes + kTargetRequestBytes) * kAmpleMemoryDivisor / (kAmpleMemoryDivisor - 1);
@@ -53,13 +53,19 @@ bool is_memory_ample(const ImportPlan& plan, const StatusResponse& status) {
 
 /// Returns an element per range of `map`.
 std::vector<RangeRowCounts> count_rows_by_range(Client& client, const TensorReader& reader,
-                                                const TableImport& table_import, const Table& table,
-                                                const ClusterMap& map) {
+                                                const TableImport& table_import, const ClusterMap& map) {
+  // A new table has no id yet. Ring positions are hashes, so any id gives about the same counts.
+  auto table_id = static_cast<TableId>(hash_string(table_import.spec.name));
+  std::vector<uint64_t> stored_ids;
+  if (!table_import.is_new_table) {
+    const Table table = client.get_table(table_import.spec.name);
+    table_id = table.get_handle()->record.id;
+    stored_ids = client.list_ids(table);
+  }
   std::vector<RangeRowCounts> counts(map.ranges.size());
   const auto get_counts = [&](uint64_t id) -> RangeRowCounts& {
-    return counts[map.find_range_index(get_ring_position(table.get_handle()->record.id, id))];
+    return counts[map.find_range_index(get_ring_position(table_id, id))];
   };
-  const std::vector<uint64_t> stored_ids = table_import.is_new_table ? std::vector<uint64_t>{} : client.list_ids(table);
   for (const uint64_t id : stored_ids) ++get_counts(id).stored_count;
   for (uint64_t row_index = 0; row_index < table_import.get_row_count(); row_index += kIdsPerRead) {
     for (const uint64_t id : table_import.read_ids(reader, row_index, kIdsPerRead)) {
@@ -105,13 +111,12 @@ void check_cluster_capacity(const TensorReader& reader, const ImportPlan& plan, 
 }
 
 void check_free_memory(Client& client, const TensorReader& reader, const ImportPlan& plan,
-                       std::span<const Table> tables, const StatusResponse& status) {
+                       const StatusResponse& status) {
   if (is_memory_ample(plan, status)) return;
   std::map<ServerId, ServerGrowth> growth_by_server;
-  for (size_t index = 0; index < tables.size(); ++index) {
-    const TableImport& table_import = plan.imports[index];
-    add_table_growth(table_import, count_rows_by_range(client, reader, table_import, tables[index], status.map),
-                     status.map, growth_by_server);
+  for (const TableImport& table_import : plan.imports) {
+    add_table_growth(table_import, count_rows_by_range(client, reader, table_import, status.map), status.map,
+                     growth_by_server);
   }
   for (const ServerStatus& server : status.servers) {
     const uint64_t required_bytes = growth_by_server[server.info.id].compute_required_bytes();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "chainps/client.h"
 #include "safetensors/import_plan.h"
 #include "wire/admin_messages.h"
@@ -14,8 +12,8 @@ void check_cluster_capacity(const TensorReader& reader, const ImportPlan& plan, 
 
 /// Refuses an import unless each server has free memory for its share of the rows that do not exist yet. After it,
 /// no server refuses a row of an existing table, unless other workers create rows or ranges move meanwhile.
-/// `tables` has the table of each of `plan.imports`. Unless memory is ample, it takes 8 bytes per row of one table.
+/// Unless memory is ample, it takes 8 bytes per row of one table.
 void check_free_memory(Client& client, const TensorReader& reader, const ImportPlan& plan,
-                       std::span<const Table> tables, const StatusResponse& status);
+                       const StatusResponse& status);
 
 }  // namespace chainps

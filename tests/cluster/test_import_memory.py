@@ -5,7 +5,7 @@ import signal
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, run_chainps
+from harness import TIMEOUT_S, count_rows, run_chainps
 
 import chainps
 
@@ -31,6 +31,7 @@ def test_import_that_runs_out_of_memory_changes_no_value(cluster, start_process,
         while table.count_rows() == 1 and process.poll() is None:
             pass
         process.send_signal(signal.SIGSTOP)
+        new_table = client.get_table("new")
         with contextlib.suppress(chainps.ResourceExhaustedError):
             for other_ids in np.arange(300_000).reshape(-1, 5000):
                 other.assign(other_ids, np.ones((len(other_ids), DIM), np.float32))
@@ -39,7 +40,8 @@ def test_import_that_runs_out_of_memory_changes_no_value(cluster, start_process,
         client.sync()
         assert np.array_equal(table.pull(ids), expected_rows if has_failed else np.ones_like(expected_rows))
         assert bias.count_rows() == (not has_failed)
-        assert len(client.list_tables()) == 4 - has_failed
+        assert len(client.list_tables()) == 4
+        assert new_table.count_rows() == (not has_failed)  # A worker may be about to push to it.
         if has_failed:
             assert "changed no value" in process.log_file.read_text()
             client.drop_table("other")
@@ -64,8 +66,25 @@ def test_failed_import_keeps_a_new_table_that_a_worker_has_trained(cluster, star
                 other.assign(other_ids, np.ones((len(other_ids), DIM), np.float32))
         process.send_signal(signal.SIGCONT)
         if process.wait(2 * TIMEOUT_S) != 0:  # It succeeds if it had its memory before the pause.
-            assert 'keeps the new tables that have rows: "item"' in process.log_file.read_text()
+            assert 'keeps the tables that it has created: ["item"]' in process.log_file.read_text()
             client.drop_table("other")
             run_chainps("import", path, *options)
         client.sync()
         assert table.pull([0, ROW_COUNT])[:, 0].tolist() == [1, -1]
+
+
+@pytest.mark.xfail(reason="an import can neither reserve memory nor delete the rows that it has created", strict=False)
+def test_import_that_runs_out_of_memory_changes_nothing(cluster, start_process, tmp_path):
+    cluster.start("--memory-limit", "256MiB", "--threads", 1, ranges=3)
+    path = tmp_path / "model.safetensors"
+    save_file({"item": np.ones((ROW_COUNT, DIM), np.float16)}, path)
+    with chainps.connect(cluster.file) as client:
+        table, other = (client.create_table(name, DIM) for name in ["item", "other"])
+        process = start_process("chainps", "import", path, "--cluster", cluster.file)
+        cluster.wait_for_status(lambda status: count_rows(status) > 0)
+        process.send_signal(signal.SIGSTOP)
+        with contextlib.suppress(chainps.ResourceExhaustedError):
+            for ids in np.arange(300_000).reshape(-1, 5000):
+                other.assign(ids, np.ones((len(ids), DIM), np.float32))
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 0 or table.count_rows() == 0

@@ -126,7 +126,7 @@ def test_refused_import_changes_nothing(cluster, tmp_path):
         assert not any(table.pull(np.arange(8)).any() for table in tables)
 
 
-@pytest.mark.parametrize(("row_count", "expected_text"), [(70_000, "allows at most"), (64_900, "was undone")])
+@pytest.mark.parametrize(("row_count", "expected_text"), [(70_000, "allows at most"), (64_900, "bytes free")])
 def test_import_beyond_the_memory_limit_changes_nothing(cluster, tmp_path, row_count, expected_text):
     cluster.start("--memory-limit", "64MiB", "--threads", 1, ranges=3)
     path = tmp_path / "model.safetensors"
