@@ -71,6 +71,9 @@ class MemberStarter {
     for (size_t index = 0; index < reports.size(); ++index) {
       if (reports[index].phase != EtcdMemberPhase::kVoter) continue;
       try {
+        // A joining etcd exits as "incompatible with current running cluster" unless a member tells it that version.
+        if (!has_etcd_cluster_version(cluster_, index))
+          throw_error(StatusCode::kUnavailable, "member {} has no etcd cluster version yet", index);
         EtcdMembership membership(cluster_, index);
         return join_quorum(reports, membership);
       } catch (const Error& error) {

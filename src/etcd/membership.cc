@@ -61,6 +61,11 @@ void EtcdMembership::remove_member(const Member& member) {
   connection_.post_request("/v3/cluster/member/remove", {{"ID", member.id}}, kMembershipTimeout);
 }
 
+bool has_etcd_cluster_version(const ClusterFile& cluster, size_t member_index) {
+  EtcdConnection connection(cluster, make_etcd_url(cluster.etcd_peers.at(member_index)));
+  return connection.get_peer_resource("/version", kMembershipTimeout).second.value("etcdcluster", "") != "not_decided";
+}
+
 bool has_etcd_quorum(const ClusterFile& cluster, size_t member_index) try {
   EtcdMembership(cluster, member_index).list_members();
   return true;

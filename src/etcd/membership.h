@@ -44,6 +44,10 @@ class EtcdMembership {
   EtcdConnection connection_;
 };
 
+/// Whether the member knows the version of its etcd cluster, which the first leader sets up to 4 s after its election.
+/// Throws kUnavailable.
+bool has_etcd_cluster_version(const ClusterFile& cluster, size_t member_index);
+
 /// Whether the member answers a linearizable read, for which it must vote and have caught up with a quorum.
 bool has_etcd_quorum(const ClusterFile& cluster, size_t member_index);
 
