@@ -15,6 +15,4 @@
 - **Found by:** an independent, model-run check of the operator's tools.
 - **Symptom:** SIGKILL to an `up` without `--detach`, before it had reported that it serves, lost the whole saved model.
 - **Cause:** The servers delete their saved replicas as each range recovers, and the kernel killed them with the launcher.
-- **Fix:** The nodes of a recovery outlive the launcher.
-- **Cost:** They also survive a later SIGKILL to `up`, until `down`. SIGKILL to the servers themselves is still a crash of all.
-- **Test:** tests/cluster/test_local_model.py: `test_foreground_up_that_is_killed_during_a_recovery_can_be_repeated`
+- **Fix:** At first, the nodes of a recovery outlived the launcher. [A backup](bug-crash-during-recovery.md) has replaced that.

@@ -32,6 +32,7 @@ void to_json(nlohmann::json& json, const ClusterRecord& record) {
   json["options"]["shuffles_tokens"] = record.options.shuffles_tokens;
   json["options"]["checkpoint_interval_s"] = record.options.checkpoint_interval_s;
   json["may_lack_ranges"] = record.may_lack_ranges;
+  json["is_recovering"] = record.is_recovering;
   json["unused_servers"] = record.unused_servers;
   json["phase"] = record.phase;
   json["boot_id"] = record.boot_id;
@@ -50,6 +51,7 @@ void from_json(const nlohmann::json& json, ClusterRecord& record) {
   record.options.checkpoint_interval_s =
       json.at("options").value("checkpoint_interval_s", ClusterFile{}.checkpoint_interval_s);
   record.may_lack_ranges = json.value("may_lack_ranges", false);
+  record.is_recovering = json.value("is_recovering", false);
   record.unused_servers = json.value("unused_servers", std::set<std::string>());
   record.phase = json.value("phase", record.nodes.empty() ? ClusterPhase::kStopped : ClusterPhase::kStarted);
   record.boot_id = json.value("boot_id", "");

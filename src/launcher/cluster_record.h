@@ -68,8 +68,9 @@ struct ClusterRecord {
   std::vector<LocalNode> nodes;     // Empty once the cluster has been stopped.
   uint32_t added_server_count = 0;  // Beyond those of `options`, without spares.
   std::set<uint16_t> ports;         // Every port that the nodes listen on.
-  /// A stop has found a lost range, or a recovery from the servers' files has begun and has not succeeded.
+  /// A stop has found a lost range, or a recovery from the servers' files has lacked one or stalled.
   bool may_lack_ranges = false;
+  bool is_recovering = false;            // A recovery from the servers' files has begun, and has not succeeded.
   std::set<std::string> unused_servers;  // The names of those that no range needed when the cluster stopped.
 
   /// Returns nothing if no cluster was ever started in `data_directory`.

@@ -14,9 +14,12 @@
 #include "launcher/final_checkpoint.h"
 #include "launcher/node_processes.h"
 #include "launcher/readiness.h"
+#include "launcher/recovery_backup.h"
+#include "manager/checkpoint_scheduler.h"
 #include "manager/etcd_records.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"
+#include "os/polling.h"
 
 namespace chainps {
 namespace {
@@ -111,6 +114,26 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord
                                 output_directory.native(), location)};
 }
 
+/// Takes the checkpoint that replaces the recovery backup. Returns its error only if the cluster still has the model.
+Status save_recovered_model(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) try {
+  std::stop_source cancellation;
+  const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
+    if (!std::ranges::all_of(nodes, is_running, &LocalNode::process)) cancellation.request_stop();
+  });
+  take_periodic_checkpoint(cluster, cancellation.get_token());
+  return {};
+} catch (const Error& error) {
+  wait_until_serving(cluster, nodes);
+  return error.get_status();
+}
+
+void record_failed_recovery(const fs::path& data_directory) {
+  const FileDescriptor lock = ClusterRecord::lock(data_directory);
+  ClusterRecord record = read_own_record(data_directory);
+  if (record.launcher == get_current_process() && !std::exchange(record.may_lack_ranges, true))
+    record.write(data_directory);
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const fs::path& data_directory)
@@ -124,7 +147,7 @@ LocalCluster::~LocalCluster() {
     const FileDescriptor lock = ClusterRecord::lock(data_directory_);
     ClusterRecord record = read_own_record(data_directory_);
     if (record.launcher != get_current_process()) return;  // A forked child, or the directory has been reused.
-    // Resumed ranges that have begun to serve have outdated their files.
+    roll_back_recovery(data_directory_, record);
     if (has_unsaved_model(data_directory_, record)) stop_servers(record.nodes);
     end_nodes(record, /*discards_model=*/false);
   } catch (const std::exception& error) {
@@ -144,10 +167,13 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   cluster.launched_directory_ = open_file(directory, O_PATH);
   FileDescriptor lock = ClusterRecord::lock(directory);
   std::optional<ClusterRecord> previous = try_read_own_record(directory);
-  if (previous && has_unsaved_model(directory, *previous) &&
+  if (previous && has_unsaved_model(directory, *previous) && !has_recovery_backup(directory, *previous) &&
       std::ranges::all_of(previous->nodes, is_running, &LocalNode::process))
     cluster.admit_workers(*previous);
-  if (previous) kill_leftover_processes(directory, *previous);
+  if (previous) {
+    kill_leftover_processes(directory, *previous);
+    roll_back_recovery(directory, *previous);
+  }
   check_directory_unused(directory, previous);
   const bool can_resume = previous && is_resumable(directory, *previous);
   if (can_resume && options.is_temporary) {
@@ -174,19 +200,31 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   try {
     wait_until_serving(cluster_file, cluster.list_nodes());
   } catch (const Error& error) {
-    if (is_resumed && error.get_code() == StatusCode::kTimeout) {
+    if (!is_resumed || (error.get_code() != StatusCode::kTimeout && error.get_code() != StatusCode::kDataLoss)) throw;
+    record_failed_recovery(directory);
+    if (error.get_code() == StatusCode::kTimeout) {
       throw_error(StatusCode::kTimeout,
                   "{}\nThe servers' files are kept. Repeat 'up', and while it waits, follow the advice of: chainps "
                   "status --cluster {}\nIf the files cannot be recovered: {}",
                   error.what(), quote_shell_word(cluster.get_cluster_file_path()),
                   LocalModel(directory).describe_loss());
     }
-    if (!is_resumed || error.get_code() != StatusCode::kDataLoss) throw;
     throw Error(StatusCode::kDataLoss, LocalModel(directory).describe_loss());
   }
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
+  Status save_status;
+  if (is_resumed && previous->options.durability == Durability::kMemory) {
+    if (previous->phase == ClusterPhase::kOpening) finish_restore(cluster_file, kCheckpointTimeout);
+    save_status = save_recovered_model(cluster_file, cluster.list_nodes());
+  }
   before_serving();
   cluster.complete_start(checkpoint);
+  // The backup may have taken the space. Without the checkpoint, the model is as safe as before its servers stopped.
+  try {
+    if (!save_status.is_ok()) take_periodic_checkpoint(cluster_file, {});
+  } catch (const Error& error) {
+    write_warning("the recovered model is in no checkpoint, so a crash of all servers would lose it: {}", error.what());
+  }
   wait_for_all_managers(cluster_file);
   cluster.stops_on_destruction_ = !options.is_detached;
   return cluster;
@@ -199,13 +237,12 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
   record.options.executable = find_executable(options);
   if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
   for (const uint16_t port : record.ports) planner_->reserve_port(port);
-  record.may_lack_ranges = true;
-  record.unused_servers.clear();
+  record.is_recovering = true;
+  for (LocalNode& node : record.nodes) node.process = {};  // See stop_interrupted_recovery().
   record.write(data_directory_);
   stops_on_destruction_ = true;
-  // Invariant: killing this process destroys no saved model. The servers delete their files as the ranges recover, so
-  // the nodes must outlive it.
-  for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, /*is_detached=*/true);
+  if (record.options.durability == Durability::kMemory) create_recovery_backup(data_directory_, record);
+  for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, options.is_detached);
 }
 
 void LocalCluster::start_nodes(const LocalClusterOptions& options,
@@ -240,8 +277,13 @@ void LocalCluster::complete_start(const std::optional<CheckpointDirectory>& chec
   ClusterRecord record = read_own_record(data_directory_);
   if (record.launcher != get_current_process() || std::ranges::none_of(record.nodes, is_running_server))
     throw_error(StatusCode::kCancelled, "the cluster in data directory '{}' was stopped", data_directory_.string());
+  if (std::exchange(record.is_recovering, false)) {
+    remove_recovery_backup(data_directory_, record);  // First, because that frees space.
+    record.may_lack_ranges = false;
+    record.unused_servers.clear();
+    record.write(data_directory_);
+  }
   if (!record.options.is_temporary) reserve_space(data_directory_);
-  if (std::exchange(record.may_lack_ranges, false)) record.write(data_directory_);
   if (record.phase == ClusterPhase::kStarting) {
     record.phase = ClusterPhase::kOpening;
     record.write(data_directory_);
@@ -270,7 +312,10 @@ void LocalCluster::stop_interrupted_recovery(const fs::path& data_directory) {
   if (!fs::exists(data_directory)) return;
   const FileDescriptor lock = ClusterRecord::lock(data_directory);
   const std::optional<ClusterRecord> record = try_read_own_record(data_directory);
-  if (!record || !record->may_lack_ranges || is_running(record->launcher) ||
+  if (!record || !record->is_recovering || is_running(record->launcher)) return;
+  roll_back_recovery(data_directory, *record);
+  // With disk durability, a cluster that has all its nodes may already serve workers.
+  if (find_element(record->nodes, ProcessId{}, &LocalNode::process) == nullptr ||
       std::ranges::none_of(record->nodes, is_running, &LocalNode::process)) {
     return;
   }
@@ -357,6 +402,7 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
     return {};
   }
   check_nodes_visible(data_directory_, record);
+  roll_back_recovery(data_directory_, record);
   const bool needs_checkpoint = record.options.is_temporary
                                     ? record.phase == ClusterPhase::kStarted && !options.output_directory.empty()
                                     : has_unsaved_model(data_directory_, record);

@@ -37,8 +37,7 @@ class LocalCluster {
       const std::function<void()>& before_serving = [] {});
   /// Stops the nodes of a start whose launcher was killed before they could serve a worker, if there are any.
   static void stop_interrupted_start(const std::filesystem::path& data_directory);
-  /// Stops the nodes of a recovery whose launcher was killed before it had completed, if there are any. The
-  /// servers save their replicas first.
+  /// Ends a recovery whose launcher was killed before the nodes could serve a worker, so that it can be repeated.
   static void stop_interrupted_recovery(const std::filesystem::path& data_directory);
   /// Controls a cluster that was started elsewhere. Nodes started through the result outlive this process.
   static LocalCluster attach(const std::filesystem::path& data_directory);

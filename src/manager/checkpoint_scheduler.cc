@@ -38,7 +38,40 @@ void record_outcome(CheckpointHistory& history, const std::string& directory, co
   }
 }
 
+/// Records the outcome, and removes the checkpoints that have failed or expired.
+void finish_checkpoint(const ClusterFile& cluster, EtcdClient& etcd, const std::string& directory,
+                       const std::optional<Manifest>& manifest, const std::stop_token& stop_token) {
+  const auto history = update_record<CheckpointHistory>(
+      etcd, CheckpointHistory::kKey, [&](CheckpointHistory& value) { record_outcome(value, directory, manifest); });
+  const std::filesystem::path latest_path = history.latest_directory;
+  std::vector<std::string> obsolete_directories;
+  for (const PeriodicCheckpoint& checkpoint : history.checkpoints) {
+    // A restore may use a backup that was copied to the path of an expired checkpoint.
+    const bool is_latest = contains_value(latest_path, std::filesystem::path(checkpoint.directory).filename());
+    if ((checkpoint.state == kExpired || checkpoint.state == kFailed) && !is_latest)
+      obsolete_directories.push_back(checkpoint.directory);
+  }
+  if (!stop_token.stop_requested()) remove_checkpoints(cluster, obsolete_directories);
+}
+
 }  // namespace
+
+void take_periodic_checkpoint(const ClusterFile& cluster, const std::stop_token& stop_token) {
+  EtcdClient etcd(cluster, kCheckpointTimeout);
+  const std::string directory = make_automatic_checkpoint_path(cluster);
+  update_record<CheckpointHistory>(etcd, CheckpointHistory::kKey, [&](CheckpointHistory& history) {
+    if (find_element(history.checkpoints, directory, &PeriodicCheckpoint::directory) == nullptr)
+      record_start(history, directory);
+  });
+  std::optional<Manifest> manifest;
+  try {
+    manifest = save_checkpoint(cluster, directory, CheckpointKind::kLive, kCheckpointTimeout, stop_token);
+  } catch (const Error&) {
+    if (!stop_token.stop_requested()) finish_checkpoint(cluster, etcd, directory, manifest, stop_token);
+    throw;
+  }
+  finish_checkpoint(cluster, etcd, directory, manifest, stop_token);
+}
 
 CheckpointScheduler::CheckpointScheduler(ClusterFile cluster, std::shared_ptr<EtcdGeneration> generation,
                                          StatusHandler status_handler)
@@ -83,17 +116,7 @@ void CheckpointScheduler::take_checkpoint(const std::string& directory, const st
   } catch (const Error& error) {
     write_error("cannot save checkpoint {:?}: {}", directory, error.what());
   }
-  const auto history = update_record<CheckpointHistory>(
-      etcd_, CheckpointHistory::kKey, [&](CheckpointHistory& value) { record_outcome(value, directory, manifest); });
-  const std::filesystem::path latest_path = history.latest_directory;
-  std::vector<std::string> obsolete_directories;
-  for (const PeriodicCheckpoint& checkpoint : history.checkpoints) {
-    // A restore may use a backup that was copied to the path of an expired checkpoint.
-    const bool is_latest = contains_value(latest_path, std::filesystem::path(checkpoint.directory).filename());
-    if ((checkpoint.state == kExpired || checkpoint.state == kFailed) && !is_latest)
-      obsolete_directories.push_back(checkpoint.directory);
-  }
-  if (!stop_token.stop_requested()) remove_checkpoints(cluster_, obsolete_directories);
+  finish_checkpoint(cluster_, etcd_, directory, manifest, stop_token);
 }
 
 }  // namespace chainps

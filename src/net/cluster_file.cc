@@ -96,6 +96,13 @@ ClusterFile ClusterFile::read(const Path& path) {
   return cluster;
 }
 
+Credentials ClusterFile::read_credentials() const {
+  const Path backup_directory = secret_file.parent_path() / kRecoveryBackupDirectoryName;
+  return {.secret = read_secret_file(secret_file),
+          .encryption = encryption,
+          .recovery_backup_directory = exists(backup_directory) ? backup_directory : Path()};
+}
+
 void ClusterFile::write(const Path& path) const {
   const Path directory = get_directory(path);
   toml::table table{{"format_version", kFormatVersion},

@@ -11,6 +11,7 @@ namespace chainps {
 
 inline constexpr const char* kClusterFileName = "cluster.toml";
 inline constexpr const char* kServersDirectoryName = "servers";
+inline constexpr const char* kRecoveryBackupDirectoryName = "chainps-recovery";
 
 enum class CheckpointStorage : uint8_t {
   kLocal,   // Each server writes to its own disk, and every member of a range writes a copy.
@@ -57,7 +58,7 @@ struct ClusterFile {
   void write(const std::filesystem::path& path) const;
 
   /// Call it on the result of read().
-  [[nodiscard]] Credentials read_credentials() const { return {read_secret_file(secret_file), encryption}; }
+  [[nodiscard]] Credentials read_credentials() const;
 
   bool operator==(const ClusterFile&) const = default;
 };

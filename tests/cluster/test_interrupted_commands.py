@@ -2,6 +2,8 @@
 
 import itertools
 import os
+import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -60,6 +62,27 @@ def test_killed_up(cluster, origin, first_step):
     for _ in iterate_interruptions(end_cluster, itertools.count(first_step, 4)):
         repeat = run_command(*arguments)
         assert repeat.returncode == 0 or "already running" in repeat.stderr, repeat.stderr
+        value += 1
+        assert push_row(cluster) == value
+    assert push_row(cluster) == value + 1
+
+
+@pytest.mark.parametrize("first_step", [1, 2, 3, 4])  # Only divides the work.
+def test_cluster_that_is_killed_with_up_keeps_the_model_of_its_stop(cluster, first_step):
+    arguments = ["up", "--detach", "--data-dir", cluster.data_directory, *SMALL_CLUSTER]
+    run_chainps(*arguments)
+    value = push_row(cluster)
+
+    def stop_servers():
+        cluster.run_command("stop")
+        cluster.stop()
+        return arguments
+
+    for _ in iterate_interruptions(stop_servers, itertools.count(first_step, 16)):
+        crash_cluster(cluster)
+        repeat = run_command(*arguments)
+        if repeat.returncode != 0:  # It had admitted workers.
+            run_chainps(*shlex.split(re.search("chainps (up .*--restore.*)", repeat.stderr)[1]), "--detach")
         value += 1
         assert push_row(cluster) == value
     assert push_row(cluster) == value + 1

@@ -470,24 +470,6 @@ def test_down_keeps_the_cluster_running_if_an_etcd_record_is_unreadable(cluster,
     cluster.stop("--output", tmp_path / "checkpoint")
 
 
-def test_foreground_up_that_is_killed_during_a_recovery_can_be_repeated(cluster, start_process):
-    cluster.start("--threads", 1, ranges=3)
-    push_row(cluster)
-    cluster.run_command("stop")
-    cluster.stop()
-    previous_pid = read_node_pids(cluster)["server-2"]
-    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
-    while read_node_pids(cluster).get("server-2") in (previous_pid, None):
-        assert up.poll() is None
-    up.send_signal(signal.SIGSTOP)
-    assert push_row(cluster) == 2  # The saved replicas are outdated.
-    up.kill()
-    up.wait()
-    repeat = subprocess.run([*up.args, "--detach"], capture_output=True, text=True, timeout=2 * TIMEOUT_S)
-    assert repeat.returncode == 0 or "already running" in repeat.stderr  # If the start preceded the pause.
-    assert push_row(cluster) == 3
-
-
 def test_down_does_not_wait_for_the_only_server_that_it_has_restarted(cluster, start_process):
     cluster.start("--durability", "disk", "--threads", 1, servers=4, ranges=4)
     push_row(cluster)

@@ -1,0 +1,17 @@
+# A crash of all servers during a recovery lost the saved model
+
+- **Found by:** an independent, model-run check of the operator's tools.
+- **Symptom:** A local cluster with memory durability had stopped into its servers' files. SIGKILL to all servers during the next `up`
+  lost the whole model, although no worker had pushed since the stop.
+- **Cause:** A range outdates its files with its first serving epoch, and deletes them once it has three members.
+- **Fix:** `up` first hard-links the servers' files and copies etcd: the *recovery backup*. The nodes refuse workers in the handshake while
+  it exists, so a failed or killed recovery can return to it unnoticed. A periodic checkpoint of the recovered model precedes its removal.
+- **Rejected:** Keeping ranges synced until all have recovered only moves the window, and needs synced epochs with three members.
+  Refusing workers at the servers alone would let the managers issue owner numbers and map versions twice.
+- **Also fixed:** The nodes of a recovery used to outlive `up`, as a partial remedy. They outlived a `LocalCluster` too, and the next `up`
+  stopped them while workers used them. They have their normal lifetime again.
+- **Cost:** A recovery also writes one checkpoint, and workers wait for all of it instead of for their ranges. The old files take
+  their space until then. If the checkpoint fails on a serving cluster, `up` removes the backup, tries again and warns.
+- **What remains:** Servers that `chainps server` starts have no launcher, so three crashes after their start lose the range as at any other time.
+- **Test:** tests/cluster/test_local_recovery.py; tests/cluster/test_interrupted_commands.py:
+  `test_cluster_that_is_killed_with_up_keeps_the_model_of_its_stop`

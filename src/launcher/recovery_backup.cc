@@ -1,0 +1,134 @@
+#include "launcher/recovery_backup.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "etcd/configuration.h"
+#include "etcd/directory.h"
+#include "launcher/node_processes.h"
+
+namespace chainps {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The name of the top-level directory while the backup is being created or removed.
+constexpr const char* kPartialDirectoryName = "chainps-recovery.partial";
+
+enum class FileTransfer : uint8_t { kCopy, kLink };
+
+void sync_path(const fs::path& path) {
+  if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("cannot sync {}", path.native());
+}
+
+/// etcd preallocates 128 MB per member, which stay holes in the copy.
+void copy_sparse_file(const fs::path& source, const fs::path& target) {
+  constexpr size_t kBlockBytes = 256 * kKiB;
+  const FileDescriptor input = open_file(source, O_RDONLY);
+  const FileDescriptor output = open_file(target, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode);
+  const uint64_t byte_count = file_size(source);
+  for (uint64_t offset = 0; offset < byte_count; offset += kBlockBytes) {
+    const Buffer block = read_file_range(input, source, offset, kBlockBytes);
+    const std::span bytes(block.data(), block.size());
+    if (std::ranges::any_of(bytes, [](std::byte byte) { return byte != std::byte{}; }))
+      write_file_range(output, target, offset, bytes);
+  }
+  if (ftruncate(output.get(), static_cast<off_t>(byte_count)) != 0 || fsync(output.get()) != 0)
+    throw_errno("cannot write {}", target.native());
+}
+
+/// Durably gives `target` the files of `source` and no others. A nested backup directory is ignored in both.
+void mirror_directory(const fs::path& source, const fs::path& target, FileTransfer transfer) {
+  create_directory(target, source);
+  for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(target), {})) {
+    const fs::path original = source / path.filename();
+    std::error_code error;
+    const bool is_kept = is_directory(path) ? is_directory(original) : equivalent(original, path, error);
+    if (!is_kept && path.filename() != kRecoveryBackupDirectoryName) remove_all(path);
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
+    const fs::path path = target / entry.path().filename();
+    if (path.filename() == kRecoveryBackupDirectoryName) continue;
+    if (entry.is_directory()) {
+      mirror_directory(entry, path, transfer);
+    } else if (entry.is_regular_file() && !exists(path)) {
+      std::error_code error;  // Some file systems have no hard links.
+      if (transfer == FileTransfer::kLink) create_hard_link(entry, path, error);
+      if (transfer == FileTransfer::kCopy || error) copy_sparse_file(entry, path);
+    }
+  }
+  sync_path(target);
+  sync_path(target.parent_path());
+}
+
+std::vector<fs::path> list_node_directories(const fs::path& data_directory, const ClusterRecord& record,
+                                            NodeRole role) {
+  const fs::path parent = data_directory / (role == NodeRole::kServer ? kServersDirectoryName : kEtcdDirectoryName);
+  std::vector<fs::path> directories;
+  for (const LocalNode& node : record.nodes) {
+    if (node.role == role) directories.push_back(parent / node.name);
+  }
+  return directories;
+}
+
+}  // namespace
+
+bool has_recovery_backup(const fs::path& data_directory, const ClusterRecord& record) {
+  // A copy of the data directory that was updated in place may still have the backup of an earlier recovery.
+  return record.is_recovering && exists(data_directory / kRecoveryBackupDirectoryName);
+}
+
+void create_recovery_backup(const fs::path& data_directory, const ClusterRecord& record) {
+  CHAINPS_CHECK(record.is_recovering && !has_recovery_backup(data_directory, record));
+  // Servers never modify an inherited file. Each directory holds its own links, because it may be on another disk.
+  for (const fs::path& directory : list_node_directories(data_directory, record, NodeRole::kServer)) {
+    create_directories(directory);
+    mirror_directory(directory, directory / kRecoveryBackupDirectoryName, FileTransfer::kLink);
+  }
+  const fs::path partial_directory = data_directory / kPartialDirectoryName;
+  create_directory(partial_directory);
+  for (const fs::path& directory : list_node_directories(data_directory, record, NodeRole::kEtcd)) {
+    create_directories(directory);
+    mirror_directory(directory, partial_directory / directory.filename(), FileTransfer::kCopy);
+    // Otherwise the managers would suspect lost records after a rollback, and wait for a server whose directory is
+    // gone.
+    if (!EtcdDirectory(directory).read_state().is_copy)
+      EtcdDirectory(partial_directory / directory.filename()).remove_original_mark();
+  }
+  rename(partial_directory, data_directory / kRecoveryBackupDirectoryName);
+  sync_path(data_directory);
+}
+
+void roll_back_recovery(const fs::path& data_directory, const ClusterRecord& record) {
+  if (!has_recovery_backup(data_directory, record)) return remove_recovery_backup(data_directory, record);
+  check_nodes_visible(data_directory, record);
+  kill_all_nodes(data_directory, record);
+  for (const fs::path& directory : list_node_directories(data_directory, record, NodeRole::kServer)) {
+    // An operator may have replaced the directory, or added the server.
+    if (const fs::path backup = directory / kRecoveryBackupDirectoryName; exists(backup))
+      mirror_directory(backup, directory, FileTransfer::kLink);
+  }
+  for (const fs::path& directory : list_node_directories(data_directory, record, NodeRole::kEtcd)) {
+    const fs::path backup = data_directory / kRecoveryBackupDirectoryName / directory.filename();
+    mirror_directory(backup, directory, FileTransfer::kLink);
+  }
+  remove_recovery_backup(data_directory, record);
+}
+
+void remove_recovery_backup(const fs::path& data_directory, const ClusterRecord& record) {
+  const fs::path partial_directory = data_directory / kPartialDirectoryName;
+  remove_all(partial_directory);
+  if (exists(data_directory / kRecoveryBackupDirectoryName)) {
+    rename(data_directory / kRecoveryBackupDirectoryName, partial_directory);
+    sync_path(data_directory);
+    remove_all(partial_directory);
+  }
+  for (const fs::path& directory : list_node_directories(data_directory, record, NodeRole::kServer))
+    remove_all(directory / kRecoveryBackupDirectoryName);
+}
+
+}  // namespace chainps

@@ -1,0 +1,140 @@
+"""A recovery from the servers' files loses no saved model, whichever processes are killed."""
+
+import re
+import shlex
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import TIMEOUT_S, get_error, kill_processes, list_pids, run_chainps, wait_until
+from test_lifecycle import push_row
+from test_local_model import crash_cluster, read_node_pids
+
+import chainps
+
+BACKUP_NAME = "chainps-recovery"
+
+
+def stop_servers(cluster):
+    cluster.run_command("stop")
+    cluster.stop()
+
+
+def pause_recovery(cluster, start_process, *options):
+    """Returns a paused `up` whose cluster has recovered every range."""
+    pids = read_node_pids(cluster)
+    last_server = max(pids)
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory, *options, start_new_session=True)
+    while read_node_pids(cluster).get(last_server) in (pids[last_server], None):
+        assert up.poll() is None
+    up.send_signal(signal.SIGSTOP)
+    if "serving" in up.log_file.read_text():
+        pytest.skip("the recovery was faster than this test")
+    cluster.wait_for_status(lambda status: status["healthy"])
+    return up
+
+
+@pytest.mark.parametrize("origin", ["stop without a server", "stop and lost directory", "synced epoch"])
+def test_crash_of_all_processes_during_a_recovery_loses_nothing(cluster, start_process, origin):
+    cluster.start("--threads", 1, servers=4 if origin == "stop without a server" else 3, ranges=4)
+    if origin != "stop and lost directory":
+        cluster.control_nodes("kill", "server-1")
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 1, chainps.SGD(lr=1), chainps.Zeros()).push(range(1000), [[-1]] * 1000)
+    crash_cluster(cluster) if origin == "synced epoch" else stop_servers(cluster)
+    if origin == "stop and lost directory":
+        shutil.rmtree(cluster.data_directory / "servers/server-1")
+    for _ in range(2):
+        pause_recovery(cluster, start_process)
+        crash_cluster(cluster)
+    if origin != "synced epoch":
+        cluster.stop()  # It reports no loss.
+    cluster.start()
+    with chainps.connect(cluster.file) as client:
+        assert (client.get_table("item").pull(range(1000)) == 1).all()
+    assert not list(cluster.data_directory.rglob(BACKUP_NAME + "*"))
+
+
+@pytest.mark.parametrize("victims", ["up", "servers"])
+def test_worker_waits_for_a_recovery_that_is_killed_and_repeated(cluster, start_process, victims):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    with chainps.connect(cluster.file, "trainer", timeout=3 * TIMEOUT_S) as client, ThreadPoolExecutor() as executor:
+        table = client.get_table("item")
+        stop_servers(cluster)
+        push = executor.submit(table.push, [7], [[-1]])
+        up = pause_recovery(cluster, start_process)
+        with pytest.raises(chainps.TimeoutError):
+            chainps.connect(cluster.file, timeout=2)
+        assert not push.done()
+        if victims == "up":
+            up.kill()
+        else:
+            kill_processes([pid for name, pid in read_node_pids(cluster).items() if name.startswith("server")])
+            up.send_signal(signal.SIGCONT)
+        assert up.wait(TIMEOUT_S) != 0
+        cluster.start()
+        push.result()
+    assert push_row(cluster) == 3
+
+
+def test_recovered_model_is_in_a_checkpoint_before_its_files_are_deleted(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    for value in range(1, 4):
+        assert push_row(cluster) == value
+        stop_servers(cluster)
+        cluster.start()
+    assert len(list(cluster.data_directory.glob("checkpoints/*"))) == 2
+    crash_cluster(cluster)
+    error = run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
+    run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach")
+    assert push_row(cluster) == 4
+
+
+def test_recovery_succeeds_if_no_checkpoint_can_be_written(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    stop_servers(cluster)
+    (cluster.data_directory / "checkpoints").touch()
+    assert "in no checkpoint" in run_chainps("up", "--detach", "--data-dir", cluster.data_directory).stderr
+    assert push_row(cluster) == 2
+
+
+def test_backup_of_an_earlier_recovery_is_not_used(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    stop_servers(cluster)
+    pause_recovery(cluster, start_process)
+    backups = [path.relative_to(cluster.data_directory) for path in cluster.data_directory.rglob(BACKUP_NAME)]
+    for path in backups:
+        shutil.copytree(cluster.data_directory / path, tmp_path / "copy" / path)
+    crash_cluster(cluster)
+    cluster.start()
+    push_row(cluster)
+    stop_servers(cluster)
+    shutil.copytree(tmp_path / "copy", cluster.data_directory, dirs_exist_ok=True)
+    cluster.start()
+    assert push_row(cluster) == 3
+
+
+def test_up_leaves_a_recovered_disk_cluster_running_after_its_launcher_was_killed(cluster, start_process):
+    cluster.start("--durability", "disk", "--threads", 1, ranges=3)
+    push_row(cluster)
+    crash_cluster(cluster)
+    previous_pid = read_node_pids(cluster)["server-2"]
+    up = start_process("chainps", "up", "--detach", "--data-dir", cluster.data_directory)
+    while read_node_pids(cluster).get("server-2") in (previous_pid, None):
+        assert up.poll() in (None, 0)
+    kill_processes(list_pids(b"up\0--detach\0--data-dir\0" + bytes(cluster.data_directory)))
+    assert push_row(cluster) == 2
+    assert "already running" in get_error("up", "--detach", "--data-dir", cluster.data_directory)
+
+
+def test_recovered_cluster_ends_with_its_launcher(cluster, start_process):
+    cluster.start("--threads", 1, ranges=3)
+    stop_servers(cluster)
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    wait_until(lambda: "serving" in up.log_file.read_text())
+    up.kill()
+    wait_until(lambda: not list_pids(cluster.data_directory))
