@@ -8,6 +8,7 @@
 #include "base/containers.h"
 #include "bench/fault_targets.h"
 #include "bench/waiting.h"
+#include "launcher/etcd_supervision.h"
 
 namespace chainps::bench {
 namespace {
@@ -178,6 +179,7 @@ void FaultInjector::inject_fault(Victim& victim) {
   } else if (victim.victim_index) {
     workers_.kill_process(*victim.victim_index);
   } else {
+    disable_etcd_restart(cluster_->get_cluster_file_path().parent_path(), cluster_->get_node(victim.name));
     send_signal(victim.process, SIGKILL);
   }
 }

@@ -96,4 +96,6 @@ def test_head_crashes_with_the_etcd_leader_and_a_manager(cluster):
     cluster.run_bench(faults=[{"at_s": 0.5, "action": "kill", "target": target} for target in targets])
     status = cluster.wait_for_status(is_in_ring_order)
     assert "server-3" in list_servers(status, "serving")
+    time.sleep(3)  # `up` would by then have restarted an etcd member that had ended by itself.
+    status = cluster.get_status()
     assert [sum(node["running"] for node in status[role]) for role in ("managers", "etcd_members")] == [2, 2]
