@@ -13,7 +13,8 @@ OPTIMIZERS = ["sgd", "adagrad", "rowwise_adagrad", "adam", "ftrl"]
 
 
 def run_bench(directory, *arguments, expect_success=True, **overrides):
-    workload = write_workload(directory / "workload.toml", **({"ranges": 8} | overrides))
+    # With the adaptive timeout, a server that the kernel does not schedule for 50 ms may be evicted.
+    workload = write_workload(directory / "workload.toml", ranges=8, min_failure_timeout_ms=500, **overrides)
     run_chainps("bench", workload, "--report", directory / "report.json", *arguments, expect_success=expect_success)
     return json.loads((directory / "report.json").read_text())
 
@@ -56,8 +57,9 @@ def test_fault_without_a_target_fails_the_run(tmp_path):
 
 
 def test_outage_of_over_two_seconds_fails_the_run_and_shows_in_the_pulls(tmp_path):
-    fault = {"at_s": 0.2, "action": "pause", "target": "head", "count": 3, "duration_s": 2.3}
-    report = run_bench(tmp_path, expect_success=False, duration_s=3, faults=[fault])
+    # A worker has no late call if it starts none until 2 s before the end. unit/bench/report_test.cc tests the limit.
+    fault = {"at_s": 0.2, "action": "pause", "target": "head", "count": 3, "duration_s": 4}
+    report = run_bench(tmp_path, expect_success=False, duration_s=5, faults=[fault])
     assert {name: count for name, count in report["violations"].items() if count} == {"late_calls": 4}
     assert report["push_ms"]["p99"] > 2000 and report["pull_ms"]["p99"] > 2000
 

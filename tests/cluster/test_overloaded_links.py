@@ -1,6 +1,7 @@
 """Load alone evicts nobody, however slow the links are."""
 
 import contextlib
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,7 +18,8 @@ def test_saturated_links_evict_no_server(namespace_cluster):
     cluster.start(servers=6, spares=2, thread_count=1)
     clients = [chainps.connect(cluster.file) for _ in range(WORKER_COUNT)]
     tables = [client.create_table(f"item-{index}", 64) for index, client in enumerate(clients)]
-    for server in cluster.wait_for_map()["servers"]:
+    status = cluster.wait_for_status(lambda status: status["healthy"])
+    for server in status["servers"]:
         cluster.network.limit_rate(server["name"], 50)
     deadline = time.monotonic() + LOAD_DURATION_S
 
@@ -32,5 +34,7 @@ def test_saturated_links_evict_no_server(namespace_cluster):
 
     with ThreadPoolExecutor(WORKER_COUNT) as executor:
         list(executor.map(run_steps, tables))
-    lines = [line for manager in cluster.managers for line in cluster.read_log(manager).splitlines()]
-    assert [line for line in lines if " evicted: " in line] == []
+    # The start of all processes at once may have caused an eviction before the load.
+    logs = "".join(cluster.read_log(manager) for manager in cluster.managers)
+    evictions = re.findall(r"map (\d+): (.* evicted: .*)", logs)
+    assert [reason for version, reason in evictions if int(version) > status["map_version"]] == []
