@@ -1,5 +1,6 @@
 #include "membership/cluster_status.h"
 
+#include "base/containers.h"
 #include "base/log.h"
 #include "membership/reachability.h"
 #include "membership/rebuild_decision.h"
@@ -53,6 +54,20 @@ std::string describe_rebuild(const RangeConfig& range, const ServerView& target)
   return fmt::format("rebuilding on the former member {}", target.info.name);
 }
 
+/// Returns the servers to remove so that `range` continues from its files. If those are known to lack applied entries,
+/// `missing_servers` do not suffice: see is_loss_accepted().
+std::vector<ServerId> list_required_removals(const ClusterMap& map, const RangeConfig& range,
+                                             const StoredReplicas& stored_replicas,
+                                             std::vector<ServerId> missing_servers) {
+  if (map.durability != Durability::kDisk) return missing_servers;
+  ClusterMap next_map = map;
+  for (const ServerId server : missing_servers) next_map.find_server(server)->state = ServerState::kRemoved;
+  for (const ServerId server : plan_rebuild(next_map, range, stored_replicas).missing_servers) {
+    if (map.has_crashed(server) && !contains_value(missing_servers, server)) missing_servers.push_back(server);
+  }
+  return missing_servers;
+}
+
 /// `range` is kept on disks, and has neither an available member nor a running rebuild.
 std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, const StoredReplicas& stored_replicas) {
   for (const ServerId member : range.members) range.former_members.push_back({member, range.epoch + 1});
@@ -67,7 +82,8 @@ std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, co
                      map.durability == Durability::kDisk ? "the files that returned may be old; waiting for those of"
                      : is_stopped ? "stopped; start servers on the data directories of"
                                   : "no member is left; start servers on the data directories of",
-                     map.format_names(plan.missing_servers), format_removal_command(plan.missing_servers));
+                     map.format_names(plan.missing_servers),
+                     format_removal_command(list_required_removals(map, range, stored_replicas, plan.missing_servers)));
 }
 
 /// Returns why `range` cannot serve, or an empty string.

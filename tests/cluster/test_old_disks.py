@@ -1,6 +1,7 @@
 """durability = "disk", with data directories that return old, empty or not at all."""
 
 import shutil
+import time
 
 import numpy as np
 import pytest
@@ -21,13 +22,16 @@ def increment_rows(cluster, timeout=30):
         return set(table.pull(IDS)[:, 0])
 
 
-def kill_servers_with_one_old_directory(cluster, backup_directory):
+def kill_servers_with_one_old_directory(cluster, backup_directory, pauses_managers=False):
     """Afterwards every row is 2, except in the directory of server-2, where it is 1."""
     cluster.start("--durability", "disk", ranges=3)
     increment_rows(cluster)
     data_directory = cluster.data_directory / "servers/server-2"
     shutil.copytree(data_directory, backup_directory, ignore=shutil.ignore_patterns("configuration-*.*"))
     assert increment_rows(cluster) == {2}
+    if pauses_managers:  # They then know of the last push, and find all crashes at once.
+        time.sleep(0.5)
+        cluster.control_nodes("pause", *MANAGERS)
     cluster.control_nodes("kill", *SERVERS)
     shutil.rmtree(data_directory)
     shutil.move(backup_directory, data_directory)
@@ -53,10 +57,14 @@ def test_old_directory_serves_nothing_until_a_second_one_returns(cluster, tmp_pa
     assert increment_rows(cluster) == {3}
 
 
-def test_operator_can_accept_the_rows_of_an_old_directory(cluster, tmp_path):
-    kill_servers_with_one_old_directory(cluster, tmp_path / "backup")
+@pytest.mark.parametrize("pauses_managers", [False, True])
+def test_operator_can_accept_the_rows_of_an_old_directory(cluster, tmp_path, pauses_managers):
+    kill_servers_with_one_old_directory(cluster, tmp_path / "backup", pauses_managers)
     shutil.rmtree(cluster.data_directory / "servers/server-0")
     cluster.control_nodes("restart", "server-0", "server-2")
+    if pauses_managers:
+        time.sleep(0.5)
+        cluster.control_nodes("resume", *MANAGERS)
     cluster.run_command("remove", "--accept-data-loss", *wait_for_suggested_removal(cluster))
     assert increment_rows(cluster) == {2}
 
