@@ -10,6 +10,7 @@ The durability checks have [their own table](bug-81-82-simulator-durability-chec
 | `rollback_limit.cc` gives the store the latest map if a rollback is undetectable | Kept. It acts only once the managers continue, and only if no server that they must wait for has a newer map, as docs/guarantees.md states. It trusts that list of servers; `store_restart_test.cc` checks the list |
 | Runs that expire sessions have no bootstrap faults (4bbbca9) | Undone. A loader whose session was reported expired connects again. |
 | Those runs excuse every anonymous `kSuperseded` (c026e23) | Undone. The error needs an earlier report by a server thread without a connection to that worker. The seeded bug `connected_session_expires` fails the check. |
+| The loader connects again after `kConflict` (d1191d6) | Kept. It needs an earlier report of that loader's expiry, and `check_errors` accepts the code only with `Atomicity::kRange`, for which docs/cpp-client.md lets any error leave a push partly applied. |
 | A scenario repeats its removal request (2d90e8b) | Kept. `chainps remove` also repeats it after `kUnavailable`. |
 | The final read waits until verdicts on live servers are withdrawn (2d90e8b) | Kept. Guarantee 5 lets a range be reported lost until a falsely crashed server is heard again, and the wait fails if the verdict stays. |
 | A scenario waited 2 s between two crashes and a joiner's stop (ef68514) | Undone, as is the same wait in `AJoinerLogSurvivesWhetherOrNotItHasSpilled`. Both pass on seeds 1 to 200. |
@@ -24,9 +25,10 @@ The durability checks have [their own table](bug-81-82-simulator-durability-chec
 | The simulator had no late copies of catalog requests | Fixed: `repeat_manager_requests` sends them, and catches the seeded bugs `drop_by_name` and `creation_ignores_drops`. |
 | `is_in_ring_order` in test_status.py | [Fixed in `up`](bug-83-up-returns-before-a-manager-has-the-map.md). |
 | test_resize.py read the managers' logs before they were written | Fixed: it waits for the line. A false eviction on an overloaded machine would still fail it. |
-| test_bench.py expects exactly one eviction, and exactly four late calls | Unchanged, and **still sensitive to load**. A stall beyond the failure timeout adds an eviction, and a worker that stalls for 300 ms may have no late call. Both need saturated CPUs, which guarantee 4 excludes, and wider margins would loosen both. |
+| test_bench.py expects exactly one eviction | Fixed, with the same assertion. The file tests the bench, and now uses the fixed failure timeout of 500 ms, which leaves less of the 2 s. The simulator tests the adaptive timeout. |
+| test_bench.py expects exactly four late calls | Fixed, with the same assertion. The pause lasts 4 s instead of 2.3 s, so a worker may start its call 2 s late. `unit/bench/report_test.cc` tests the limit at 2,000 and 2,001 ms. |
 | `ConnectorTest.RepeatsAnUnansweredSynOnNewSockets` counts sockets in real time | Fixed. It supplies the time, and requires exactly one new socket per 200 ms. |
-| `LargeCallTest.TheLargestPushOfNarrowRowsEvictsNobody` failed in 2 of 12 runs at a load of 100 on 32 cores | **Still sensitive to load**; no regression was found. In four paired runs of such a push and pull, the longest loop iteration of a server took 38 to 46 ms of CPU time, and 39 to 42 ms on 4d97cfa. With a third of a core, either exceeds the failure timeout of 100 ms. |
+| `LargeCallTest.TheLargestPushOfNarrowRowsEvictsNobody` failed in 2 of 12 runs at a load of 100 on 32 cores | **Still sensitive to load**; no regression was found. In four paired runs of such a push and pull, the longest loop iteration of a server took 38 to 46 ms of CPU time, and 39 to 42 ms on 4d97cfa. With a third of a core, either exceeds the failure timeout of 100 ms. Nothing tells such a server from a paused one, and a longer timeout would loosen the test, so it is unchanged. CI runs nothing beside it. |
 
 The two `Supervisor.*WithoutAFreeDescriptor` tests run in the release and TSan builds, but not with ASan and UBSan: UBSan's vptr check
 needs a pipe, and reports a valid object as invalid when it cannot open one.
@@ -47,6 +49,45 @@ add cases or remove an expected-failure mark are not listed.
 | The expected failure of an import that runs out of memory now compares values, not the row count | **Weaker** in that rows with initial values may remain, and stricter on values; see [the import's entry](bug-40-import-duplicates-and-aliases.md). |
 | Two rollback scenarios connect before they hold registry updates (b3cc7aa) | Accepted. A connect now needs that update, and a new scenario checks the owner number. |
 | Congestion in the unit tests needs heavy traffic, and triples the failure timeout (915bba6) | As strict, for a changed rule. New tests cover the original inputs. |
+
+## The simulator's checkers and operators
+
+An independent, model-run review read the changes to the faults and checkers since 4d97cfa, and those to all existing tests from 7207a92 to
+be37fd3. It confirmed the rows above on 4bbbca9, c026e23, a9c1fa8 and `rollback_limit.cc` against the code.
+
+| Change | Verdict |
+|---|---|
+| "Lost a member without a failure" compares only a map with its parent in the lineage (752ad6c) | Accepted. Two recoveries from one map have no order, and the frame monitor still rejects two maps with one version. A broken lineage would have disabled the check unnoticed, so `MapHistory.RejectsASuccessorThatDropsALiveMember` now trips it with maps that the managers wrote. |
+| Expiries, late requests and transforms (044fe47) | Stricter. The default `operation_mask` omits only the two operations that this commit added. |
+| Map versions are unique per restore generation, and the checkers skip pushes that a checkpoint lacks | Accepted. Both apply only after a restore, which no run had before. |
+| Three expected failures of PyTorch require a refusal | Accepted. docs/pytorch.md promises the result of `torch.nn` or an error that names the alternative, as did 4d97cfa. Each test matches that name, and the two that concern rows check that these are unchanged. |
+| The operator restarts machines with synced files (`restart_synced_participants`) | Accepted. docs/guarantees.md says that the range waits for them. It acts only if no member is alive. |
+| The operator removes servers after two empty disks of one epoch (`remove_erased_participants`) | Accepted. docs/durability.md demands that, and the checkers still allow no lost push. |
+| The operator removes dead servers that an unconfirmed map waits for, or restores the latest map (`remove_dead_witnesses`) | Accepted for safety: docs/operations.md demands the removal, and promises no data after it. **A gap remains:** it also acts where the managers should continue by themselves, so random seeds miss such stalls. Only `store_restart_test.cc` covers them. |
+
+## Tests that had never failed
+
+The same review disabled each fix, and ran its tests.
+
+| Fix | Tests that then fail |
+|---|---|
+| The checksum of an etcd key (26af4eb) | `test_member_with_a_corrupt_key_is_replaced`. Without the repeated transaction, `ReadsAndSwapsValuesWhoseChecksumOmitsTheKey` hangs. |
+| Stored owner numbers, and the health of an unconfirmed map (b3cc7aa) | `Catalog.AnIssuedOwnerNumberSurvivesAPowerLossThatWipesTheStore`, `test_status_is_not_healthy_while_an_unconfirmed_map_keeps_workers_out` |
+| The disk limit of pushes, and compaction after a drop (b08a0cb) | The three `DiskAdmissionTest` cases, both of `test_simultaneous_large_pushes_do_not_stop_the_cluster`, `test_files_shrink_after_a_table_is_dropped` |
+
+## Failures at a load of 150 to 350
+
+One run of `tests/cluster` and `tests/history` on 32 overloaded cores had these.
+
+| Test | Cause and outcome |
+|---|---|
+| `test_head_crashes_with_the_etcd_leader_and_a_manager` | [A bug of the bench](bug-bench-etcd-member-restarts.md) |
+| `test_operator_can_accept_the_rows_of_an_old_directory` | [A bug of `status`](bug-status-prints-incomplete-removal.md) |
+| `test_saturated_links_evict_no_server` | A server was evicted during the start. The test now waits for health, and counts every eviction from then on. |
+| Three cases of `test_corrupted_history_is_detected` | A slow `close()` appended an event behind the one that they corrupt. The fixture removes it from its copy. |
+| `test_growth_drain_and_rolling_restart_under_load` | The rolling restart outlasted the 25 s of load, which now lasts 60 s. No document bounds its duration. |
+
+The expected failures in `tests/cluster` stay non-strict: they depend on timing or on the release of etcd.
 
 ## Seeds that still fail
 

@@ -23,7 +23,7 @@ def terminate_server(cluster, name):
 
 def test_growth_drain_and_rolling_restart_under_load(cluster):
     cluster.start(servers=5, ranges=5)
-    report, phases = resize_under_load(cluster, cluster.write_workload(), duration_s=25, start_delay_s=1)
+    report, phases = resize_under_load(cluster, cluster.write_workload(), duration_s=60, start_delay_s=1)
     assert set(report["violations"].values()) == {0}
     assert all(phase["under_load"] and phase["imbalance"] <= 1.15 for phase in phases.values()), phases
     assert len(cluster.get_status()["ranges"]) > 5

@@ -150,6 +150,9 @@ def correct_processes(tmp_path_factory):
         recording.start_workers()
         history = recording.finish_history()
     assert find_violations(history) == {}
+    events = get_first_events(history.processes, "worker-0")
+    while events[-1]["type"] == "wait":  # A slow close() records these. The corruptions expect the last push's result.
+        events.pop()
     return history.processes
 
 
