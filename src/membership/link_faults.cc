@@ -94,12 +94,13 @@ ServerFailure make_link_failure(const ServerView& server, const ServerView& peer
 }
 
 /// Evicting only the end of the link would make the next chain cross the cut, and stall for another link timeout.
+/// So would each spare that is cut from both ends.
 std::vector<ServerFailure> evict_side_of_cut(const std::vector<const ServerView*>& working_servers,
                                              const ServerView& kept_end, const ServerView& evicted_end) {
   std::vector<ServerFailure> failures = {make_link_failure(evicted_end, kept_end, "broken")};
   for (const ServerView* server : working_servers) {
-    if (get_reachability(*server, kept_end) == Reachability::kCut &&
-        get_reachability(*server, evicted_end) == Reachability::kConnected) {
+    if (server == &evicted_end || get_reachability(*server, kept_end) != Reachability::kCut) continue;
+    if (server->state == ServerState::kSpare || get_reachability(*server, evicted_end) == Reachability::kConnected) {
       failures.push_back(make_link_failure(*server, kept_end, "broken"));
     }
   }

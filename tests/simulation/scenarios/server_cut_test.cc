@@ -80,6 +80,25 @@ TEST_P(CutDuringRepair, StopsNoTrainingWhileItLasts) {
                script);
 }
 
+TEST(LinkCut, SparesThatReachNoServerAreNotTriedOneAfterAnother) {
+  const auto script = [](Scenario& scenario) {
+    const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+    for (const SimulatedServer* spare : servers) {
+      if (!spare->info.starts_as_spare) continue;
+      for (const SimulatedServer* server : servers) {
+        if (server == spare) continue;
+        scenario.hold_frames(*spare, *server);
+        scenario.hold_frames(*server, *spare);
+      }
+    }
+    scenario.train_for(1s);
+    scenario.get_member(kHead).crash();
+    scenario.expect_progress();
+    scenario.train_for(2s);
+  };
+  run_scenario({.cluster = {.server_count = 4, .spare_count = 4, .range_count = 4}, .checks_latency = true}, script);
+}
+
 TEST(LinkCut, OfThreeServersTwoServeWhileOneLinkIsCut) {
   run_scenario({.cluster = {.server_count = 3}, .checks_latency = true}, [](Scenario& scenario) {
     const MapVersion version = scenario.cluster.get_map().version;
