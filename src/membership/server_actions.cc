@@ -128,20 +128,24 @@ size_t count_needed_ranges(const ClusterMap& map, ServerId server) {
 
 Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
                            const std::vector<ServerId>& heard_servers) {
-  for (const ServerId server : request.servers) {
+  std::vector<ServerId> servers = request.servers;
+  // The caller repeats its request until the map has the result, and the next map may have deleted the record.
+  if (request.action == ServerAction::kRemove)
+    std::erase_if(servers, [&](ServerId server) { return contains_value(decision.map.removed_servers, server); });
+  for (const ServerId server : servers) {
     if (decision.map.find_server(server) == nullptr) {
       return make_status(StatusCode::kNotFound, "the cluster has no server with id {:016x}", to_underlying(server));
     }
   }
   if (request.action != ServerAction::kRemove) {
-    return start_drain(decision, request.servers, request.action == ServerAction::kDrainForRestart, limits);
+    return start_drain(decision, servers, request.action == ServerAction::kDrainForRestart, limits);
   }
-  for (const ServerId server : request.servers) {
+  for (const ServerId server : servers) {
     const bool is_heard = contains_value(heard_servers, server);
     Status status = check_removal(decision.map, server, is_heard, request.accepts_data_loss);
     if (!status.is_ok()) return status;
   }
-  remove_servers(decision, request.servers, limits);
+  remove_servers(decision, servers, limits);
   return {};
 }
 

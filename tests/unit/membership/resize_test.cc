@@ -213,6 +213,17 @@ TEST_F(ResizeTest, RemoveProtectsLiveServersAndLastReplicas) {
   EXPECT_EQ(map.ring, make_ids({4, 5, 6}));
 }
 
+TEST_F(ResizeTest, ARepeatedRemovalSucceedsAfterTheRecordIsDeleted) {
+  start_cluster(6, 6, 1);
+  map.removed_servers = make_ids({8});
+  const ClusterMap previous_map = map;
+  EXPECT_EQ(apply_action(ServerAction::kRemove, make_ids({8}), true), "");
+  EXPECT_EQ(map, previous_map);
+  EXPECT_EQ(apply_action(ServerAction::kRemove, make_ids({7, 8})), "");
+  EXPECT_TRUE(map.is_removed(ServerId{7}));
+  EXPECT_THAT(apply_action(ServerAction::kRemove, make_ids({9})), HasSubstr("no server with id"));
+}
+
 TEST_F(ResizeTest, ARestartedServerIsNeededForTheFilesOfItsPredecessor) {
   start_cluster(6, 6, 1);
   map.durability = Durability::kDisk;
