@@ -12,12 +12,13 @@ rebuilds and received another share as copies. Full servers then held each other
   first version waited without bound, and an independent, model-run check stalled a cluster whose other servers returned under new names.
   A rebuild now takes a spare once no server has registered for 2 s.
 - A rebuild from stop files takes no joiner that lacks the memory, until no server has registered for 10 s. Without that bound, a
-  second check stalled a full cluster of which two servers stayed away.
+  second check stalled a full cluster of which two servers stayed away. It keeps waiting while some range needs a stopped server,
+  since training then waits anyway.
 - A finished rebuild shows how much memory a share needs. Before that, the first joiners of a restart were chosen without any limit.
 - A replica outside a server's own share must leave room for that share, and a rebuild counts like a copy.
 - A new server's memory is known before it is admitted, so it no longer seems larger than a full one.
 
 **Cost.** Near the limit, a repair may wait for the right server instead of filling another. Servers that start over 10 s apart can
-still take a cluster that is nearly full past its limit for a while, because a range needs a second participant.
+still take a cluster that is nearly full past its limit for a while, if every range has a server but one lacks a second participant.
 
-**Tests.** `RestartTest`. `test_servers_that_start_far_apart_stay_within_their_memory` shows the rest, and is expected to fail.
+**Tests.** `RestartTest`, `test_servers_that_start_far_apart_stay_within_their_memory`.
