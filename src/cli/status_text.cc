@@ -83,6 +83,20 @@ std::string complete_command(const std::string& message, const StatusReport& rep
   return message + " --cluster " + quote_shell_word(report.cluster_file);
 }
 
+/// Returns the crashed servers that synced a lost range to disk, and whose data directories have not returned.
+std::vector<ServerId> list_synced_crashed_servers(const ClusterMap& map) {
+  std::vector<ServerId> servers;
+  for (const ServerRecord& record : map.servers) {
+    const ServerId id = record.info.id;
+    const auto has_synced = [&](const RangeConfig& range) { return range.is_lost && range.has_synced_participant(id); };
+    const auto has_directory = [&](const ServerRecord& holder) { return map.holds_data(holder.info.id, id); };
+    if (!map.is_removed(id) && std::ranges::any_of(map.ranges, has_synced) &&
+        std::ranges::none_of(map.servers, has_directory))
+      servers.push_back(id);
+  }
+  return servers;
+}
+
 std::string format_checkpoint(const StatusReport& report) {
   const auto& checkpoint = report.response.checkpoint;
   std::string text =
@@ -90,6 +104,10 @@ std::string format_checkpoint(const StatusReport& report) {
   const auto lost_count = std::ranges::count_if(report.response.map.ranges, &RangeConfig::is_lost);
   if (lost_count == 0) return text;
   text += fmt::format("All replicas of {} ranges are lost. ", lost_count);
+  if (const std::vector<ServerId> servers = list_synced_crashed_servers(report.response.map); !servers.empty()) {
+    text += fmt::format("First start servers on the data directories of {}, which may have every push.\n",
+                        report.response.map.format_names(servers));
+  }
   if (!checkpoint) return text + "No periodic checkpoint has been saved.\n";
   return text + "A restore drops the pushes since that checkpoint on all ranges:\n" + list_restore_steps(report);
 }

@@ -1,5 +1,7 @@
 """`chainps status` and `chainps verify`."""
 
+import re
+
 from harness import TABLES, get_error, is_in_ring_order, list_pids, list_servers, wait_until
 
 
@@ -43,6 +45,17 @@ def test_ranges_are_lost_when_every_member_crashes(cluster):
     assert not status["healthy"]
     assert "lost" in cluster.run_command("status").stdout
     assert "lost" in get_error("verify", "--cluster", cluster.file)
+
+
+def test_status_names_the_directories_that_bring_lost_ranges_back(cluster):
+    cluster.start()
+    cluster.control_nodes("kill", "server-1")
+    cluster.wait_for_status(lambda status: all(len(entry["members"]) == 2 for entry in status["ranges"]))
+    cluster.control_nodes("pause", "server-0", "server-2")
+    cluster.control_nodes("kill", "server-0", "server-2")
+    text = wait_until(lambda: cluster.run_command("status").stdout, lambda text: "ranges are lost" in text)
+    names = re.search("First start servers on the data directories of (.*), which", text)[1]
+    assert sorted(names.split(", ")) == ["server-0", "server-2"]
 
 
 def test_status_without_managers_times_out(cluster):
