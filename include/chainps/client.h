@@ -121,6 +121,11 @@ class Client {
   /// Returns anonymous workers that have pushed gradients to `table`, or to any table, with the step of that push. It
   /// includes ended sessions, but only the latest two of each table in each range, and none from before a restore.
   std::vector<WorkerProgress> list_anonymous_trainers(const std::optional<Table>& table = {}, Timeout timeout = {});
+  /// Like list_anonymous_trainers(), for named workers.
+  std::vector<WorkerProgress> list_named_trainers(const Table& table, Timeout timeout = {});
+  /// Like list_anonymous_trainers(), for any worker's pushes other than gradients. `last_step` holds a number that
+  /// grows with each push of the worker, even without a step.
+  std::vector<WorkerProgress> list_assigning_workers(const std::optional<Table>& table = {}, Timeout timeout = {});
 
   /// Applies one optimizer step to each row, exactly once and atomically across tables and ranges. Returns when the
   /// push is acknowledged. Each table may appear once. The limit is 256 MiB of distinct ids and their values.

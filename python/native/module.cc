@@ -280,6 +280,8 @@ void bind_client(py::module_& module) {
       .def("list_ids", &call_list_ids)
       .def("list_workers", &Client::list_workers, WithoutGil())
       .def("list_anonymous_trainers", &Client::list_anonymous_trainers, WithoutGil())
+      .def("list_named_trainers", &Client::list_named_trainers, WithoutGil())
+      .def("list_assigning_workers", &Client::list_assigning_workers, WithoutGil())
       .def("push", &call_push<&Client::push>)
       .def("assign", &call_push<&Client::assign>)
       .def("assign_optimizer_state", &call_push<&Client::assign_optimizer_state>)

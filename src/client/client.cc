@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "client/arguments.h"
 #include "client/client_core.h"
+#include "wire/listing_messages.h"
 
 namespace chainps {
 namespace {
@@ -123,6 +124,30 @@ std::vector<WorkerProgress> convert_steps(const std::map<WorkerId, uint64_t>& la
   return workers;
 }
 
+enum class PushKind : uint8_t { kAnonymousGradients, kNamedGradients, kAssignment };
+
+PushKind classify_push(TableId key, WorkerId worker) {
+  if (key == make_assignment_key(key)) return PushKind::kAssignment;
+  return is_anonymous(worker) ? PushKind::kAnonymousGradients : PushKind::kNamedGradients;
+}
+
+/// Returns the workers of whose pushes of `kind` to `table`, or to any table, the ranges have an AnonymousPush.
+std::vector<WorkerProgress> list_recorded_workers(ClientCore& core, std::string_view call_name,
+                                                  const std::optional<Table>& table, PushKind kind, Timeout timeout) {
+  const TableRecord* record = table ? &get_table_record(core.get_cluster_id(), *table) : nullptr;
+  std::map<std::pair<TableId, WorkerId>, uint64_t> steps;
+  run_listing(core, call_name, timeout, ListAnonymousPushesCommand{&steps});
+  std::map<WorkerId, uint64_t> last_steps;
+  for (const auto& [key, step] : steps) {
+    const auto& [table_key, worker] = key;
+    const bool is_selected =
+        record == nullptr || record->id == table_key || make_assignment_key(record->id) == table_key;
+    if (is_selected && classify_push(table_key, worker) == kind)
+      last_steps[worker] = std::max(last_steps[worker], step);
+  }
+  return convert_steps(last_steps);
+}
+
 }  // namespace
 
 const TableSpec& Table::get_spec() const { return handle_->record.spec; }
@@ -205,15 +230,15 @@ std::vector<WorkerProgress> Client::list_workers(Timeout timeout) {
 }
 
 std::vector<WorkerProgress> Client::list_anonymous_trainers(const std::optional<Table>& table, Timeout timeout) {
-  const TableRecord* record = table ? &get_table_record(core_->get_cluster_id(), *table) : nullptr;
-  std::map<std::pair<TableId, WorkerId>, uint64_t> steps;
-  run_listing(*core_, "list_anonymous_trainers", timeout, ListAnonymousPushesCommand{&steps});
-  std::map<WorkerId, uint64_t> last_steps;
-  for (const auto& [key, step] : steps) {
-    const auto& [table_id, worker] = key;
-    if (record == nullptr || record->id == table_id) last_steps[worker] = std::max(last_steps[worker], step);
-  }
-  return convert_steps(last_steps);
+  return list_recorded_workers(*core_, "list_anonymous_trainers", table, PushKind::kAnonymousGradients, timeout);
+}
+
+std::vector<WorkerProgress> Client::list_named_trainers(const Table& table, Timeout timeout) {
+  return list_recorded_workers(*core_, "list_named_trainers", table, PushKind::kNamedGradients, timeout);
+}
+
+std::vector<WorkerProgress> Client::list_assigning_workers(const std::optional<Table>& table, Timeout timeout) {
+  return list_recorded_workers(*core_, "list_assigning_workers", table, PushKind::kAssignment, timeout);
 }
 
 void Client::push(const std::vector<TablePush>& pushes, const PushOptions& options) {

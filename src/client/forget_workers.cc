@@ -121,7 +121,9 @@ size_t forget_inactive_workers(const ClusterFile& cluster, const std::vector<Nam
   RangeConnections ranges(cluster, timeout);
   RecordDeletions deletions(ranges.router);
   for (const NamedWorker& worker : workers) {
-    if (worker.inactive_session) deletions.delete_record(*worker.inactive_session);
+    // The step of an auxiliary session records how a table was initialized, which every restart of a trainer needs.
+    if (worker.inactive_session && worker.inactive_session->commit.step < kFirstAuxiliaryStep)
+      deletions.delete_record(*worker.inactive_session);
     ranges.wait_until([&] { return deletions.get_pending_count() < kMaxConcurrentDeletions; });
   }
   ranges.wait_until([&] { return !deletions.has_pending_requests(); });

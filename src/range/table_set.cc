@@ -188,8 +188,13 @@ void TableSet::apply_fragment(const Buffer& fragment) {
   prefetch_short_sections(fragment, tables_.size());
   const std::span<const RequestHeader> pushes = list_push_headers(fragment);
   for_each_section_slice(*this, fragment, /*is_read=*/false, [&](const SectionSlice& slice) {
-    if (const SectionHeader& section = slice.section.header; section.has_gradients()) {
-      for (const RequestHeader& push : pushes) anonymous_pushes_.record_push({section.table, push.worker, push.step});
+    const SectionHeader& section = slice.section.header;
+    for (const RequestHeader& push : pushes) {
+      if (section.has_gradients()) {
+        anonymous_pushes_.record_push({section.table, push.worker, push.step});
+      } else if (push.step < kFirstAuxiliaryStep) {
+        anonymous_pushes_.record_push({make_assignment_key(section.table), push.worker, push.sequence});
+      }
     }
     const uint64_t previous_row_count = slice.table.get_row_count();
     write_slice(get_header<RequestHeader>(fragment), slice, missing_rows_);

@@ -53,7 +53,7 @@ class ListSessionsCall final : public RangeCall {
   std::map<WorkerId, uint64_t>& last_steps_;
 };
 
-/// Collects the highest step of each anonymous worker that a range still records for each table.
+/// Collects the highest step of each worker that a range still records for each table.
 class ListAnonymousPushesCall final : public RangeCall {
  public:
   using Steps = std::map<std::pair<TableId, WorkerId>, uint64_t>;

@@ -39,7 +39,14 @@ struct ResolvedSession {
   Commit commit;
 };
 
-/// Gradients of an anonymous worker that a range has applied.
+/// The sessions in which a language binding initializes tables and saves jobs count their steps from here.
+inline constexpr uint64_t kFirstAuxiliaryStep = uint64_t{1} << 63;
+
+/// Returns the key under which a range records assignments to `table`. No table has this id, since ids have 31 bits.
+constexpr TableId make_assignment_key(TableId table) { return TableId{to_underlying(table) | uint32_t{1} << 31}; }
+
+/// A push that a range has applied to a table. An assignment or transform has the `table` from make_assignment_key(),
+/// and its sequence as `step`, because it need not advance the worker's step.
 struct AnonymousPush {
   TableId table{};
   WorkerId worker{};

@@ -170,10 +170,12 @@ TEST(AnonymousPushesTest, KeepsTheLastPushOfEachOfTheTwoLatestAnonymousWorkers) 
   uint64_t step = 0;
   for (const uint64_t owner : {1U, 2U, 2U, 3U, 3U})
     pushes.record_push({kTable, WorkerId{kAnonymousWorkerBit | owner}, ++step});
+  // Neither a named worker nor an assignment displaces them.
   pushes.record_push({kTable, WorkerId{4}, ++step});
-  ASSERT_EQ(pushes.list_pushes().size(), 2);
-  EXPECT_EQ(pushes.list_pushes().front().step, 3);
-  EXPECT_EQ(pushes.list_pushes().back().step, 5);
+  pushes.record_push({make_assignment_key(kTable), WorkerId{kAnonymousWorkerBit | 5}, ++step});
+  std::vector<uint64_t> steps;
+  for (const AnonymousPush& push : pushes.list_pushes()) steps.push_back(push.step);
+  EXPECT_EQ(steps, (std::vector<uint64_t>{6, 3, 5, 7}));
   pushes.drop_table(kTable);
   EXPECT_TRUE(pushes.list_pushes().empty());
 }
