@@ -20,7 +20,7 @@
 too, and its restarts must keep working. A first write that scales or adds is therefore refused only if the table is trained, and
 its `initializer/NAME` session shows that no module has initialized it. Each such initialization now takes a step there.
 If a module has, the program may be repeating that, and the trained values are kept, as documented. The same holds for a `Dense`,
-which its constructor initializes. After `forget-workers` has deleted that session, the refusal also meets a true initialization.
+which its constructor initializes. `forget-workers --inactive` keeps that session (bug-forgotten-initialization.md).
 
 **Tests.** `tests/python/test_torch_writes.py`, from `test_write_through_a_scalar_tensor_index_takes_effect_and_set_is_refused` on;
 `tests/python/test_torch_distributed.py`: `test_write_invalidates_the_prefetch_of_every_rank`.

@@ -1,6 +1,8 @@
 """Guards pushes against exceptions from signal handlers, such as KeyboardInterrupt."""
 
-from collections.abc import Callable
+import contextlib
+import contextvars
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from chainps import _native
@@ -9,6 +11,20 @@ from chainps.errors import Error, PushTimeoutError
 Result = TypeVar("Result")
 
 _STEP_ATTRIBUTE = "_chainps_step"
+
+_receipts: contextvars.ContextVar[list[_native.PushReceipt] | None] = contextvars.ContextVar(
+    "chainps_receipts", default=None
+)
+
+
+@contextlib.contextmanager
+def collect_receipts(receipts: list[_native.PushReceipt]) -> Iterator[None]:
+    """Appends the receipt of each push in this block, for a caller that may be interrupted after the push."""
+    token = _receipts.set(receipts)
+    try:
+        yield
+    finally:
+        _receipts.reset(token)
 
 
 def run_push(call: Callable[[_native.PushReceipt], Result]) -> Result:
@@ -19,6 +35,8 @@ def run_push(call: Callable[[_native.PushReceipt], Result]) -> Result:
     else, since Python checks for signals at each call.
     """
     receipt = _native.PushReceipt()
+    if (receipts := _receipts.get()) is not None:
+        receipts.append(receipt)
     try:
         return call(receipt)
     except Error:

@@ -1,15 +1,17 @@
 """A worker's session with a cluster."""
 
 import atexit
+import contextlib
 import logging
 import os
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NoReturn, Self, TypeAlias
+from typing import TYPE_CHECKING, NoReturn, Self, TypeAlias
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from chainps import _native
@@ -31,6 +33,9 @@ from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
 from chainps.table import Ids, Rows, Table
+
+if TYPE_CHECKING:
+    from chainps.torch.undo_log import UndoLog
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
@@ -92,14 +97,21 @@ class Client:
         self._initial_step = native.get_last_step()
         # By worker hash, the last steps of the DistributedDataParallel ranks at their latest common backward pass.
         self._rank_steps: dict[int, int] = {}
+        self._has_rank_stepped = False  # Whether an optimizer of this client has taken a step since that pass.
         self._is_bfloat16 = False
         self._sync_count = 0
         self._write_step_count = 0  # The steps that writes to parameters have taken in the batches of jobs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
-        # By the name of each job whose last epoch is complete: its tables, and a function that stores that training
-        # has continued outside it.
+        self._resumed_tables: set[str] = set()  # The names of those that these jobs had trained before.
+        # While a restarted program repeats code outside a job's loop, and the servers have training that followed that
+        # code: the names of the job's tables, writes to which are skipped.
+        self._skipped_tables: set[str] = set()
+        # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
+        # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
+        self._undo_logs: dict[str, UndoLog] = {}  # By the name of each job whose rank 0 this is.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
+        self._unfinished_window: PushWindow | None = None  # That of the last batch, unless it has run to its end.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
         self._update_count = 0  # Advances with each push, flush and sync, after which earlier pulls are outdated.
         self._timeout = _DEFAULT_TIMEOUT_S if timeout is None else timeout
@@ -118,7 +130,7 @@ class Client:
         return self
 
     def __exit__(self, _: object, exception: BaseException | None, _traceback: object) -> None:
-        if exception is None or (isinstance(exception, SystemExit) and exception.code in (None, 0)):
+        if _is_success(exception):
             self.close()
         else:
             self._end_deferred_writes()
@@ -280,6 +292,8 @@ class Client:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
         try:
             timeout = self._run_deferred_writes(timeout)
+            if _is_success(sys.exc_info()[1]):  # A `finally` clause may call this method.
+                timeout = self._end_undo_logs(timeout)
         finally:
             self._end_deferred_writes()
             self._native.close(convert_timeout(timeout))
@@ -314,6 +328,7 @@ class Client:
         try:
             self._native.sync(_FINALIZER_TIMEOUT_S)  # A cluster that has stopped must not delay the exit for long.
             self._run_deferred_writes()
+            self._end_undo_logs(None)
         except ClosedError:
             pass  # In a forked child, the writes are the parent's.
         except Error as error:
@@ -338,7 +353,17 @@ class Client:
                 self._auxiliary_client.flush()
             return convert_timeout(None)
 
+    def _end_undo_logs(self, timeout: float | None) -> float | None:
+        """Makes the last writes of a program that has succeeded final. Returns what remains of `timeout`."""
+        if not self._undo_logs:
+            return timeout
+        with share_timeout(timeout):
+            for log in self._undo_logs.values():
+                log.stop_recording()
+            return convert_timeout(None)
+
     def _end_deferred_writes(self) -> None:
+        self._undo_logs.clear()
         self._sync_handlers.clear()
         for key, writes in list(self._deferred_writes.items()):
             for owner in list(writes):
@@ -355,6 +380,19 @@ class Client:
             window = window.outer_window
         return window
 
+    def _get_abandoned_window(self) -> PushWindow | None:
+        """Returns the window of the batch that the program has left by an exception or by `break`, if there is one."""
+        return self._unfinished_window if self._unfinished_window and self._get_push_window() is None else None
+
+    @contextlib.contextmanager
+    def _reopen_window(self, window: PushWindow) -> Iterator[None]:
+        previous_window, is_in_loop = self._push_window, window.is_in_loop
+        try:
+            self._push_window, window.is_in_loop = window, None
+            yield
+        finally:
+            self._push_window, window.is_in_loop = previous_window, is_in_loop
+
     def _get_push_position(self) -> int:
         """Returns a number that changes with each acknowledged push, except writes to parameters."""
         return self._native.get_last_step() - self._write_step_count
@@ -365,18 +403,26 @@ class Client:
         """Returns False for a push that a `chainps.torch.Job` has applied already. A job adds its progress."""
         self._last_step_error = None
         self._update_count += 1
-        if self._complete_jobs:
-            self._record_later_stage({push[0].get_spec().name for push in pushes})
         window = self._get_push_window()
-        return window is None or window.admit_push(pushes, convert_step(step), timeout, is_write)
+        if self._complete_jobs and (window is None or self._complete_jobs.keys() != {window.job_name}):
+            self._record_later_stage(_list_table_names(pushes))
+        if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write):
+            return False
+        if self._skipped_tables and (window is not None or self._skipped_tables & _list_table_names(pushes)):
+            self._skipped_tables = set()  # The program has passed the code that it repeats.
+        return True
 
     def _record_later_stage(self, table_names: set[str] | None = None) -> None:
         """Call it before a push to `table_names`, or with None before the batches of another job.
 
         Invariant: the record precedes that training, so no restart repeats a write between the stages on top of it.
         """
+        running_jobs, window = set(), self._get_push_window()
+        while window is not None:
+            running_jobs.add(window.job_name)
+            window = window.outer_window
         for name, (trained_names, write_record) in list(self._complete_jobs.items()):
-            if table_names is None or table_names & trained_names:
+            if name not in running_jobs and (table_names is None or table_names & trained_names):
                 write_record()
                 self._complete_jobs.pop(name, None)
 
@@ -389,11 +435,13 @@ class Client:
                 window.release_refused_push()
             raise
 
-    def _send_write(self, push: "_native.Push", *, has_job_step: bool) -> None:
-        """Sends a write to a parameter of chainps.torch. Returns when all workers see it."""
+    def _send_write(self, push: "_native.Push", log_push: "_native.Push | None" = None, *, has_job_step: bool) -> None:
+        """Sends a write to a parameter of chainps.torch, with `log_push`. Returns when all workers see it."""
         if not has_job_step:
-            self._assign_without_step([push])
+            self._assign_without_step([push] if log_push is None else [push, log_push])
         elif self._admit_push(pushes := [push], None, None, is_write=True):
+            if log_push is not None and pushes[-1] is not push:  # The job has added its progress, in the same table.
+                pushes[-1] = join_assignments(pushes[-1], log_push)
             last_step = self._native.get_last_step()
             self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
             self._write_step_count += self._native.get_last_step() - last_step
@@ -403,6 +451,19 @@ class Client:
         """Uses this session, because the successor of a worker fences no other."""
         self._update_count += 1
         self._native.assign_without_step(pushes, convert_timeout(None))
+
+
+def join_assignments(first: "_native.Push", second: "_native.Push") -> "_native.Push":
+    """Joins two assignments to different rows of one table, which may appear only once in a push."""
+    return first[0], np.concatenate([first[1], second[1]]), np.concatenate([first[2], second[2]]), first[3]
+
+
+def _list_table_names(pushes: list["_native.Push"]) -> set[str]:
+    return {push[0].get_spec().name for push in pushes}
+
+
+def _is_success(exception: BaseException | None) -> bool:
+    return exception is None or (isinstance(exception, SystemExit) and exception.code in (None, 0))
 
 
 def _close_abandoned_client(native: _native.Client) -> None:

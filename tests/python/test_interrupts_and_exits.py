@@ -236,3 +236,25 @@ def test_skipped_gradient_of_an_interrupted_step_is_applied_once(client, table, 
             optimizer.step()
     optimizer.step(step=1 if continuation == "retry" else None)
     assert_array_equal(table.pull(1), [-1, -1])
+
+
+@pytest.mark.parametrize("continuation", ["forget", "retry"])
+def test_step_that_is_interrupted_in_the_pull_of_a_dense_is_applied_once(client, name, monkeypatch, continuation):
+    torch = pytest.importorskip("torch", minversion="2.3")
+    chainps_torch = importlib.import_module("chainps.torch")
+    layer = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+    model = chainps_torch.Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+    optimizer = chainps_torch.Optimizer(model)
+    model(torch.tensor([0])).sum().backward()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(client, "_native", InterruptingProxy(client._native, "pull"))
+        optimizer.step()
+    with pytest.raises(chainps.ConflictError, match="step=1"):
+        optimizer.step()
+    if continuation == "forget":
+        client.forget_timed_out_pushes()
+    else:
+        optimizer.step(step=1)
+    assert layer.weight.item() == -1
+    optimizer.step()
+    assert layer.weight.item() == -2

@@ -702,16 +702,131 @@ def test_second_resume_discards_the_gradients_of_the_interrupted_batch(cluster, 
         assert (layer.weight.item(), bias[0].item()) == (4, 4)
 
 
-@pytest.mark.xfail(strict=True, reason="the only copy of the trained values ends with the process")
-def test_crash_while_other_values_are_swapped_in_keeps_the_trained_ones(cluster, name):
-    for crash_index in (1, None):
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_second_resume_keeps_the_gradients_of_another_model(cluster, name, is_dense):
+    with cluster.connect(name) as client:
+        model, _ = build_counter(client, name, is_dense)
+        other_model, other_layer = build_counter(client, f"{name} other", is_dense)
+        for stop_index in (1, None):
+            other_model(torch.tensor([0])).neg().sum().backward()
+            for batch in resume(client, {"model": model}).iterate_batches(range(3)):
+                increment_counter(model)
+                if batch == stop_index:
+                    break
+        Optimizer(other_model).step()
+        assert other_layer.weight.item() == 2
+
+
+@pytest.mark.parametrize("is_alternating", [False, True])
+@pytest.mark.parametrize("crash_stage", [0, 1])
+def test_jobs_that_are_resumed_together_keep_the_newer_local_state(cluster, name, is_alternating, crash_stage):
+    for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
+            table, holder = create_counters(client, name), Holder(0)
+            jobs = [resume(client, {"holder": holder}, name=f"{name} {stage}", save_interval=2) for stage in range(2)]
+            if is_alternating:
+                stages = [(stage, epoch) for epoch in range(jobs[0].epoch, 2) for stage in range(2)]
+            else:
+                stages = list(itertools.product(range(2), range(2)))
+            for stage, epoch in stages:
+                for batch in jobs[stage].iterate_batches(range(4), epoch=epoch):
+                    if not is_restart and (stage, epoch, batch) == (crash_stage, int(is_alternating), 3):
+                        raise SimulatedCrashError
+                    table.push([0], [[-1]])
+                    holder.value += 1
+    assert [holder.value, *read_counts(cluster, name, 1)] == [16, 16]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_middle_stage_complete", [False, True])
+def test_restart_does_not_repeat_the_write_after_a_stage_that_ends_with_break(
+    cluster, name, is_dense, is_middle_stage_complete
+):
+    for crash_point in ("between stages", 1, 2, None):
+        with open_attempt(cluster, name) as client:
+            model, layer = build_counter(client, name, is_dense)
+            for stage in range(2):
+                for batch in resume(client, {}, name=f"{name} {stage}").iterate_batches(range(3)):
+                    increment_counter(model)
+                    if batch == 1 and not (stage == 1 and is_middle_stage_complete):
+                        break
+                layer.weight.data.mul_(10)
+                if crash_point == "between stages":
+                    raise SimulatedCrashError
+            for batch in resume(client, {}).iterate_batches(range(3)):
+                increment_counter(model)
+                if batch == crash_point:
+                    raise SimulatedCrashError
+            layer.weight.data.neg_()
+    assert read_counts(cluster, layer.weight.table.name, 1) == [-233 if is_middle_stage_complete else -223]
+
+
+def test_write_after_break_is_applied_if_the_job_has_passed_its_earlier_break(cluster, name):
+    for stop_index in (0, 1):
+        with cluster.connect(name) as client:
             model, _ = build_counter(client, name, is_dense=False)
             for batch in resume(client, {}).iterate_batches(range(3)):
                 increment_counter(model)
-                backup = model.weight.detach().clone()
-                model.weight.data.fill_(100)
+                if batch == stop_index:
+                    break
+            model.weight.data.mul_(10)
+            increment_counter(model)
+    assert read_counts(cluster, name, 1) == [121]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("has_all_epochs", [False, True])
+def test_job_that_evaluates_and_writes_between_epochs_can_be_resumed(cluster, name, is_dense, has_all_epochs):
+    for crash_epoch in (2, None):
+        with open_attempt(cluster, name) as client:
+            model, layer = build_counter(client, name, is_dense)
+            job = resume(client, {})
+            for epoch in range(0 if has_all_epochs else job.epoch, 3):
+                model(torch.tensor([0]))
+                layer.weight.data.mul_(2)
+                for batch in job.iterate_batches(range(2), epoch=epoch):
+                    increment_counter(model)
+                    if (epoch, batch) == (crash_epoch, 0):
+                        raise SimulatedCrashError
+    assert read_counts(cluster, layer.weight.table.name, 1) == [14]
+
+
+def test_retry_with_the_same_modules_does_not_repeat_the_writes_after_complete_epochs(cluster, name):
+    with cluster.connect(name) as client:
+        model, _ = build_counter(client, name, is_dense=False)
+        for epoch_count in (2, 3):
+            job = resume(client, {})
+            for epoch in range(epoch_count):
+                for _ in job.iterate_batches(range(2), epoch=epoch):
+                    increment_counter(model)
+                if epoch < epoch_count - 1:
+                    model.weight.data.mul_(2)
+    assert read_counts(cluster, name, 1) == [14]
+
+
+def test_reading_ahead_is_refused_at_every_start(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client, pytest.raises(chainps.UnsupportedOperationError, match="reading ahead"):
+            list(resume(client, {}).iterate_batches(BATCHES, epoch=1))
+
+
+@pytest.mark.parametrize("is_same_client", [False, True])
+@pytest.mark.parametrize("keeps_iterator", [False, True])
+def test_unsent_dense_write_of_an_interrupted_batch_is_applied_once(cluster, name, is_same_client, keeps_iterator):
+    def train(client, model, layer, crash_index):
+        job = resume(client, {})
+        iterators.append(job.iterate_batches(range(3)))
+        with contextlib.suppress(SimulatedCrashError):
+            for batch in iterators[-1] if keeps_iterator else iterators.pop():
+                increment_counter(model)
+                layer.weight.detach().add_(10)
                 if batch == crash_index:
                     raise SimulatedCrashError
-                model.weight.data.copy_(backup)
-    assert read_counts(cluster, name, 1) == [3]
+
+    iterators = []
+    for crash_indices in [(1, None)] if is_same_client else [(1,), (None,)]:
+        with cluster.connect(name) as client:
+            model, layer = build_counter(client, name, is_dense=True)
+            for crash_index in crash_indices:
+                train(client, model, layer, crash_index)
+    assert read_counts(cluster, f"{name}.weight", 1) == [33]

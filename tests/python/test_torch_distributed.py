@@ -1,5 +1,6 @@
 """Compares chainps.torch with torch.nn under DistributedDataParallel. Two processes run every test."""
 
+import contextlib
 import copy
 import datetime
 import functools
@@ -750,3 +751,108 @@ def make_index_tensor(index):
 @pytest.mark.parametrize("make_index", [int, make_index_tensor])
 def test_writes_of_the_ranks_to_different_rows_are_refused(run_ranks, name, make_index):
     assert run_ranks(write_row_of_rank, name, make_index) == [[0, 2]] * RANK_COUNT
+
+
+RANK_WRITES = {
+    "mask": lambda weight, rank: weight.__setitem__(torch.arange(2) == rank, 2),
+    "masked_fill_": lambda weight, rank: weight.masked_fill_(torch.arange(2).view(2, 1) == rank, 2),
+    "fill_": lambda weight, rank: weight[1].fill_(1 + rank),
+    "index_add_": lambda weight, rank: weight.index_add_(0, torch.tensor([1]), torch.tensor([[1.0 + rank]])),
+    "alpha": lambda weight, rank: weight.add_(torch.tensor([[0.0], [1.0]]), alpha=1 + rank),
+    "operator": lambda weight, rank: weight[1].add_(2) if rank else weight[1].sub_(2),
+}
+
+
+def write_values_of_rank(client, rank, name, write_name):
+    embedding = build_counters(client, name, 2)
+    wrapper = DistributedDataParallel(embedding)
+    wrapper(torch.tensor([0])).sum().backward()
+    with pytest.raises(chainps.UnsupportedOperationError, match=r"Table\.assign"):
+        RANK_WRITES[write_name](embedding.weight.data, rank)
+    RANK_WRITES[write_name](embedding.weight.data, 1)
+    return read_rows_of_all_ranks(embedding.table, [0, 1])
+
+
+@pytest.mark.parametrize("write_name", RANK_WRITES)
+def test_different_writes_of_the_ranks_to_the_same_rows_are_refused(run_ranks, name, write_name):
+    assert run_ranks(write_values_of_rank, name, write_name) == [[0, 2]] * RANK_COUNT
+
+
+def assign_function_of_weight(client, rank, name, has_worker_id):
+    with chainps.connect(client.cluster_file, f"{name} {rank}" if has_worker_id else None) as client:
+        embedding, tower = build_counters(client, name, RANK_COUNT), nn.Linear(1, 1, bias=False)
+        nn.init.ones_(tower.weight)
+        wrapper, optimizer = DistributedDataParallel(tower), Optimizer(embedding)
+        for _ in range(2):
+            optimizer.zero_grad()
+            wrapper(embedding(torch.tensor([rank]))).mul(-RANK_COUNT).sum().backward()
+            time.sleep(0.3 * rank)
+            optimizer.step()
+            embedding.weight.data.copy_(embedding.weight.data * 2)
+        return read_rows_of_all_ranks(embedding.table, [0, 1])
+
+
+@pytest.mark.parametrize("has_worker_id", [False, True])
+def test_read_of_a_weight_after_a_step_has_the_push_of_a_slower_rank(run_ranks, name, has_worker_id):
+    assert run_ranks(assign_function_of_weight, name, has_worker_id) == [[6, 6]] * RANK_COUNT
+
+
+def crash_while_swapped(client, rank, name, is_dense, is_wrapped):
+    for crash_index in (1, None):
+        with contextlib.suppress(KeyError), chainps.connect(client.cluster_file, f"{name} {rank}") as client:
+            layer, tower = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False), nn.Linear(1, 1, bias=False)
+            options = {"client": client, "name": name, "optimizer": chainps.SGD(1)}
+            counter = Dense(layer, **options) if is_dense else build_counters(client, name)
+            nn.init.ones_(tower.weight)
+            model = nn.Sequential(counter, tower if is_wrapped else DistributedDataParallel(tower))
+            model = DistributedDataParallel(model) if is_wrapped else model
+            (weight,), optimizer = counter.parameters(), Optimizer(counter)
+            for batch in resume(client, {}).iterate_batches(range(3 * RANK_COUNT)):
+                model.zero_grad()
+                model(torch.tensor([0])).neg().sum().backward()
+                optimizer.step()
+                backup = weight.detach().clone()
+                weight.data.fill_(100)
+                if batch // RANK_COUNT == crash_index:
+                    distributed.barrier()
+                    raise KeyError
+                weight.data.copy_(backup)
+            return read_rows_of_all_ranks(weight.table, [0])
+    return None
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_ranks_that_crash_while_other_values_are_swapped_in_keep_the_trained_ones(
+    run_ranks, name, is_dense, is_wrapped
+):
+    assert run_ranks(crash_while_swapped, name, is_dense, is_wrapped) == [[3]] * RANK_COUNT
+
+
+def step_with_expired_timeout(client, rank, name):
+    embedding = build_counters(client, name)
+    wrapper, optimizer = DistributedDataParallel(embedding), Optimizer(embedding)
+    for _ in range(3):
+        optimizer.zero_grad()
+        wrapper(torch.tensor([0])).neg().sum().backward()
+        optimizer.step(timeout=0 if rank == 0 else None)
+    return read_rows_of_all_ranks(embedding.table, [0])
+
+
+def test_timeout_of_one_rank_does_not_leave_the_common_step(run_ranks, name):
+    assert run_ranks(step_with_expired_timeout, name) == [[3]] * RANK_COUNT
+
+
+def write_dense_values_of_rank(client, rank, name):
+    layer = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+    wrapper = DistributedDataParallel(Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)))
+    for _ in range(2):
+        wrapper.zero_grad()
+        wrapper(torch.tensor([0])).neg().sum().backward()
+        layer.weight.data.add_(10 + 90 * rank)
+        Optimizer(wrapper).step()
+    return layer.weight.item()
+
+
+def test_dense_has_the_values_of_the_first_rank_after_different_writes(run_ranks, name):
+    assert run_ranks(write_dense_values_of_rank, name) == [22] * RANK_COUNT

@@ -700,30 +700,135 @@ def test_write_to_a_dense_parameter_after_a_save_is_no_load(empty_cluster):
         assert list_values(average(IDS)) == [2] * 4
 
 
-@pytest.mark.xfail(strict=True, reason="the servers record neither writes without a step nor anonymous assignments")
+def write_in_other_worker(cluster, worker_id, name, is_dense=False):
+    with cluster.connect(worker_id) as client:
+        model, layer = build_model(client, name, is_dense)
+        if worker_id is None:
+            layer.weight.table.assign(None if is_dense else IDS, torch.full((2, 2), 5))
+        else:
+            model(IDS).sum().backward()
+            layer.weight.data.fill_(5)
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
 @pytest.mark.parametrize("worker_id", ["editor", None])
-def test_load_does_not_erase_the_write_of_another_worker(empty_cluster, worker_id):
+def test_load_does_not_erase_the_write_of_another_worker(empty_cluster, worker_id, is_dense):
+    with empty_cluster.connect("loader") as client:
+        model, _ = build_model(client, "item", is_dense)
+        for _ in range(2):  # The second state has the first write, which is therefore no conflict.
+            take_steps(model)
+            state = copy.deepcopy(model.state_dict())
+            write_in_other_worker(empty_cluster, worker_id, "unrelated")
+            take_steps(model)
+            model.load_state_dict(state)
+            take_steps(model)
+            write_in_other_worker(empty_cluster, worker_id, "item", is_dense)
+            with pytest.raises(chainps.ConflictError, match="other workers"):
+                model.load_state_dict(state)
+            assert list_values(model(IDS)) == [5] * 4
+
+
+def test_state_of_unknown_age_replaces_imported_rows(empty_cluster):
+    write_in_other_worker(empty_cluster, None, "item")
     with empty_cluster.connect("loader") as client:
         model, _ = build_model(client, "item")
-        state = copy.deepcopy(model.state_dict())
-        take_steps(model)
-        with empty_cluster.connect(worker_id) as other_client:
-            other_model, _ = build_model(other_client, "item")
-            if worker_id is None:
-                other_model.table.assign([0], [[5, 5]])
-            else:
-                other_model(IDS).sum().backward()
-                other_model.weight.data.add_(4)
-        with pytest.raises(chainps.ConflictError):
-            model.load_state_dict(state)
+        model.load_state_dict({"weight": torch.ones(2, 2)})
+        assert list_values(model(IDS)) == [1] * 4
 
 
-@pytest.mark.xfail(reason="the command deletes the session that records the initialization", strict=False)
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("trainer_id", ["first", "second", None])
+def test_state_of_another_table_does_not_silently_erase_the_training(empty_cluster, is_dense, trainer_id):
+    with empty_cluster.connect(trainer_id) as client:
+        student, _ = build_model(client, "student", is_dense)
+        student.load_state_dict(build_model(client, "teacher", is_dense)[0].state_dict())
+        if trainer_id is None:  # Bypasses the optimizer's own count of anonymous steps.
+            (parameter,) = student.parameters()
+            parameter.table.push(None if is_dense else IDS, torch.full((2, 2), -3))
+        else:
+            take_steps(student, 3)
+    with empty_cluster.connect("first") as client:
+        student, teacher = (build_model(client, name, is_dense)[0] for name in ("student", "teacher"))
+        with pytest.raises(chainps.ConflictError, match="last_step" if trainer_id == "first" else "other workers"):
+            student.load_state_dict(teacher.state_dict())
+            _ = client.last_step
+        assert list_values(student(IDS)) == [0 if trainer_id == "first" else 3] * 4
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_optimizer", [False, True])
+def test_refused_load_changes_no_table(empty_cluster, is_dense, is_optimizer):
+    with empty_cluster.connect("loader") as client:
+        rule = chainps.Adagrad(1)
+        model = nn.ModuleList(build_model(client, name, is_dense, rule)[0] for name in ("first", "second"))
+        target = Optimizer(model) if is_optimizer else model
+        state = copy.deepcopy(target.state_dict())
+        take_steps(model[0])
+        with empty_cluster.connect() as other_client:
+            take_steps(build_model(other_client, "second", is_dense, rule)[0])
+            worker_hash = other_client._native.get_worker_hash()
+        while worker_hash in (worker.worker_hash for worker in client._native.list_workers(None)):
+            pass
+        table = next(model.parameters()).table
+        expected = (list_values(model[0](IDS)), table.pull_optimizer_state([0]).tolist())
+        with pytest.raises(chainps.ConflictError, match="second"):
+            target.load_state_dict(state)
+        assert (list_values(model[0](IDS)), table.pull_optimizer_state([0]).tolist()) == expected
+
+
 def test_relative_initialization_restarts_after_inactive_workers_were_forgotten(empty_cluster):
-    for _ in range(2):
-        with empty_cluster.connect("trainer") as client:
-            model = Embedding(100, 2, client=client, name="item")
-            model.weight.data.mul_(0.1)
+    with empty_cluster.connect("trainer") as client:
+        for _ in range(2):
+            model = Embedding(
+                2, 2, client=client, name="item", optimizer=chainps.SGD(1), initializer=chainps.Constant(4)
+            )
+            model.weight.data.mul_(0.5)
             take_steps(model)
-        command = ["chainps", "forget-workers", "--inactive", "--cluster", empty_cluster.cluster_file]
-        subprocess.run(command, check=True)
+            command = ["chainps", "forget-workers", "--cluster", empty_cluster.cluster_file, "--inactive"]
+            subprocess.run(command, check=True)
+        assert list_values(model(IDS)) == [4] * 4
+
+
+@pytest.mark.parametrize("sharing_layer", ["inner", "earlier local", "later local"])
+def test_load_that_keeps_the_server_rows_does_not_change_a_tied_dense_weight(client, name, sharing_layer):
+    layers = [nn.Embedding.from_pretrained(torch.zeros(2, 2), freeze=False) for _ in range(2)]
+    layers[1].weight = layers[0].weight
+    module = nn.ModuleList(layers if sharing_layer == "inner" else layers[:1])
+    module.forward = layers[0].forward
+    dense = Dense(module, client=client, name=name, optimizer=chainps.SGD(1))
+    model = nn.ModuleList(
+        {"inner": [dense], "earlier local": [layers[1], dense]}.get(sharing_layer, [dense, layers[1]])
+    )
+    take_steps(dense)
+    with keep_server_rows():
+        state = copy.deepcopy(model.state_dict())
+        take_steps(dense, 2)
+        model.load_state_dict(state)
+    assert list_values(dense(IDS)) == [3] * 4
+
+
+def test_refused_load_changes_no_local_layer(empty_cluster):
+    with empty_cluster.connect("first") as client, empty_cluster.connect("second") as other_client:
+        model = nn.ModuleList([nn.Linear(1, 1, bias=False), build_model(client, "item")[0]])
+        state = copy.deepcopy(model.state_dict())
+        nn.init.constant_(model[0].weight, 7)
+        take_steps(build_model(other_client, "item")[0])
+        with pytest.raises(chainps.ConflictError, match="other workers"):
+            model.load_state_dict(state)
+        assert model[0].weight.item() == 7
+
+
+def test_interrupted_pull_of_a_dense_is_not_taken_for_a_write(client, name, monkeypatch):
+    model, _ = build_model(client, name, is_dense=True)
+    take_steps(model)
+    model.tables["weight"].push(None, torch.full((2, 2), -10))
+
+    def interrupt(*_):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(type(model._store), "_has_stale_alias", interrupt)  # It runs in the middle of the update.
+    with pytest.raises(KeyboardInterrupt):
+        model(IDS)
+    client.flush()
+    assert list_values(model.module.weight) == model.tables["weight"].pull().ravel().tolist() == [11] * 4

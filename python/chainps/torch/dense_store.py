@@ -14,6 +14,7 @@ from torch import distributed
 from torch.nn.modules.module import register_module_parameter_registration_hook
 
 from chainps._arguments import convert_timeout
+from chainps._push_window import PushWindow
 from chainps.client import FIRST_AUXILIARY_STEP, Client, Updates, _make_pushes
 from chainps.errors import ConflictError, Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
@@ -23,17 +24,26 @@ from chainps.torch.load_policy import (
     WorkerSteps,
     add_saved_values,
     authorize_overwrite,
+    check_load_ahead,
     has_other_ranks,
     read_cluster_steps,
     select_steps_of_values,
 )
 from chainps.torch.module import run_eagerly
-from chainps.torch.parameter import Phase, ServerParameter, make_ambiguous_write_error
+from chainps.torch.parameter import Phase, ServerParameter, is_resumed_table, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
-from chainps.torch.writes import EditKind, edit_rows, follow_edit, is_interruption, load_once, overwrite_rows
+from chainps.torch.writes import (
+    EditKind,
+    edit_rows,
+    follow_edit,
+    is_interruption,
+    is_next_write_skipped,
+    load_once,
+    overwrite_rows,
+)
 
 _CHECKSUM_MODULUS = 1 << 32
 
@@ -52,6 +62,8 @@ class DenseStore:
         self.ids: dict[Table, NDArray[np.int64] | None] = {}  # None, except for a matrix in a sparse table.
         self.parameters: dict[str, DenseParameter] = {}
         self._stepped_keys: set[str] = set()  # Of the parameters that were pushed since their last pull.
+        self._updating_keys: set[str] = set()  # Of the tensors whose update by a pull has begun, but not ended.
+        self._abandoned_windows: dict[str, PushWindow] = {}  # For each parameter, the last whose writes are published.
         self._saved_keys: set[str] = set()  # Of those whose memory a state dictionary may share.
         # For those, a tensor with the version counter of the entries, and its value at the last published write.
         self._entry_versions: dict[str, tuple[torch.Tensor, int]] = {}
@@ -210,19 +222,28 @@ class DenseStore:
                 is_replica = self._is_written_by_other_rank(key) and (
                     self._keeps_replica(key) or self._has_future_write(key, values[parameter.table])
                 )
+                if not is_replica or key in self._updating_keys:
+                    self._set_parameter(key, values[parameter.table].reshape(self._known_values[key].shape))
                 parameter.__class__ = DenseParameter
-                if is_replica:
-                    continue
-                known = self._known_values[key] = values[parameter.table].reshape(parameter.shape)
-                if self._has_stale_alias(key):
-                    parameter.detach().copy_(torch.from_numpy(known))  # Advances the version, as a local step does.
-                elif key in self._stepped_keys or self._is_modified(key):
-                    # Copying in place would change a saved state, or the graph of an earlier forward pass.
-                    parameter.data = torch.from_numpy(known).to(parameter, copy=True)
-                    self._saved_keys.discard(key)
-                    self._entry_versions.pop(key, None)
-                self._stepped_keys.discard(key)
             self.watch_parameters()
+
+    def _set_parameter(self, key: str, values: Rows) -> None:
+        """Invariant: an interrupted update is never taken for a write, which would assign the outdated values."""
+        parameter = self.parameters[key]
+        parameter.__class__ = StaleParameter
+        self._updating_keys.add(key)
+        self._known_values[key] = values
+        with torch._C.DisableTorchFunctionSubclass():
+            if self._has_stale_alias(key):
+                parameter.detach().copy_(torch.from_numpy(values))  # Advances the version, as a local step does.
+            elif key in self._stepped_keys or not self._has_known_values(key):
+                # Copying in place would change a saved state, or the graph of an earlier forward pass.
+                parameter.data = torch.from_numpy(values).to(parameter, copy=True)
+                self._saved_keys.discard(key)
+                self._entry_versions.pop(key, None)
+        self._known_values[key] = values  # A signal handler may have pulled meanwhile.
+        self._stepped_keys.discard(key)
+        self._updating_keys.discard(key)
 
     def _keeps_replica(self, key: str) -> bool:
         """The first rank may be ahead or behind with its writes, so the others pull only after a step or on request."""
@@ -253,7 +274,7 @@ class DenseStore:
         """Call it when a state dictionary takes the parameters, which must have been pulled."""
         self._saved_keys = set(self.parameters)
         for key in self.tables:
-            add_saved_values(worker_steps, self._read_local(key))
+            add_saved_values(worker_steps, self.tables[key], self._read_local(key))
         for key in self.parameters:
             table, values = self.tables[key], self._known_values[key]
             record_saved_rows(table, None if table.shape else range(len(values)), np.ascontiguousarray(values))
@@ -267,6 +288,7 @@ class DenseStore:
 
     def _record_writes(self, values: Mapping[str, Rows]) -> None:
         self._known_values.update(values)
+        self._updating_keys -= values.keys()
         self.write_count += 1
         for key in values.keys() & self._entry_versions.keys():
             alias, _ = self._entry_versions[key]
@@ -320,6 +342,8 @@ class DenseStore:
         """
         with self._lock:
             keys = list(keys or self.tables)
+            if kind is None and (window := self._client._get_abandoned_window()) is not None:
+                self._publish_batch_writes(keys, window)
             for key in keys:
                 if key in self.parameters and self._is_written_by_other_rank(key):
                     self._follow_write(key, kind)
@@ -338,15 +362,25 @@ class DenseStore:
                     )
                 self._record_writes(values)
 
+    def _publish_batch_writes(self, keys: list[str], window: PushWindow) -> None:
+        """The writes that are found first after a batch was left are that batch's, so its repetition skips them."""
+        if keys := [key for key in keys if key in self.parameters and self._abandoned_windows.get(key) is not window]:
+            with self._client._reopen_window(window):
+                self.publish_writes(keys)
+            self._abandoned_windows |= dict.fromkeys(keys, window)
+
     def _authorize_state_writes(self, values: Mapping[str, Rows]) -> None:
         """A write to the memory of a state dictionary is a load, as by torch.distributed.checkpoint."""
         written_keys = {key for key, (alias, version) in self._entry_versions.items() if alias._version != version}
         if keys := [key for key in values if key in written_keys and key not in self._stepped_keys]:
-            self._authorize_load(keys[0], {})
+            with self._undo_refused_load():
+                for key in keys:
+                    authorize_overwrite(self.tables[key], {})
 
-    def _authorize_load(self, key: str, saved_steps: WorkerSteps) -> None:
+    @contextlib.contextmanager
+    def _undo_refused_load(self) -> Iterator[None]:
         try:
-            authorize_overwrite(self.tables[key], saved_steps)
+            yield
         except ConflictError:  # A write to a state's entries is refused once, and the next pull undoes it.
             self._known_values |= {key: self._read_local(key) for key in self._saved_keys}
             self.invalidate_parameters(self.parameters.values())
@@ -374,13 +408,23 @@ class DenseStore:
                 self.parameters[key].__class__ = DenseParameter
             self._record_writes(values)
 
-    def _write_differences(self, values: Mapping[str, Rows], saved_steps: WorkerSteps) -> None:
+    def check_load(self, tensors: Mapping[str, torch.Tensor], saved_steps: WorkerSteps) -> None:
+        """Raises what `load_tensors` would, and changes no tensor on the servers."""
+        if tensors:
+            values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
+            with self._lock, self._undo_refused_load():
+                for key in self._list_changed_keys(values):
+                    check_load_ahead(self.tables[key], select_steps_of_values(saved_steps, values[key]), lambda: True)
+
+    def _list_changed_keys(self, values: Mapping[str, Rows]) -> list[str]:
         self._client._native.sync(convert_timeout(None))
         current_values = self._pull(self._auxiliary_tables, list(values))
-        if changed_keys := [key for key in values if not np.array_equal(values[key], current_values[key])]:
-            for key in changed_keys:
-                saved_steps = select_steps_of_values(saved_steps, values[key])
-            self._authorize_load(changed_keys[0], saved_steps)
+        return [key for key in values if not np.array_equal(values[key], current_values[key])]
+
+    def _write_differences(self, values: Mapping[str, Rows], saved_steps: WorkerSteps) -> None:
+        with self._undo_refused_load():
+            for key in (changed_keys := self._list_changed_keys(values)):
+                authorize_overwrite(self.tables[key], select_steps_of_values(saved_steps, values[key]))
         self.phase = Phase.TRAINING
         self._loaded_steps = read_cluster_steps(self._client) if has_other_ranks() else None
         for key in changed_keys:
@@ -430,7 +474,7 @@ class DenseStore:
             self._created_values |= new_values
         if len(new_values) == len(values):
             return
-        if self.phase == Phase.READING:
+        if self.phase == Phase.READING and not any(map(is_resumed_table, self.tables.values())):
             self._known_values |= values  # The write is refused once, and the next pull undoes it.
             self.pull_buffers()
             raise make_ambiguous_write_error(self._name)
@@ -443,8 +487,7 @@ class DenseStore:
         self._client._native.flush(convert_timeout(None))
         for key, new_values in values.items():
             ids, rows = self._split_blocks(key, new_values)
-            window = self._client._get_push_window()
-            is_skipped = window is not None and window.is_next_write_skipped(self.tables[key].name)
+            window, is_skipped = self._client._get_push_window(), is_next_write_skipped(self.tables[key])
             if key in self._buffer_keys:  # The words of an integer change together.
                 overwrite_rows(self.tables[key], ids, rows, is_load=False)
                 if is_skipped:  # The known values already include the first run of this write.
@@ -494,7 +537,13 @@ class DenseStore:
         return any(map(self._is_modified, self.parameters))
 
     def _is_modified(self, key: str) -> bool:
-        return not np.array_equal(self._read_local(key), self._round_known_values(key))
+        return key not in self._updating_keys and not self._has_known_values(key)
+
+    def _has_known_values(self, key: str) -> bool:
+        return np.array_equal(self._read_local(key), self._round_known_values(key))
+
+    def has_tensor(self, tensor: torch.Tensor) -> bool:
+        return any(self._get_tensor(key) is tensor for key in self.tables)
 
     def _get_tensor(self, key: str) -> torch.Tensor:
         if key in self.parameters:

@@ -122,8 +122,9 @@ class _GradientExchange:
         }
         reports = self._gather_reports(report)
         norms_by_key = self._compute_norms(reports, own_gradients)
-        for client in clients:
+        for client in {parameter.table.client for parameter in other_parameters.values()}:
             client._rank_steps = {worker: step for report in reports for worker, step in report.last_steps.items()}
+            client._has_rank_stepped = False
         for key, parameter in self._wrapped_parameters.items():
             if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
                 _set_average_gradient(parameter, gradients, len(reports))
@@ -169,9 +170,9 @@ def _notify_exchange(get_exchange: "weakref.ref[_GradientExchange]", parameter: 
 
 
 def _can_await_push(client: Client) -> bool:
-    """Returns whether other ranks will see the next push. A job may skip it, and an anonymous session may vanish."""
+    """Returns whether other ranks will see the next push. A job may skip it."""
     window = client._get_push_window()
-    return client.worker_id is not None and (window is None or not window.is_next_push_skipped())
+    return window is None or not window.is_next_push_skipped()
 
 
 def _index_parameters(parameters: list[ServerParameter]) -> dict[_Key, ServerParameter]:

@@ -5,7 +5,7 @@ from their namesakes, because programs select the modules to initialize with `is
 """
 
 import copy
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -22,7 +22,7 @@ from chainps.initializers import Initializer, Normal
 from chainps.optimizers import Optimizer
 from chainps.table import Rows, Table
 from chainps.torch.columns import column_predictor
-from chainps.torch.load_policy import get_recorded_steps, is_keeping_rows
+from chainps.torch.load_policy import WorkerSteps, check_whole_load, entry_checks, get_recorded_steps, is_keeping_rows
 from chainps.torch.matrix import TableMatrix
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase
@@ -227,6 +227,7 @@ class _EmbeddingBase(ServerModule):
         unexpected_keys: list[str],
         error_msgs: list[str],
     ) -> None:
+        check_whole_load()
         key, weight = prefix + "weight", self._get_weight()
         entry = state_dict.pop(key, None)  # PyTorch loads the entries of a subclass, and reports this one as missing.
         super()._load_from_state_dict(
@@ -242,6 +243,17 @@ class _EmbeddingBase(ServerModule):
             error_msgs.append(f"size mismatch for {key}: expected shape {shape}, got {tuple(entry.shape)}")
         else:
             self._get_state().load_entry(key, entry, get_recorded_steps(local_metadata))
+
+
+def _check_entries(module: torch.nn.Module, state: Mapping[str, Any], prefix: str, saved_steps: WorkerSteps) -> None:
+    if not isinstance(module, _EmbeddingBase) or (entry := state.get(key := prefix + "weight")) is None:
+        return
+    shape = (module.num_embeddings, module.embedding_dim)
+    if entry is not module._get_weight() and (not isinstance(entry, torch.Tensor) or entry.shape == shape):
+        module._get_state().check_entry(key, entry, saved_steps)
+
+
+entry_checks.append(_check_entries)
 
 
 class Embedding(_EmbeddingBase, torch.nn.Embedding):  # type: ignore[misc]

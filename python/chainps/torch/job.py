@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -14,6 +15,7 @@ from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, ProgressRecord
 from chainps.client import Client
 from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentError, UnsupportedOperationError
 from chainps.torch.batches import EpochBatches, prefetch_batches
+from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.job_record import JobRecord, Schedule, find_applied_offsets
 from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state
 from chainps.torch.job_store import JOB_PREFIX, JobStore, list_training_jobs, make_progress_assignment
@@ -21,8 +23,11 @@ from chainps.torch.load_policy import keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import find_wrapper_group, mask_gradients
 from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters
+from chainps.torch.undo_log import UndoLog
 
 _Value = TypeVar("_Value")
+
+_live_jobs: "weakref.WeakSet[Job]" = weakref.WeakSet()
 
 
 def resume(
@@ -74,6 +79,9 @@ class Job:
         check_replicated_objects(self._objects)
         client._native.flush(None)  # An earlier attempt with this client may have a push in flight.
         client._native.forget_timed_out_pushes()
+        if client._get_abandoned_window() is not None:
+            client._run_deferred_writes()  # That batch's last writes belong to the progress that is read below.
+            client._unfinished_window = None
         client._assign_without_step([])  # Raises in a superseded worker, before that fences its successor's saves.
         workers = self._ranks.gather_values((client.worker_id, client._initial_step))
         self._worker_ids = [worker_id for worker_id, _ in workers]
@@ -83,6 +91,8 @@ class Job:
         self._end_abandoned_batches()
 
         client._complete_jobs.pop(self.name, None)
+        if (previous_log := client._undo_logs.pop(self.name, None)) is not None:
+            previous_log.hand_over()
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         self._confirm_worker_ids()
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
@@ -92,6 +102,9 @@ class Job:
         table = client.get_table(JOB_PREFIX + self.name)
         make_assignment = functools.partial(make_progress_assignment, table, self._ranks.rank)
         self._recorder = ProgressRecorder(client._native, make_assignment)
+        self._undo_log = UndoLog(table, len(workers) > 1)
+        if self._ranks.rank == 0:
+            client._undo_logs[self.name] = self._undo_log
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self.is_new = record is None
         self.epoch = self._first_epoch = self._record.epoch
@@ -99,10 +112,14 @@ class Job:
         self._has_later_pushes = workers[0][1] > self._record.client_step  # To any table.
         self.batch_index = self._record.next_batch_index
         self.is_repeat = self.is_padding = False
+        self._loaded_objects: list[object] = []
+        self._foreign_object_ids: set[int] = set()
+        _live_jobs.add(self)
         if self.is_new:
             encode_state(self._objects)  # A state that cannot be loaded is reported before any training.
         else:
             self._load_state()
+            client._resumed_tables.update(self._record.table_names)
             if table.name in client._resumed_jobs and client._get_push_window() is None:
                 self._discard_gradients()
         client._resumed_jobs.add(table.name)
@@ -141,14 +158,17 @@ class Job:
                 f"{batches.describe_batching()}; finish the epoch with the same batches, or pass a higher epoch"
             )
         is_first_call, self._previous_epoch = self._previous_epoch is None, epoch
-        return self._run_epoch(epoch, batches, prefetch, is_first_call) if epoch >= self._first_epoch else iter(())
+        if epoch >= self._first_epoch:
+            return self._run_epoch(epoch, batches, prefetch, is_first_call)
+        self._client._skipped_tables |= self._list_table_names()
+        return iter(())
 
     def _begin_epoch(self, epoch: int, batches: EpochBatches, is_first_call: bool) -> None:
         """Runs when the first batch is requested, because a program may create the iterators of all epochs at once."""
         if epoch > self.epoch or not self._record.schedules:
             self.epoch, self._earlier_schedules = epoch, []
             self._record = JobRecord(epoch, 0, batches.describe_batching())
-        elif epoch == self.epoch and not is_first_call:
+        elif epoch == self.epoch and (not is_first_call or self._has_foreign_state()):
             self._load_state()  # Undoes what the program did after each complete epoch, such as stepping a scheduler.
         self._saved_state = b""
         self._check_current_epoch(epoch)
@@ -177,16 +197,22 @@ class Job:
         self._end_abandoned_batches()
         self._check_equal_batches(epoch, batches)
         self._begin_epoch(epoch, batches, is_first_call)
-        if self._record.next_batch_index >= batches.batch_count:
+        is_complete, is_repeated = self._record.next_batch_index >= batches.batch_count, bool(self._record.schedules)
+        has_later_stage = is_repeated and self._ranks.broadcast_result(lambda: self._has_later_stage(is_complete))
+        self._client._skipped_tables = self._list_table_names() if has_later_stage else set()
+        if is_repeated and not has_later_stage:
+            self._undo_last_writes()
+        if is_complete:
             # The program may have been interrupted before a write that follows the epoch.
-            if self._record.schedules and not self._ranks.broadcast_result(self._has_later_stage):
+            if is_repeated and not has_later_stage:
                 self._watch_for_later_stage()
+                self._undo_log.start_recording(self._next_base_step, self._list_table_names())
                 self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
         self._begin_training(self._list_parameters())
-        base_step, is_save_due = schedule.base_step, False
+        base_step, is_save_due, table_names = schedule.base_step, False, self._list_table_names()
         loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
         if prefetch is not None:
             loader = prefetch_batches(loader, prefetch)
@@ -208,12 +234,14 @@ class Job:
                 find_applied_offsets(self._earlier_schedules, group.start),
                 group.start < self._record.load_end_index,
             )
+            self._undo_log.start_recording(window, table_names)
             with self._open_window(window):
                 yield batch
                 self._check_current_epoch(epoch)
                 window.is_in_loop = None
                 self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
-            if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self.is_new):
+            self._undo_log.stop_recording()
+            if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self._is_untrained()):
                 _check_first_batch(window)
             self._has_finished_batch = True
             base_step += STEPS_PER_BATCH
@@ -221,17 +249,43 @@ class Job:
             if group.stop == batches.batch_count or (is_save_due and not self._is_accumulating(window)):
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
-        self._watch_for_later_stage()
+        self._client._skipped_tables = set()
+        self._undo_log.start_recording(self._next_base_step, self._list_table_names())
+
+    def _is_untrained(self) -> bool:
+        """A job is not new if its first start has saved, and was then refused."""
+        return self.is_new or (self._store is not None and self._store.read_last_steps(1)[0] == [0])
 
     def _watch_for_later_stage(self) -> None:
         if self._store is not None:
             write_record = functools.partial(self._store.record_later_stage, self._next_base_step)
             self._client._complete_jobs[self.name] = (set(self._record.table_names), write_record)
 
-    def _has_later_stage(self) -> bool:
-        """Returns whether the program has trained since the last epoch, and so has made the writes that follow it."""
+    def _list_table_names(self) -> set[str]:
+        """Returns those of the saved record, and those of the buffers that belong to them."""
+        names = set(self._record.table_names)
+        stores = {p.store for p in self._list_parameters() if isinstance(p, DenseParameter) and p.table.name in names}
+        return names | {table.name for store in stores for table in store.tables.values()}
+
+    def _undo_last_writes(self) -> None:
+        """Call it just before the program repeats the code that was interrupted, so that it reads the same values."""
+        schedule = self._record.schedules[-1]
+
+        def undo_writes() -> int | None:
+            assert self._store is not None
+            return self._undo_log.undo_writes(self._store, schedule.base_step, len(schedule.worker_ids))
+
+        if (job_step := self._ranks.broadcast_result(undo_writes)) is not None:
+            schedule.last_steps[0] = max(job_step, schedule.base_step)
+            self._client.sync()  # Updates the copies that each Dense holds.
+
+    def _has_later_stage(self, is_complete: bool) -> bool:
+        """Returns whether the program has trained since it left the loop, and so has made the writes that follow it."""
         assert self._store is not None
-        if self._store.has_later_stage(self._next_base_step):
+        end_step = self._store.read_later_stage()
+        if not is_complete:  # Repeating the batches before a `break` adds schedules, but no job step.
+            return end_step > max(self._store.read_last_steps(len(self._record.schedules[-1].worker_ids))[0])
+        if end_step == self._next_base_step:
             return True
         # A stage that has its own client leaves no record in this job.
         session = self._store.table.client
@@ -240,7 +294,8 @@ class Job:
     def _discard_gradients(self) -> None:
         """The gradients of an interrupted batch would be added to those of its repetition."""
         for parameter in self._list_parameters():
-            parameter.grad = parameter.skipped_gradient = parameter.backward_group = None
+            if parameter.gradient_job_name == self.name or parameter.backward_group is not None:
+                parameter.grad = parameter.skipped_gradient = parameter.backward_group = None
         for value in self._objects.values():
             if isinstance(value, torch.nn.Module | torch.optim.Optimizer):
                 value.zero_grad()
@@ -256,10 +311,11 @@ class Job:
 
     @contextlib.contextmanager
     def _open_window(self, window: PushWindow) -> Iterator[None]:
-        self._client._push_window = window
+        self._client._push_window = self._client._unfinished_window = window
         try:
             with mask_gradients(self._client) if window.is_padding else contextlib.nullcontext():
                 yield
+            self._client._unfinished_window = window.outer_window
         finally:
             if self._client._push_window is window:  # An abandoned iterator may be finalized during a later epoch.
                 self._client._push_window = window.outer_window
@@ -312,6 +368,7 @@ class Job:
         self._record.client_step = self._client._native.get_last_step()
         self._record.schedules = [*self._earlier_schedules, schedule]
         self._ranks.broadcast_result(self._write_snapshot)
+        self._watch_for_later_stage()
         return schedule
 
     def _write_snapshot(self) -> None:
@@ -389,6 +446,14 @@ class Job:
         with keep_server_rows():
             for key, value in self._objects.items():
                 value.load_state_dict(states[key])
+        self._loaded_objects = list(_iterate_stateful_objects(self._objects))
+        for job in _live_jobs:
+            job._foreign_object_ids.update(map(id, self._loaded_objects))
+        self._foreign_object_ids.clear()
+
+    def _has_foreign_state(self) -> bool:
+        """Returns whether another job has loaded its state into any of the objects since this one did."""
+        return not self._foreign_object_ids.isdisjoint(map(id, self._loaded_objects))
 
 
 class _Ranks:
@@ -421,6 +486,12 @@ def _check_objects(objects: Mapping[str, Any]) -> dict[str, Any]:
         if not hasattr(value, "state_dict") or not hasattr(value, "load_state_dict"):
             raise ArgumentTypeError(f"objects[{key!r}] must have state_dict() and load_state_dict(), got {value!r:.80}")
     return dict(objects)
+
+
+def _iterate_stateful_objects(objects: Mapping[str, Any]) -> Iterator[object]:
+    """Includes layers, because one job may have a part of another's model."""
+    for value in objects.values():
+        yield from value.modules() if isinstance(value, torch.nn.Module) else [value]
 
 
 def _check_first_batch(window: PushWindow) -> None:

@@ -7,7 +7,8 @@ import enum
 import inspect
 import time
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from types import FrameType
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -24,12 +25,16 @@ from chainps.torch.saved_checksums import has_foreign_changes
 from chainps.torch.sessions import get_auxiliary_client
 
 # The last step of each training worker, by the hash of its id, and the results of `read_step_counts`. Those of a saved
-# state also have the id of their cluster, and a key for the checksum of each entry that they describe.
+# state also have the id of their cluster, the workers' last assignments, and keys for the table and the checksum of
+# each entry that they describe.
 WorkerSteps: TypeAlias = Mapping[int, int]
 
 _POLL_INTERVAL_S = 0.005
+_ANONYMOUS_WORKER_BIT = 1 << 63
 _STEPS_KEY = "chainps_worker_steps"  # In a module's part of a state dictionary's `_metadata`.
 _CLUSTER_KEY = -(1 << 61)
+_FIRST_ASSIGNMENT_KEY = 1 << 64  # Plus the hash of a worker.
+_FIRST_TABLE_KEY = 2 << 64  # Plus the id of a table.
 
 
 class _Policy(enum.Enum):
@@ -39,6 +44,9 @@ class _Policy(enum.Enum):
 
 
 _policy = contextvars.ContextVar("chainps_load_policy", default=_Policy.CHECK)
+
+# One for each kind of module. Each receives any module, a state, the module's prefix and its saved steps.
+entry_checks: list[Callable[[torch.nn.Module, Mapping[str, Any], str, WorkerSteps], None]] = []
 
 
 def keep_server_rows() -> contextlib.AbstractContextManager[None]:
@@ -60,13 +68,17 @@ def find_loading_steps() -> WorkerSteps | None:
 
     A local layer that shares an embedding's weight loads it with `copy_`, which only the call stack tells from an edit.
     """
-    frame = inspect.currentframe()
-    while frame is not None and frame.f_code is not torch.nn.Module.load_state_dict.__code__:
-        frame = frame.f_back
-    if frame is None:
+    if (frame := _find_load_frame()) is None:
         return None
     metadata = getattr(frame.f_locals["state_dict"], "_metadata", {})
     return dict(collections.ChainMap(*(module_metadata.get(_STEPS_KEY, {}) for module_metadata in metadata.values())))
+
+
+def _find_load_frame() -> FrameType | None:
+    frame = inspect.currentframe()
+    while frame is not None and frame.f_code is not torch.nn.Module.load_state_dict.__code__:
+        frame = frame.f_back
+    return frame
 
 
 def has_other_ranks() -> bool:
@@ -76,15 +88,17 @@ def has_other_ranks() -> bool:
 def read_worker_steps(table: Table) -> dict[int, int]:
     """Returns those of the cluster of `table`, once pulls reflect them."""
     client = table.client
-    steps = _read_anonymous_steps(client) | _await_last_steps(client) | read_step_counts(client)
+    await_rank_pushes(client)
+    steps = _read_anonymous_steps(client) | _read_last_steps(client) | read_step_counts(client)
+    steps |= _read_assignments(client)
     # One range's report of a push does not mean that all have applied it.
     client._native.sync(convert_timeout(None))
     return steps | {_CLUSTER_KEY: table._native.get_cluster_id()}
 
 
-def add_saved_values(worker_steps: dict[int, int], values: Rows) -> None:
-    """Records that `worker_steps` describe a state's entry with `values`."""
-    worker_steps[_make_values_key(values)] = 1
+def add_saved_values(worker_steps: dict[int, int], table: Table, values: Rows) -> None:
+    """Records that `worker_steps` describe a state's entry with the `values` of `table`."""
+    worker_steps[_make_values_key(values)] = worker_steps[_FIRST_TABLE_KEY + table._native.get_id()] = 1
 
 
 def select_steps_of_values(saved_steps: WorkerSteps, values: Rows) -> WorkerSteps:
@@ -101,14 +115,14 @@ def _make_values_key(values: Rows) -> int:
 
 def read_cluster_steps(client: Client) -> dict[int, int]:
     """Like `read_worker_steps`, without waiting for other ranks. The result changes with any worker's step."""
-    steps = _read_anonymous_steps(client) | _await_last_steps(get_auxiliary_client(client))
+    steps = _read_anonymous_steps(client) | _read_last_steps(get_auxiliary_client(client))
     return read_step_counts(client) | {worker: step for worker, step in steps.items() if step > 0}
 
 
 def has_trainers(table: Table) -> bool:
     """Returns whether any worker may have trained `table`. The servers do not know a named worker's tables."""
     client = get_auxiliary_client(table.client)
-    return any((_read_anonymous_steps(client, table) | _await_last_steps(client)).values())
+    return any((_read_anonymous_steps(client, table) | _read_last_steps(client)).values())
 
 
 def _read_anonymous_steps(client: Client, table: Table | None = None) -> dict[int, int]:
@@ -117,19 +131,62 @@ def _read_anonymous_steps(client: Client, table: Table | None = None) -> dict[in
     return {worker.worker_hash: worker.last_step for worker in workers}
 
 
-def _await_last_steps(client: Client) -> dict[int, int]:
+def _read_assignments(client: Client, table: Table | None = None) -> dict[int, int]:
+    """Returns the sequence numbers of the latest assignments, writes and loads, which may have advanced no step."""
+    workers = client._native.list_assigning_workers(None if table is None else table._native, convert_timeout(None))
+    return {_FIRST_ASSIGNMENT_KEY + worker.worker_hash: worker.last_step for worker in workers}
+
+
+def _count_later_assignments(table: Table, saved_steps: WorkerSteps) -> int:
+    """Returns 0 for a state of unknown age, such as pretrained weights, which may replace imported or loaded ones."""
+    if _CLUSTER_KEY not in saved_steps:
+        return 0
+    sequences = _read_assignments(get_auxiliary_client(table.client), table)
+    sequences.pop(_FIRST_ASSIGNMENT_KEY + table.client._native.get_worker_hash(), None)
+    return sum(sequence > saved_steps.get(key, 0) for key, sequence in sequences.items())
+
+
+def _select_steps_of_table(saved_steps: WorkerSteps, table: Table) -> WorkerSteps:
+    """Omits the trainers of `table` if the state was saved from other tables, and so has none of their pushes."""
+    if saved_steps.get(_CLUSTER_KEY, cluster_id := table._native.get_cluster_id()) != cluster_id:
+        return {}  # The workers of this cluster may have the same ids.
+    if _FIRST_TABLE_KEY + table._native.get_id() in saved_steps or max(saved_steps, default=0) < _FIRST_TABLE_KEY:
+        return saved_steps
+    client = get_auxiliary_client(table.client)
+    named_trainers = client._native.list_named_trainers(table._native, convert_timeout(None))
+    trainers = {worker.worker_hash for worker in named_trainers} | _read_anonymous_steps(client, table).keys()
+    return {key: step for key, step in saved_steps.items() if key not in trainers}
+
+
+def _read_last_steps(client: Client) -> dict[int, int]:
     """Omits the sessions that write initial values, states and jobs."""
-    deadline, own_hash = time.monotonic() + client._timeout, client._native.get_worker_hash()
-    # If this rank has pushed its share of a common backward pass, a saved state must have the other ranks' shares too.
-    has_pushed = own_hash in client._rank_steps and client._native.get_last_step() > client._rank_steps[own_hash]
+    workers = client._native.list_workers(convert_timeout(None))
+    return {worker.worker_hash: worker.last_step for worker in workers if worker.last_step < FIRST_AUXILIARY_STEP}
+
+
+def await_rank_pushes(client: Client) -> None:
+    """If this rank has pushed its share of a common backward pass, waits until pulls have the other ranks' shares too.
+
+    An assignment of values that lack one of them would erase it.
+    """
+    if not client._has_rank_stepped or not client._rank_steps.keys() - {client._native.get_worker_hash()}:
+        return
+    deadline = time.monotonic() + client._timeout
     while True:
-        workers = client._native.list_workers(convert_timeout(None))
-        steps = {worker.worker_hash: worker.last_step for worker in workers if worker.last_step < FIRST_AUXILIARY_STEP}
-        if not has_pushed or all(steps.get(worker, 0) > step for worker, step in client._rank_steps.items()):
-            return steps
+        steps = _read_last_steps(client)
+        if all(_has_pushed(client, worker, step, steps) for worker, step in client._rank_steps.items()):
+            break
         if time.monotonic() > deadline:
             raise TimeoutError(f"another rank has not pushed its last gradients after {client._timeout} s")
         time.sleep(_POLL_INTERVAL_S)
+    client._native.sync(convert_timeout(None))  # One range's report of a push does not mean that all have applied it.
+    client._rank_steps = {}
+
+
+def _has_pushed(client: Client, worker: int, previous_step: int, last_steps: WorkerSteps) -> bool:
+    if worker in last_steps or not worker & _ANONYMOUS_WORKER_BIT:
+        return last_steps.get(worker, 0) > previous_step
+    return previous_step > 0 or worker in _read_anonymous_steps(client)  # If so, its session has ended.
 
 
 def record_worker_steps(worker_steps: WorkerSteps, destination: dict[str, Any], prefix: str) -> None:
@@ -149,28 +206,58 @@ def authorize_overwrite(table: Table, saved_steps: WorkerSteps) -> None:
     Args:
         saved_steps: The result of `read_worker_steps` when the state was saved, or empty if that is unknown.
     """
-    if saved_steps.get(_CLUSTER_KEY, cluster_id := table._native.get_cluster_id()) != cluster_id:
-        saved_steps = {}  # The workers of this cluster may have the same ids.
-    client = table.client
-    own_hash, own_step = client._native.get_worker_hash(), client._native.get_last_step()
+    client, saved_steps = table.client, _select_steps_of_table(saved_steps, table)
     if _policy.get() is _Policy.CHECK:
-        auxiliary_client = get_auxiliary_client(client)
-        if job_tables := set(list_training_jobs(auxiliary_client, table.name)) - client._resumed_jobs:
-            advice = "load initial weights after chainps.torch.resume(), if job.is_new. Otherwise "
-            raise _make_conflict_error(table, f"the job in {min(job_tables)!r} has trained", advice)
-        # The ranks of a process group run one program, and so return to a saved state together.
-        if not has_other_ranks():
-            steps = _await_last_steps(auxiliary_client)
-            steps = _read_anonymous_steps(auxiliary_client, table) | steps
-            count = sum(worker != own_hash and step > saved_steps.get(worker, 0) for worker, step in steps.items())
-            if count := count or count_later_trainers(table, saved_steps) or int(has_foreign_changes(table)):
-                raise _make_conflict_error(table, f"may hold later pushes of other workers ({count})")
+        _check_overwrite(table, saved_steps)
+    own_hash, own_step = client._native.get_worker_hash(), client._native.get_last_step()
     if own_step == client._initial_step and own_step > saved_steps.get(own_hash, 0):
         client._last_step_error = (
             f"last_step is {own_step}, but load_state_dict() has replaced the rows of {table.name!r} that those steps "
             "trained; resume with chainps.torch.resume() or at the position that was saved with the state, or load "
             "inside `with chainps.torch.keep_server_rows()`"
         )
+
+
+def _check_overwrite(table: Table, saved_steps: WorkerSteps) -> None:
+    auxiliary_client, own_hash = get_auxiliary_client(table.client), table.client._native.get_worker_hash()
+    if job_tables := set(list_training_jobs(auxiliary_client, table.name)) - table.client._resumed_jobs:
+        advice = "load initial weights after chainps.torch.resume(), if job.is_new. Otherwise "
+        raise _make_conflict_error(table, f"the job in {min(job_tables)!r} has trained", advice)
+    if has_other_ranks():  # The ranks of a process group run one program, and so return to a saved state together.
+        return
+    steps = _read_last_steps(auxiliary_client)
+    steps = _read_anonymous_steps(auxiliary_client, table) | steps
+    count = sum(worker != own_hash and step > saved_steps.get(worker, 0) for worker, step in steps.items())
+    count = count or count_later_trainers(table, saved_steps) or _count_later_assignments(table, saved_steps)
+    if count := count or int(has_foreign_changes(table)):
+        raise _make_conflict_error(table, f"may hold later pushes or writes of other workers ({count})")
+
+
+def check_whole_load() -> None:
+    """Call it before a module's entries reach a table. The first call of a load checks those of all its modules.
+
+    Invariant: a load that is refused has changed no table, unless another worker has pushed during the load.
+    """
+    if _policy.get() is not _Policy.CHECK or (frame := _find_load_frame()) is None:
+        return
+    state = frame.f_locals["state_dict"]  # PyTorch's own shallow copy.
+    if not getattr(state, "_chainps_is_checked", False):
+        state._chainps_is_checked = True
+        for name, module in frame.f_locals["self"].named_modules(remove_duplicate=False):
+            saved_steps = get_recorded_steps(getattr(state, "_metadata", {}).get(name, {}))
+            for check_entries in entry_checks:
+                check_entries(module, state, f"{name}." if name else "", saved_steps)
+
+
+def check_load_ahead(table: Table, saved_steps: WorkerSteps, changes_stored_rows: Callable[[], bool]) -> None:
+    """Raises if `authorize_overwrite` is going to. It compares the rows only in case of a conflict."""
+    window = table.client._get_push_window()
+    if _policy.get() is _Policy.CHECK and (window is None or not window.is_next_write_skipped(table.name)):
+        try:
+            _check_overwrite(table, _select_steps_of_table(saved_steps, table))
+        except ConflictError:
+            if changes_stored_rows():
+                raise
 
 
 def _make_conflict_error(table: Table, reason: str, advice: str = "") -> ConflictError:

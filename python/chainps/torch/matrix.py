@@ -18,6 +18,9 @@ from chainps.table import Rows, Table
 from chainps.torch.load_policy import (
     WorkerSteps,
     authorize_overwrite,
+    await_rank_pushes,
+    check_load_ahead,
+    check_whole_load,
     find_loading_steps,
     has_other_ranks,
     has_trainers,
@@ -25,7 +28,7 @@ from chainps.torch.load_policy import (
     read_cluster_steps,
     select_steps_of_values,
 )
-from chainps.torch.parameter import Phase, make_ambiguous_write_error
+from chainps.torch.parameter import Phase, is_resumed_table, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows
 from chainps.torch.sessions import (
     get_auxiliary_client,
@@ -35,7 +38,7 @@ from chainps.torch.sessions import (
     split_requests,
 )
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
-from chainps.torch.writes import EditKind, edit_rows, load_once, overwrite_rows
+from chainps.torch.writes import EditKind, edit_rows, is_next_write_skipped, load_once, overwrite_rows
 
 _MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bits.
 
@@ -86,8 +89,13 @@ class TableMatrix:
         if self.phase != Phase.TRAINING and (self._published_rows is not None or self._draft is not None):
             with self.edit_rows(range(self.shape[0]), EditKind.ASSIGNMENT) as rows:
                 rows[:] = self._compute_default_rows(np.arange(len(rows)))
-        elif self.phase != Phase.INITIALIZING:
+        elif self.table.client._get_push_window() is None and is_next_write_skipped(self.table):
+            return
+        elif self.phase == Phase.TRAINING or self._is_write_ambiguous():
             load_once(self.table, self._reset_stored_rows)
+
+    def _is_write_ambiguous(self) -> bool:
+        return self.phase == Phase.READING and not is_resumed_table(self.table)
 
     def _reset_stored_rows(self) -> None:
         table = self.get_exact_table()
@@ -113,6 +121,7 @@ class TableMatrix:
         self.check_size(len(ids))
         if self._draft is not None and self._is_untrained(table := self._auxiliary_table, self._list_stored_ids(table)):
             return self._draft[ids.start : ids.stop].copy()  # Publishing it would expose half an initialization.
+        await_rank_pushes(self.table.client)
         table = self.get_exact_table()
         if (loaded_rows := self._get_loaded_rows()) is not None:
             return loaded_rows[ids.start : ids.stop].copy()
@@ -122,6 +131,7 @@ class TableMatrix:
     def edit_rows(self, ids: range, kind: EditKind) -> Iterator[Rows]:
         """Yields rows to modify in place."""
         if (saved_steps := find_loading_steps()) is not None:  # A layer that shares the weight loads its entry.
+            check_whole_load()
             self.table.client._run_deferred_write(self.table.name)
             yield (rows := self.read_rows(ids))
             if not is_keeping_rows():
@@ -146,7 +156,7 @@ class TableMatrix:
             self._published_rows = self._compute_default_rows(np.arange(self.shape[0]))
         if self._draft is None:
             all_ids = np.arange(self.shape[0])
-            if self.phase == Phase.READING and not self._test_untrained(self.get_exact_table(), all_ids).all():
+            if self._is_write_ambiguous() and not self._test_untrained(self.get_exact_table(), all_ids).all():
                 raise make_ambiguous_write_error(self.table.name)
             get_auxiliary_client(self.table.client)  # Opening it in a flush would ignore that call's timeout.
             self._draft = self._published_rows.copy()
@@ -179,13 +189,21 @@ class TableMatrix:
     def load_rows(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
         load_once(self.table, lambda: self._write_differences(ids, rows, saved_steps))
 
-    def _write_differences(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
-        """Writes only the differences, so that an untrained row still takes no memory on the servers."""
+    def check_load(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
+        check_load_ahead(self.table, saved_steps, lambda: self._compare_rows(ids, rows)[1])
+
+    def _compare_rows(self, ids: NDArray[np.int64], rows: Rows) -> tuple[NDArray[np.bool_], bool]:
+        """Returns which of `rows` differ from the table's, and whether the servers store any of those."""
         table, is_changed = self.get_exact_table(), np.empty(len(ids), bool)
         is_stored = _test_stored(table, ids)
         for part in split_requests(len(ids), table.dim):
             is_changed[part] = (table.pull(ids[part]) != rows[part]).any(1)
-        if is_stored[is_changed].any():
+        return is_changed, bool(is_stored[is_changed].any())
+
+    def _write_differences(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
+        """Writes only the differences, so that an untrained row still takes no memory on the servers."""
+        is_changed, changes_stored_rows = self._compare_rows(ids, rows)
+        if changes_stored_rows:
             authorize_overwrite(self.table, saved_steps)
         self.enter_phase(Phase.TRAINING)
         self.overwrite_rows(ids[is_changed], rows[is_changed])

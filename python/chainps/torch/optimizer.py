@@ -5,22 +5,28 @@ import contextlib
 import functools
 import inspect
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
 from torch import distributed
 
-from chainps._interrupts import get_interrupted_step
-from chainps.client import FIRST_AUXILIARY_STEP
-from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
+from chainps import _native
+from chainps._interrupts import collect_receipts, get_interrupted_step
+from chainps.client import FIRST_AUXILIARY_STEP, Updates
+from chainps.errors import ArgumentTypeError, InvalidArgumentError, PushTimeoutError, UnsupportedOperationError
 from chainps.table import Ids, Table
 from chainps.torch.anonymous_trainers import push_counted
 from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.gradient import GradientRows
 from chainps.torch.load_policy import is_keeping_rows, read_worker_steps
 from chainps.torch.module import get_common_client, run_eagerly
-from chainps.torch.optimizer_state import OptimizerStateWatcher, load_optimizer_state, save_optimizer_state
+from chainps.torch.optimizer_state import (
+    OptimizerStateWatcher,
+    check_optimizer_load,
+    load_optimizer_state,
+    save_optimizer_state,
+)
 from chainps.torch.parameter import (
     Phase,
     ServerParameter,
@@ -91,15 +97,22 @@ class Optimizer(torch.optim.Optimizer):
             _refuse_flattening()
         for watcher in list(self._state_watchers):
             watcher.take_written_state()
+        states = [] if is_keeping_rows() else self._match_states(state_dict)
+        for table, state in states[1:]:  # A refused load must not have changed the earlier tables.
+            check_optimizer_load(table, state)
         super().load_state_dict(state_dict | {"state": {}})
         self._mark_state_initialized()
-        if not is_keeping_rows():
-            self.client.flush()
-            keys = [key for group in state_dict["param_groups"] for key in group["params"]]
-            for key, parameter in zip(keys, list_server_parameters(self), strict=True):
-                # torch.distributed.checkpoint.load adds what it has read under str(key), beside the current entry.
-                if state := state_dict["state"].get(str(key)) or state_dict["state"].get(key):
-                    load_optimizer_state(parameter.table, state)
+        for table, state in states:
+            load_optimizer_state(table, state)
+
+    def _match_states(self, state_dict: dict[str, Any]) -> list[tuple[Table, Mapping[str, Any]]]:
+        self.client.flush()
+        keys = [key for group in state_dict["param_groups"] for key in group["params"]]
+        if len(keys) != len(parameters := list_server_parameters(self)):
+            return []  # PyTorch reports it.
+        # torch.distributed.checkpoint.load adds what it has read under str(key), beside the current entry.
+        states = [state_dict["state"].get(str(key)) or state_dict["state"].get(key) for key in keys]
+        return [(parameter.table, state) for parameter, state in zip(parameters, states, strict=True) if state]
 
     @run_eagerly
     def step(
@@ -151,26 +164,41 @@ class Optimizer(torch.optim.Optimizer):
                     updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
                     learning_rates[parameter.table] = group["lr"]
         _check_distinct_tables(parameters)
-        with self._order_ranks(averaged_parameters), self._refresh_dense_parameters(parameters):
-            try:
-                push = functools.partial(self.client.push, step=step, lr=learning_rates, timeout=timeout)
-                push_counted(self.client, updates, push)
-            except BaseException as error:
-                pending_step = get_interrupted_step(error)
-                # A push of the auxiliary client may precede that of the gradients.
-                if pending_step is not None and (pending_step == step or pending_step < FIRST_AUXILIARY_STEP):
+        receipts: list[_native.PushReceipt] = []
+        is_pushed = False
+        is_collective = bool(averaged_parameters) or any(parameter.has_common_step for parameter in parameters)
+        push = functools.partial(self.client.push, step=step, lr=learning_rates, timeout=timeout)
+        try:
+            with self._order_ranks(averaged_parameters), self._refresh_dense_parameters(parameters):
+                try:
+                    with collect_receipts(receipts):
+                        push_counted(
+                            self.client,
+                            updates,
+                            functools.partial(_await_push_outcome, push) if is_collective else push,
+                        )
+                    is_pushed = self.client._has_rank_stepped = True
+                except BaseException as error:
+                    pending_step = get_interrupted_step(error)
+                    # A push of the auxiliary client may precede that of the gradients.
+                    if pending_step is not None and (pending_step == step or pending_step < FIRST_AUXILIARY_STEP):
+                        for parameter in parameters:
+                            parameter.skipped_gradient_step = pending_step
+                    raise
+                finally:  # A push that is interrupted or has timed out still takes effect.
                     for parameter in parameters:
-                        parameter.skipped_gradient_step = pending_step
-                raise
-            finally:  # A push that is interrupted or has timed out still takes effect.
-                for parameter in parameters:
-                    forget_loaded_state(parameter.table)
-                    parameter.finish_push()
-            for parameter in list_server_parameters(self):
-                parameter.skipped_gradient = parameter.backward_group = None
-                parameter.is_read = False
-        for store in {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
-            store.pull_stepped_parameters(timeout)
+                        forget_loaded_state(parameter.table)
+                        parameter.finish_push()
+                for parameter in list_server_parameters(self):
+                    parameter.skipped_gradient = parameter.backward_group = None
+                    parameter.is_read = False
+            for store in {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
+                store.pull_stepped_parameters(timeout)
+        except BaseException:
+            # The caller cannot tell that from an error before the push, so a retry must name the step.
+            if is_pushed and receipts:
+                receipts[-1].mark_interrupted()
+            raise
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)
@@ -250,6 +278,14 @@ def _refuse_flattening() -> None:
             "the state of chainps.torch.Optimizer has a variable number of rows, and cannot be flattened; pass "
             "flatten_optimizer_state_dict=False, or omit it inside `with chainps.torch.keep_server_rows()`"
         )
+
+
+def _await_push_outcome(push: Callable[[Updates], None], updates: Updates) -> None:
+    """The other ranks wait in a barrier, with which neither a retry nor the next step of this rank would match."""
+    try:
+        push(updates)
+    except PushTimeoutError as error:
+        error.future.result()
 
 
 def _wait_for_ranks(groups: Iterable["distributed.ProcessGroup | None"]) -> None:

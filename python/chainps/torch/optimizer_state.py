@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
-from chainps.torch.load_policy import WorkerSteps, authorize_overwrite
+from chainps.torch.load_policy import WorkerSteps, authorize_overwrite, check_load_ahead
 from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_requests
 from chainps.torch.stored_rows import StoredRows, convert_to_rows
 from chainps.torch.writes import assign_states, is_interruption, keep_state_after_overwrite, load_once
@@ -81,7 +81,8 @@ def save_optimizer_state(table: Table, worker_steps: WorkerSteps) -> dict[str, A
     return state
 
 
-def load_optimizer_state(table: Table, state: Mapping[str, Any]) -> None:
+def _convert_state(table: Table, state: Mapping[str, Any]) -> tuple[NDArray[np.int64], Rows] | None:
+    """Returns the saved ids and rows, or None if the update rule has no state."""
     spec, key = table._native.get_spec(), f"the optimizer state of {table.name!r}"
     if state.get("rule") != spec.optimizer.get_name():
         raise ConflictError(
@@ -89,9 +90,21 @@ def load_optimizer_state(table: Table, state: Mapping[str, Any]) -> None:
             f"got {state.get('rule', sorted(state))}"
         )
     if (state_dim := spec.get_state_dim()) == 0:
-        return
+        return None
     saved = StoredRows.convert_entry(key, state.get("rows"), state_dim)
-    saved_ids, saved_rows = saved.ids.numpy(force=True), convert_to_rows(key, saved.values)
+    return saved.ids.numpy(force=True), convert_to_rows(key, saved.values)
+
+
+def check_optimizer_load(table: Table, state: Mapping[str, Any]) -> None:
+    """Raises what `load_optimizer_state` would, and changes nothing."""
+    if (saved := _convert_state(table, state)) is not None:
+        check_load_ahead(table, dict(state["worker_steps"]), lambda: _plan_assignments(*saved, table)[1])
+
+
+def load_optimizer_state(table: Table, state: Mapping[str, Any]) -> None:
+    if (saved := _convert_state(table, state)) is None:
+        return
+    saved_ids, saved_rows = saved
     load_once(table, lambda: _assign_saved_states(saved_ids, saved_rows, table, dict(state["worker_steps"])))
     if (checksum := dict(state["worker_steps"]).get(_VALUES_CHECKSUM_KEY)) is not None:
         keep_state_after_overwrite(table, functools.partial(_restore_linear_terms, saved_ids, saved_rows, checksum))
@@ -114,16 +127,25 @@ def _assign_saved_states(
     saved_ids: NDArray[np.int64], saved_rows: Rows, table: Table, saved_steps: WorkerSteps | None = None
 ) -> None:
     """Resets the state of the other stored rows. Without `saved_steps`, the load is already authorized."""
+    assignments, has_trained_rows = _plan_assignments(saved_ids, saved_rows, table)
+    if saved_steps is not None and has_trained_rows:
+        authorize_overwrite(table, saved_steps)
+    for ids, rows in assignments:
+        assign_states(table, ids, rows)
+
+
+def _plan_assignments(
+    saved_ids: NDArray[np.int64], saved_rows: Rows, table: Table
+) -> tuple[list[tuple[NDArray[np.int64], Rows]], bool]:
+    """Returns the ids and states of each request, and whether any of them replaces a trained state."""
     auxiliary_table = rebind_table(table, get_auxiliary_client(table.client))
     initial_state = table._native.get_spec().compute_initial_state()
     new_ids, state_dim = np.setdiff1d(table.list_ids().view(np.int64), saved_ids), len(initial_state)
-    assignments = []
+    assignments, has_trained_rows = [], False
     for ids, rows in (saved_ids, saved_rows), (new_ids, np.broadcast_to(initial_state, (len(new_ids), state_dim))):
         for part in split_requests(len(ids), state_dim):
             current_rows = auxiliary_table.pull_optimizer_state(ids[part])
             if current_rows.tobytes() != rows[part].tobytes():  # FTRL distinguishes -0.0 from 0.0.
-                assignments.append((ids[part], rows[part], (current_rows != initial_state).any()))
-    if saved_steps is not None and any(is_trained for _, _, is_trained in assignments):
-        authorize_overwrite(table, saved_steps)
-    for ids, rows, _ in assignments:
-        assign_states(table, ids, rows)
+                assignments.append((ids[part], rows[part]))
+                has_trained_rows |= bool((current_rows != initial_state).any())
+    return assignments, has_trained_rows

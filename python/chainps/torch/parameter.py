@@ -28,6 +28,11 @@ class Phase(enum.IntEnum):
     TRAINING = enum.auto()
 
 
+def is_resumed_table(table: Table) -> bool:
+    """If so, the program repeats earlier writes until its job's position, and those in READING are no edits either."""
+    return table.name in table.client._resumed_tables
+
+
 def make_ambiguous_write_error(name: str) -> ConflictError:
     return ConflictError(
         f"{name!r} holds values that this module has not trained, and the write would erase them; initialize "
@@ -52,6 +57,7 @@ class ServerParameter(torch.nn.Parameter):
     # Whether all ranks take the next optimizer step together, although each pushes its own gradient.
     has_common_step = False
     has_optimizer = False  # Whether a `chainps.torch.Optimizer` has received it.
+    gradient_job_name: str | None = None  # Of the job whose batch has last added to the gradient.
     is_read = False  # Whether a forward pass has read the values since the last push.
 
     def register(self, table: Table) -> None:
@@ -132,6 +138,8 @@ def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]
 @run_eagerly
 def _finish_accumulation(parameter: ServerParameter) -> None:
     parameter.enter_phase(Phase.TRAINING)
+    window = parameter.table.client._get_push_window()
+    parameter.gradient_job_name = None if window is None else window.job_name
     rows, group = parameter.get_gradient_rows(), parameter.backward_group
     if rows is not None and group is not None and group.size() > 1 and parameter.process_group is None:
         # The ranks have exchanged their norms already, as in a reentrant checkpoint or a backward pass in two parts.

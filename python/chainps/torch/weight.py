@@ -15,7 +15,7 @@ from chainps._native import find_distinct_ids
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
-from chainps.torch.load_policy import find_loading_steps, is_keeping_rows
+from chainps.torch.load_policy import await_rank_pushes, find_loading_steps, is_keeping_rows
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
@@ -196,6 +196,8 @@ class TableWeight(WeightView, ServerParameter):
                 return super().__getitem__(int(index))  # As for an ordinary tensor, this is a view.
             ids, indices = find_distinct_ids(index.long().numpy(force=True))
             if self.matrix.row_count is None or ((ids >= 0) & (ids <= self.matrix.row_count - 1)).all():
+                if not torch.is_grad_enabled():  # As in `weight[ids] = normalize(weight[ids])`.
+                    await_rank_pushes(self.table.client)
                 return self.attach_rows(ids, self.table.pull(ids))[torch.from_numpy(indices.reshape(index.shape))]
         return super().__getitem__(index)
 
@@ -268,7 +270,7 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
             ranges = [view._get_id_range() for view in matrix_views]
             ids = range(min(ids.start for ids in ranges), max(ids.stop for ids in ranges))
             if matrix in written_matrices:
-                rows = stack.enter_context(_edit_rows(matrix_views[0], ids, operator, args))
+                rows = stack.enter_context(_edit_rows(matrix_views[0], ids, operator, args, kwargs))
             else:
                 rows = _convert_rows(matrix.read_rows(ids), matrix_views[0])
             for view in matrix_views:
@@ -295,29 +297,40 @@ def _get_edit_kind(operator: Operator, args: tuple[Any, ...]) -> EditKind:
 
 
 def _check_equal_writes(
-    view: WeightView, ids: range, operator: Operator, args: tuple[Any, ...], group: "distributed.ProcessGroup"
+    view: WeightView, operator: Operator, arguments: Any, group: "distributed.ProcessGroup"
 ) -> None:
-    """Waits for all ranks. Only the first one's write is sent, so a write of another to other rows would be lost."""
-    tensors = [leaf for leaf in tree_leaves(args) if isinstance(leaf, torch.Tensor)]
-    indices = [tensor for tensor in tensors if tensor.dtype in (torch.int32, torch.int64)]
-    checksums = [zlib.crc32(index.numpy(force=True).tobytes()) for index in indices]
-    targets = [(view.matrix.table.name, ids, checksums)] * group.size()
+    """Waits for all ranks. Only the first one's write is sent, so a different write of another would be lost."""
+    targets = [(operator.name(), [_describe_argument(leaf) for leaf in tree_leaves(arguments)])] * group.size()
     with torch.inference_mode(False):  # The collective's thread could not write to an inference tensor.
         distributed.all_gather_object(targets, targets[0], group)
     if any(target != targets[0] for target in targets):
         raise UnsupportedOperationError(
-            f"{operator.name()} writes to other rows of {view.matrix.table.name!r} than on another rank; under "
-            "DistributedDataParallel all ranks must make the same writes, so write a rank's own with Table.assign()"
+            f"{operator.name()} writes to other rows of {view.matrix.table.name!r}, or other values, than on another "
+            "rank; under DistributedDataParallel all ranks must make the same writes, so broadcast the operands, or "
+            "write a rank's own with Table.assign()"
         )
 
 
+def _describe_argument(value: object) -> object:
+    if isinstance(value, WeightView):
+        return value.matrix.table.name, tuple(value.shape), value.stride(), value.storage_offset()
+    if isinstance(value, torch.Tensor):
+        values = value.materialize() if isinstance(value, VirtualTensor) else value.detach().to_dense()
+        values = values.flatten().to("cpu", memory_format=torch.contiguous_format, copy=True)
+        return tuple(value.shape), zlib.crc32(values.view(torch.uint8).numpy().data)
+    return repr(value) if isinstance(value, int | float | str) else None  # The repr of NaN equals itself.
+
+
 @contextlib.contextmanager
-def _edit_rows(view: WeightView, ids: range, operator: Operator, args: tuple[Any, ...]) -> Iterator[torch.Tensor]:
+def _edit_rows(
+    view: WeightView, ids: range, operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> Iterator[torch.Tensor]:
     # Under DistributedDataParallel every rank makes the same write, which must be applied once.
     group = view.matrix.writer_group if view.matrix.phase == Phase.TRAINING else None
     if group is not None:
         view.matrix.table.client.flush()
-        _check_equal_writes(view, ids, operator, args, group)  # The rows now include every rank's pushes.
+        _check_equal_writes(view, operator, (args, kwargs), group)  # The rows now include every rank's pushes.
+        view.matrix.table.client._rank_steps = {}
     if group is not None and group.rank() != 0:
         view.matrix.write_count += 1
         if find_loading_steps() is None:

@@ -94,13 +94,23 @@ class WeightState:
         else:
             saved = destination[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
             record_saved_rows(matrix.table, saved.ids.numpy(), rows := saved.values.numpy())
-        add_saved_values(worker_steps, rows)
+        add_saved_values(worker_steps, table, rows)
         if isinstance(destination, collections.OrderedDict):  # As by default. A plain one has no weak references.
             self._saved_entries.append(_SavedEntry(destination, key, worker_steps, self._client._get_push_position()))
             self._client._defer_write(table.name, self.publish_writes, self)
 
     def load_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
         self.discard_writes()
+        self.matrix.load_rows(*self._convert_entry(key, entry, saved_steps))
+
+    def check_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
+        """Raises what `load_entry` would, and changes no row."""
+        self.discard_writes()
+        self.matrix.check_load(*self._convert_entry(key, entry, saved_steps))
+
+    def _convert_entry(
+        self, key: str, entry: object, saved_steps: WorkerSteps
+    ) -> tuple[NDArray[np.int64], Rows, WorkerSteps]:
         if isinstance(entry, torch.Tensor):
             ids, rows = np.arange(len(entry)), convert_to_rows(key, entry)
             saved_steps = select_steps_of_values(saved_steps, rows)
@@ -109,7 +119,7 @@ class WeightState:
             saved = StoredRows.convert_entry(key, entry, table.dim)
             ids, rows = self._expand_stored_rows(key, saved, table.list_ids().view(np.int64))
             saved_steps = select_steps_of_values(saved_steps, rows[: len(saved.ids)])
-        self.matrix.load_rows(ids, rows, saved_steps)
+        return ids, rows, saved_steps
 
     def publish_writes(self) -> None:
         """Loads the saved entries that the program has overwritten in place."""

@@ -1,6 +1,7 @@
 """Overwrites and edits of parameters. Each request is one atomic push, which keeps the rows' optimizer state."""
 
 import enum
+import functools
 import weakref
 from collections.abc import Callable
 
@@ -13,7 +14,8 @@ from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
 from chainps.torch.saved_checksums import forget_saved_rows
-from chainps.torch.sessions import split_requests
+from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_requests
+from chainps.torch.undo_log import find_undo_log
 
 
 class EditKind(enum.Enum):
@@ -52,6 +54,8 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     Invariant: a load takes one job step, after its writes. Their number depends on the rows, so with a step for each
     a repeated batch would number its later writes differently. An interrupted load is safe to repeat.
     """
+    if (log := find_undo_log(table.client)) is not None:
+        log.begin_load()
     if (window := table.client._get_push_window()) is None:
         load()
         return
@@ -82,13 +86,22 @@ def edit_rows(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, 
     # The requests do not depend on the values, so that a job that repeats the edit gives them the same steps.
     for part in split_requests(len(ids), table.dim):
         (indices,) = (rows[part] != old_rows[part]).any(1).nonzero()
-        _send_transform(table, ids[part][indices], *_fit_transform(old_rows[part][indices], rows[part][indices], kind))
+        changed_rows = old_rows[part][indices]
+        coefficients = _fit_transform(changed_rows, rows[part][indices], kind)
+        _send_transform(table, ids[part][indices], *coefficients, old_rows=changed_rows)
 
 
 def follow_edit(table: Table, row_count: int) -> bool:
     """Call it instead of `edit_rows` if rank 0 sends the edit. Returns whether a job has already applied it."""
+    if (window := table.client._get_push_window()) is None:
+        return is_next_write_skipped(table)
+    return window.follow_writes(table.name, len(list(split_requests(row_count, table.dim))))
+
+
+def is_next_write_skipped(table: Table) -> bool:
+    """Returns whether a job repeats the running code, and an earlier process has made its next write."""
     window = table.client._get_push_window()
-    return window is not None and window.follow_writes(table.name, len(list(split_requests(row_count, table.dim))))
+    return table.name in table.client._skipped_tables if window is None else window.is_next_write_skipped(table.name)
 
 
 def assign_states(table: Table, ids: NDArray[np.int64], states: Rows) -> None:
@@ -121,12 +134,31 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
 
 
 def _send_transform(
-    table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows, *, is_load: bool = False
+    table: Table,
+    ids: NDArray[np.int64],
+    scales: Rows,
+    offsets: Rows,
+    *,
+    old_rows: Rows | None = None,
+    is_load: bool = False,
 ) -> None:
     """A job numbers the edits of a batch with its pushes. Other writes must not advance `last_step`."""
-    has_job_step = not is_load and table.client._get_push_window() is not None
-    if len(ids) > 0 or has_job_step:
-        forget_saved_rows(table)
-        coefficients = np.concatenate([scales, offsets], axis=1)
-        push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
-        table.client._send_write(push, has_job_step=has_job_step)
+    client, window = table.client, table.client._get_push_window()
+    has_job_step = not is_load and window is not None
+    is_skipped = is_next_write_skipped(table)
+    if not has_job_step and (len(ids) == 0 or (is_skipped and not is_load)):
+        return None
+    forget_saved_rows(table)
+    push = (table._native, ids.view(np.uint64), np.concatenate([scales, offsets], axis=1), _native.WriteKind.TRANSFORM)
+    send = functools.partial(client._send_write, push, has_job_step=has_job_step)
+    log = find_undo_log(client)
+    if log is not None and is_skipped:
+        log.stop_recording()
+    if log is None or len(ids) == 0 or not log.admit_write(table):
+        return send()
+    if old_rows is None:
+        client._native.flush(convert_timeout(None))
+        old_rows = rebind_table(table, get_auxiliary_client(client)).pull(ids)
+    with np.errstate(all="ignore"):
+        rows = scales * old_rows + offsets
+    return log.send_write(table, ids, old_rows, rows, send)

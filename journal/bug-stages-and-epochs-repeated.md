@@ -1,0 +1,15 @@
+# A restart mishandled the code between stages and epochs
+
+**Found by.** An independent, model-run check of the clients. The last row, a regression of da06b46, was a lead from reading.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a stage that ends with `break`, the repeated `nn.init` erased the next stage's batches | Only a complete epoch recorded a later stage, and only the phase of a module made its writes void | Each save arms the record. While a program repeats code that training has followed, the client skips writes to the job's tables. |
+| With two jobs resumed together, the local layers lost the second one's batches | The first job loaded its state last | A job loads again if another has loaded any of its objects |
+| A job that evaluates and writes between epochs raised `ConflictError` at every restart | After a forward pass, the repeated write was ambiguous | For the tables of a resumed job it is an initialization |
+| With epochs from 1, only the first start refused a loop that reads ahead | The refused start had saved, so the next was not new | The check applies until the job has pushed |
+| A second `resume` cleared the gradients of another model | It cleared those of the whole client | A parameter records the job whose batch gave it its gradient |
+
+**Cost.** A resumed epoch takes one more `sync` and three pulls. A deliberate edit between `resume` and the job's first batch is ignored after a forward pass too.
+
+**Tests.** `tests/python/test_job_progress.py`, from `test_second_resume_keeps_the_gradients_of_another_model` to `test_reading_ahead_is_refused_at_every_start`.
