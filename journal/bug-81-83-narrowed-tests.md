@@ -63,7 +63,7 @@ be37fd3. It confirmed the rows above on 4bbbca9, c026e23, a9c1fa8 and `rollback_
 | Three expected failures of PyTorch require a refusal | Accepted. docs/pytorch.md promises the result of `torch.nn` or an error that names the alternative, as did 4d97cfa. Each test matches that name, and the two that concern rows check that these are unchanged. |
 | The operator restarts machines with synced files (`restart_synced_participants`) | Accepted. docs/guarantees.md says that the range waits for them. It acts only if no member is alive. |
 | The operator removes servers after two empty disks of one epoch (`remove_erased_participants`) | Accepted. docs/durability.md demands that, and the checkers still allow no lost push. |
-| The operator removes dead servers that an unconfirmed map waits for, or restores the latest map (`remove_dead_witnesses`) | Accepted for safety: docs/operations.md demands the removal, and promises no data after it. **A gap remains:** it also acts where the managers should continue by themselves, so random seeds miss such stalls. Only `store_restart_test.cc` covers them. |
+| The operator removes dead servers that an unconfirmed map waits for, or restores the latest map (`remove_dead_witnesses`) | Accepted for safety: docs/operations.md demands the removal, and promises no data after it. It also acted where the managers must continue by themselves, and no longer does if every dead server has returned empty after a restart of etcd. 20,000 seeds pass, and 4 of 1,400 fail without that rule of the managers. **A gap remains** while another server, such as a spare, stays dead; only `store_restart_test.cc` covers that. |
 
 ## Tests that had never failed
 

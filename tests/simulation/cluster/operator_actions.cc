@@ -31,12 +31,26 @@ bool is_gone(Cluster& cluster, const SimulatedServer& server) {
   return !has_left_files(server);
 }
 
+/// Whether a live server on the machine of the dead server `server` has its name, but not its files.
+bool has_returned_empty(Cluster& cluster, const SimulatedServer& server) {
+  return std::ranges::any_of(cluster.list_live_servers(), [&](const SimulatedServer* other) {
+    return &other->get_host() == &server.get_host() && !other->info.has_promises_of(server.info);
+  });
+}
+
 void remove_dead_witnesses(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   VirtualStore::Records records = cluster.get_store().records;
   MapRecord stored;
   throw_if_error(decode_map_record({}, records[kMapKey], stored));
   if (!stored.fence) return;
+  const auto needs_operator = [&](const ServerRecord& record) {
+    const SimulatedServer& server = cluster.get_server(record.info.id);
+    return !server.is_alive() && !has_returned_empty(cluster, server) &&
+           (is_gone(cluster, server) || server.get_host().process == nullptr);
+  };
+  // After a restart of the store, the managers must not wait for servers that have all returned empty.
+  if (stored.cause == RecoveryCause::kRestart && std::ranges::none_of(stored.map.servers, needs_operator)) return;
   ServerActionRequest request{.action = ServerAction::kRemove, .accepts_data_loss = true};
   for (const ServerRecord& record : stored.map.servers) {
     const SimulatedServer& server = cluster.get_server(record.info.id);
