@@ -59,7 +59,7 @@ bool has_quorum(const std::vector<Copy>& copies) {
   return has_state(copies, CopyState::kCurrent) || (!has_state(copies, CopyState::kAbsent) && erased_disks.size() <= 1);
 }
 
-/// Whether a process with a new data directory has taken the name or the address of the crashed server `server`.
+/// Whether a process with a new data directory has taken the name or the address of the crashed or stopped `server`.
 bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
   const auto is_same_machine = [&](const ServerInfo& other) {
     return other.name == server.name || other.address == server.address;
@@ -242,9 +242,10 @@ class RebuildPlanner {
     if (unusable_state) return {writer, *unusable_state};
     if (!had_disk && map_.may_have_stopped(writer)) {
       const auto needed = map_.is_stopped(writer) ? AssumedReturns::kServers : AssumedReturns::kServersAndDirectories;
-      return {writer, returns_ >= needed ? CopyState::kCurrent : CopyState::kAbsent, writer};
+      if (returns_ >= needed) return {writer, CopyState::kCurrent, writer};
+    } else if (map_.is_removed(writer) || !has_left_files) {
+      return {writer, CopyState::kGone};
     }
-    if (map_.is_removed(writer) || !has_left_files) return {writer, CopyState::kGone};
     if (!has_returned_empty(map_, info)) return {writer, CopyState::kAbsent};
     const uint64_t disk = had_disk ? to_underlying(info.disk_id) : to_underlying(writer);
     return {.writer = writer, .state = CopyState::kErased, .erased_disk = disk};

@@ -1,5 +1,8 @@
 """With memory durability, a server that may be alive or that has stopped is not one of a range's two failures."""
 
+import shutil
+import signal
+
 import numpy as np
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
@@ -33,6 +36,24 @@ def test_up_waits_for_the_synced_files_of_ranges_that_were_reported_lost(cluster
     cluster.start()
     with chainps.connect(cluster.file) as client:
         assert (client.get_table("item").pull(ids) == 1).all()
+
+
+@pytest.mark.parametrize("empty_index", [0, 1])
+def test_two_directories_suffice_after_two_stops_and_a_crash(namespace_cluster, empty_index):
+    cluster = namespace_cluster
+    cluster.start()
+    ids = np.arange(100)
+    for name in cluster.servers[:2]:  # The second push is in a synced epoch, which the first server misses.
+        with chainps.connect(cluster.file) as client:
+            table = client.create_table("item", 4, chainps.SGD(lr=1), chainps.Zeros())
+            table.push(ids, np.ones((len(ids), 4), np.float32))
+        cluster.signal_nodes(signal.SIGINT, name)
+        cluster.processes[name].wait(30)
+    cluster.kill_nodes(cluster.servers[2])
+    shutil.rmtree(cluster.get_data_directory(cluster.servers[empty_index]))
+    cluster.start_nodes(*cluster.servers)
+    with chainps.connect(cluster.file, timeout=15) as client:
+        assert (client.get_table("item").pull(ids) == -2).all()
 
 
 def test_second_server_on_a_data_directory_is_refused(cluster):
