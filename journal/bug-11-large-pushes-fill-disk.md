@@ -20,14 +20,10 @@ Refusing the pushes with an error would have been simpler, but would end a train
 then waits for its client's backoff: on a loaded machine, 32 workers with pushes of 2 MiB made four pushes a second on disks of 106 MiB.
 A worker that pauses in a large push then holds up the other large pushes until it is recovered, after 5 s.
 
-**Regressions, open.** An independent, model-run check found two on disks of the documented size. A worker whose sequence is ahead
-starves until the others reach it. And 32 workers with pushes of 4 MiB made 104 pushes in 14 s, against 1,164 before the fix and 1,012
-on disks of twice the size. A fix needs an order by age on which all heads agree, and several admitted pushes at a time. It was not
-attempted. The admission stays, because a full disk stopped a range permanently.
+**Regressions.** An independent, model-run check found that a worker whose sequence was ahead starved, and that 32 workers with pushes of
+4 MiB made 104 pushes in 14 s, against 1,164 before the fix. A crash during large pushes also still filled the disks.
+[A later fix](bug-disk-admission-starves.md) replaced the order and the refusals.
 
-**Not covered.** The budget ignores joiner logs, and the fragments that were staged before a synced epoch began. A disk that is full
-for another reason still stalls its ranges until there is space.
-
-A crash during large pushes therefore still fills the disks of the two remaining servers, as the same check showed.
+**Not covered.** The budget ignores joiner logs. A disk that is full for another reason still stalls its ranges until there is space.
 
 **Tests.** `cluster/test_small_disks.py` and `DiskAdmissionTest`.

@@ -9,7 +9,7 @@
   the epoch. When the repair ends, every member with such a map delays the SYNC until then, because the new tail has no files. While a rebuild may need
   a server's synced files, all its threads store their configuration, and it confirms only stored catalog changes.
 - **Cost.** During such a repair, each new epoch and each catalog change waits for a synced write, and so for a writable disk.
-- **Not covered.** While a range has joiners, only the map of its tail is awaited.
+- **Not covered.** During a copy from a tail with synced files, only the map of that tail is awaited.
   Another thread does not wait for the first write of thread 0.
 - **Tests.** `SyncedEpoch.TheNextEpochAcknowledgesNothingWhileTheStoredMapCallsTheFilesCurrent` and
   `TheFirstThreadStoresTheCatalogForTheSyncedRangesOfOtherThreads`.

@@ -6,7 +6,9 @@
 namespace chainps {
 namespace {
 constexpr Duration kStallTimeout = 1s;
-}
+/// A sync() repeats its barrier within this time for as long as it waits.
+constexpr Duration kBarrierRetention = 500ms;
+}  // namespace
 
 Admission::Admission(const ServerContext& server, const RangeConfig& config, const RangeLog& log,
                      const ReplyPath& replies, std::function<void(Buffer)> append_entry)
@@ -20,16 +22,18 @@ Admission::Admission(const ServerContext& server, const RangeConfig& config, con
       progress_time_(server.transport.get_time()) {}
 
 void Admission::submit_request(Buffer request, bool is_synced) {
+  if (get_header<RequestHeader>(request).operation == Operation::kBarrier)
+    barrier_expiry_time_ = server_.transport.get_time() + kBarrierRetention;
   if (const auto refusal = check_request(request)) {
     replies_.refuse_request(request, *refusal);
   } else if (is_synced) {
-    memory_admission_.submit_request(std::move(request));
+    disk_admission_.submit_request(std::move(request));
   } else {
     hold_request(std::move(request));
   }
 }
 
-std::optional<Outcome> Admission::check_request(const Buffer& request) {
+std::optional<Outcome> Admission::check_request(const Buffer& request) const {
   if (is_stalled() || log_.get_retained_bytes() + held_bytes_ > server_.limits.retained_bytes) {
     record_probe("head_retry");
     return Outcome{ReplyCode::kRetry};
@@ -45,7 +49,6 @@ std::optional<Outcome> Admission::check_request(const Buffer& request) {
   if (state.sessions.get_staged_bytes() > server_.limits.staged_bytes && header.sequence > header.commit.sequence + 1) {
     return Outcome{ReplyCode::kRetry};
   }
-  if (!disk_admission_.try_admit_fragment(request, held_bytes_)) return Outcome{ReplyCode::kRetry};
   return std::nullopt;
 }
 
@@ -60,7 +63,7 @@ std::vector<Buffer> Admission::take_held_requests() {
 }
 
 void Admission::submit_held_requests() {
-  for (Buffer& request : take_held_requests()) memory_admission_.submit_request(std::move(request));
+  for (Buffer& request : take_held_requests()) disk_admission_.submit_request(std::move(request));
 }
 
 void Admission::merge_or_append_request(Buffer request) {
@@ -71,6 +74,7 @@ void Admission::refuse_waiting_requests() {
   refuse_requests(take_held_requests());
   refuse_requests(merger_.take_fragments());
   memory_admission_.refuse_deferred_requests();
+  disk_admission_.refuse_waiting_fragments();
 }
 
 void Admission::refuse_requests(const std::vector<Buffer>& requests) const {
@@ -81,6 +85,10 @@ void Admission::refuse_retained_entries() {
   for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index) {
     replies_.refuse_request(log_.get_entry(index), {ReplyCode::kRetry});
   }
+}
+
+bool Admission::are_commits_awaited() const {
+  return server_.transport.get_time() < barrier_expiry_time_ || disk_admission_.has_waiting_fragments();
 }
 
 void Admission::detect_stall(bool is_synced) {

@@ -14,9 +14,10 @@ namespace chainps {
 /// Takes a request from its arrival at the head to the log. Whatever may fail is refused here, so that applying an
 /// entry cannot. The stages are:
 ///
-///  1. Validation, the limits on retained and staged bytes, and DiskAdmission. Until SYNC, the request is then held.
-///  2. MemoryAdmission, which may defer a fragment that creates rows.
-///  3. PushMerger, which may sum a fragment with those of other workers.
+///  1. Validation, and the limits on retained and staged bytes. Until SYNC, the request is then held.
+///  2. DiskAdmission, which may delay a large fragment.
+///  3. MemoryAdmission, which may defer a fragment that creates rows.
+///  4. PushMerger, which may sum a fragment with those of other workers.
 class Admission {
  public:
   /// `append_entry` receives what has passed all stages.
@@ -37,10 +38,12 @@ class Admission {
 
   /// Once the range has made no progress for a second, answers RETRY to its pending requests and to new ones.
   void detect_stall(bool is_synced);
+  /// Whether a sync() or a large push waits for the commits of the staged fragments.
+  [[nodiscard]] bool are_commits_awaited() const;
 
  private:
   /// Returns the refusal of `request`, or nullopt to admit it.
-  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request);
+  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request) const;
   void hold_request(Buffer request);
   std::vector<Buffer> take_held_requests();
   void refuse_requests(const std::vector<Buffer>& requests) const;
@@ -51,13 +54,14 @@ class Admission {
   const RangeLog& log_;
   const ReplyPath& replies_;
   std::function<void(Buffer)> append_entry_;
-  DiskAdmission disk_admission_{server_, log_};
   MemoryAdmission memory_admission_;
+  DiskAdmission disk_admission_{server_, log_, replies_, memory_admission_};
   PushMerger merger_;
   std::vector<Buffer> held_requests_;
   size_t held_bytes_ = 0;
   LogIndex progress_index_{};
   TimePoint progress_time_;
+  TimePoint barrier_expiry_time_ = TimePoint::min();
   bool is_stall_reported_ = false;
 };
 

@@ -37,6 +37,12 @@ class ClientRegistry {
   /// Whether `client` has sent a frame within kOwnerSilenceTimeout, on an open connection or through a gateway.
   [[nodiscard]] bool is_active(ClientId client) const;
   [[nodiscard]] bool is_connected(ClientId client) const { return clients_.contains(client); }
+  // These two require is_connected().
+  [[nodiscard]] TimePoint get_last_frame_time(ClientId client) const { return clients_.at(client).last_frame_time; }
+  [[nodiscard]] std::span<const ConnectionId> get_connections(ClientId client) const {
+    const auto& connections = clients_.at(client).connections;
+    return {connections.data(), connections.size()};
+  }
   /// Whether `client` can receive no rows now: it is disconnected, its backlog exceeds `queue_limit_bytes`, or it has a
   /// backlog while that of all clients is too large.
   [[nodiscard]] bool is_congested(ClientId client);

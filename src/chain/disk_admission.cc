@@ -7,23 +7,22 @@
 namespace chainps {
 namespace {
 
-/// A client repeats a refused request within 300 ms, so after this long it has given up the push.
-constexpr Duration kRefusalRetention = 500ms;
+/// After this long without an admission, waiting fragments get RETRY. Their repeats keep their positions in the queue.
+constexpr Duration kQueueStallTimeout = 1s;
 /// Each preemption leaves another incomplete push on the disk, so only a push that seems to wait elsewhere is
 /// preempted.
-constexpr Duration kPreemptionTimeout = 1s;
-
-/// Whether `fragment` is too large to be admitted for every worker at once.
-bool is_large(const Buffer& fragment) {
-  return fragment.size() > 64 * kKiB || get_header<RequestHeader>(fragment).is_extra_fragment();
-}
+constexpr Duration kPreemptionTimeout = 100ms;
+constexpr Duration kAdmissionPollInterval = 1ms;
 
 }  // namespace
 
 uint64_t DiskAdmission::get_limit_bytes() const {
   const LogPersistence* persistence = log_.get_persistence();
-  if (persistence == nullptr) return kNoLimit;
-  const uint64_t limit_bytes = std::min(persistence->get_push_limit(), downstream_limit_bytes_);
+  const uint64_t own_limit_bytes =
+      persistence != nullptr
+          ? persistence->get_push_limit()
+          : server_.directory.get_budget().get_unsynced_push_limit(log_.get_state().tables.get_state_bytes());
+  const uint64_t limit_bytes = std::min({own_limit_bytes, downstream_limit_bytes_, server_.limits.pending_push_bytes});
   return limit_bytes < server_.limits.staged_bytes ? limit_bytes : kNoLimit;
 }
 
@@ -32,53 +31,115 @@ std::optional<uint64_t> DiskAdmission::take_report() {
   return std::exchange(reported_limit_bytes_, limit_bytes) != limit_bytes ? std::optional(limit_bytes) : std::nullopt;
 }
 
-bool DiskAdmission::has_pending_push(const std::function<bool(const PushKey&)>& is_match) const {
-  const auto is_fragment_of_match = [&](const Buffer& entry) {
-    const auto& header = get_header<RequestHeader>(entry);
-    return header.operation == Operation::kStage && (header.flags & kApplyOnArrival) == 0 && is_large(entry) &&
-           is_match({header.sequence, header.worker});
-  };
+uint64_t DiskAdmission::get_unapplied_bytes() const {
+  return log_.get_retained_bytes() + next_stage_.get_deferred_bytes();
+}
+
+bool DiskAdmission::is_within_limit() const {
+  return get_unapplied_bytes() + log_.get_state().sessions.get_staged_bytes() < get_limit_bytes();
+}
+
+void DiskAdmission::submit_request(Buffer request) {
+  const auto& header = get_header<RequestHeader>(request);
+  const uint64_t limit_bytes = header.operation == Operation::kStage ? get_limit_bytes() : kNoLimit;
+  if (limit_bytes == kNoLimit) return next_stage_.submit_request(std::move(request));
+
+  const bool is_staged = (header.flags & kApplyOnArrival) == 0;
+  if (is_staged && is_large_fragment(request)) {
+    add_waiting_fragment(std::move(request));
+    return admit_waiting_fragments();
+  }
+  // Each worker's oldest small push may be staged beyond the limit. It has a margin, because the waiting fragments keep
+  // the log at the limit.
+  const bool is_pipelined = is_staged && header.sequence > header.commit.sequence + 1;
+  const bool is_admitted =
+      is_pipelined ? is_within_limit() : limit_bytes > 0 && get_unapplied_bytes() < limit_bytes + kMaxRequestBytes;
+  if (is_admitted) return next_stage_.submit_request(std::move(request));
+  replies_.refuse_request(request, {ReplyCode::kRetry});
+}
+
+void DiskAdmission::add_waiting_fragment(Buffer fragment) {
+  if (waiting_fragments_.empty()) progress_time_ = server_.transport.get_time();
+  const auto& header = get_header<RequestHeader>(fragment);
+  const std::pair key(PushKey{header.get_push_start_time().value_or(Duration{}), header.worker, header.sequence},
+                      header.fragment_index);
+  if (const auto position = waiting_fragments_.find(key); position != waiting_fragments_.end()) {
+    const Buffer replaced = take_fragment(position);
+    const auto& other = get_header<RequestHeader>(replaced);
+    const bool is_same_request = other.client == header.client && other.request_id == header.request_id;
+    if (!is_same_request) replies_.refuse_request(replaced, {ReplyCode::kRetry});
+  }
+  waiting_bytes_ += fragment.size();
+  waiting_fragments_[key] = std::move(fragment);
+  while (waiting_bytes_ > server_.limits.staged_bytes && waiting_fragments_.size() > 1)
+    replies_.refuse_request(take_fragment(std::prev(waiting_fragments_.end())), {ReplyCode::kRetry});
+}
+
+Buffer DiskAdmission::take_fragment(WaitingFragments::iterator position) {
+  Buffer fragment = std::move(position->second);
+  waiting_bytes_ -= fragment.size();
+  waiting_fragments_.erase(position);
+  return fragment;
+}
+
+bool DiskAdmission::is_current_push_in_flight() const {
   for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index) {
-    if (is_fragment_of_match(log_.get_entry(index))) return true;
+    const auto& header = get_header<RequestHeader>(log_.get_entry(index));
+    if (header.worker == current_push_.worker && header.sequence == current_push_.sequence) return true;
   }
-  return log_.get_state().sessions.has_fragment(is_fragment_of_match);
+  return next_stage_.get_deferred_bytes() > 0;
 }
 
-bool DiskAdmission::is_next_push(const PushKey& push) const {
-  if (!refusal_times_.empty() && refusal_times_.begin()->first < push) return false;
-  const bool is_current_stalled = server_.transport.get_time() - current_push_time_ > kPreemptionTimeout;
-  return !has_pending_push([&](const PushKey& other) {
-    // The earlier pushes of the same worker are committed, and its request applies them.
-    return other.second != push.second && (other < push || (other == current_push_ && !is_current_stalled));
-  });
-}
-
-bool DiskAdmission::try_admit_fragment(const Buffer& fragment, size_t held_bytes) {
-  const uint64_t limit_bytes = get_limit_bytes();
-  if (limit_bytes == kNoLimit) return true;
-  const auto& request = get_header<RequestHeader>(fragment);
-  const uint64_t unapplied_bytes = log_.get_retained_bytes() + held_bytes;
-  const bool has_room = unapplied_bytes < limit_bytes;
-  if ((request.flags & kApplyOnArrival) != 0) return has_room;
-
-  const bool is_within_limit = unapplied_bytes + log_.get_state().sessions.get_staged_bytes() < limit_bytes;
-  if (request.sequence > request.commit.sequence + 1) return is_within_limit;
-  if (!is_large(fragment)) return has_room;
-
+DiskAdmission::WaitingFragments::iterator DiskAdmission::select_fragment() {
   const TimePoint now = server_.transport.get_time();
-  while (!refusal_times_.empty() && now - refusal_times_.begin()->second > kRefusalRetention) {
-    refusal_times_.erase(refusal_times_.begin());
+  auto position = waiting_fragments_.lower_bound({current_push_, 0});
+  if (position == waiting_fragments_.end() || position->first.first != current_push_) {
+    position = waiting_fragments_.begin();
+    const bool is_preempted = position->first.first < current_push_ && now - current_push_time_ > kPreemptionTimeout &&
+                              !is_bug_seeded("no_push_preemption");
+    const bool is_pending =
+        log_.get_state().sessions.has_staged_push(current_push_.worker, current_ballot_, current_push_.sequence) ||
+        is_current_push_in_flight();
+    if (is_pending && !is_preempted) return waiting_fragments_.end();
+    if (is_pending) record_probe("push_preempted");
+    current_push_ = position->first.first;
   }
-  const PushKey push{request.sequence, request.worker};
-  if (!is_within_limit && has_room && push != current_push_ && is_next_push(push)) current_push_ = push;
-  if (push == current_push_) current_push_time_ = now;
-  if (is_within_limit || (has_room && push == current_push_)) {
-    refusal_times_.erase(push);
-    return true;
+  current_push_time_ = now;
+  current_ballot_ = get_header<RequestHeader>(position->second).ballot;
+  // One fragment is admitted however full the log is, so that small pushes do not starve a large one.
+  const uint64_t limit_bytes = get_limit_bytes();
+  const bool has_room = limit_bytes > 0 && (get_unapplied_bytes() < limit_bytes || !is_current_push_in_flight());
+  return has_room ? position : waiting_fragments_.end();
+}
+
+void DiskAdmission::admit_waiting_fragments() {
+  // A raised limit must not release more in one loop iteration than a few requests.
+  for (size_t admitted_bytes = 0; !waiting_fragments_.empty() && admitted_bytes < kMaxRequestBytes &&
+                                  log_.get_retained_bytes() <= server_.limits.retained_bytes;) {
+    const auto position = is_within_limit() ? waiting_fragments_.begin() : select_fragment();
+    if (position == waiting_fragments_.end()) break;
+    admitted_bytes += position->second.size();
+    progress_time_ = server_.transport.get_time();
+    next_stage_.submit_request(take_fragment(position));
   }
+  if (waiting_fragments_.empty()) return;
   record_probe("fragment_waits_for_disk");
-  refusal_times_[push] = now;
-  return false;
+  poll_timer_.fire_within(kAdmissionPollInterval);
+}
+
+void DiskAdmission::refuse_waiting_fragments() {
+  while (!waiting_fragments_.empty())
+    replies_.refuse_request(take_fragment(waiting_fragments_.begin()), {ReplyCode::kRetry});
+}
+
+void DiskAdmission::handle_tick() {
+  if (server_.transport.get_time() - progress_time_ > kQueueStallTimeout) return refuse_waiting_fragments();
+  // The push of each dead worker would hold up the queue until a manager has recovered it.
+  for (auto next = waiting_fragments_.begin(); next != waiting_fragments_.end();) {
+    const auto position = next++;
+    if (!server_.clients.is_active(get_header<RequestHeader>(position->second).client))
+      replies_.refuse_request(take_fragment(position), {ReplyCode::kRetry});
+  }
 }
 
 }  // namespace chainps

@@ -1,27 +1,32 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 
-#include "chain/server_context.h"
+#include "chain/memory_admission.h"
 
 namespace chainps {
 
 /// Keeps the pushes of a range within the disk space of its members. See DiskBudget. Each member reports the lowest
-/// LogPersistence::get_push_limit() of itself and its successors to its predecessor, and the head enforces it.
+/// limit of itself and its successors to its predecessor, and the head enforces it.
 ///
-/// Beyond the limit, large pushes are admitted one at a time, and the others get RETRY. A push needs all its ranges, so
-/// two that each held one range would wait for each other forever. Invariant: every head prefers the same push, that
-/// with the lowest sequence and worker id, and admits it at the latest when the current push has stalled.
+/// Beyond the limit, large fragments wait at the head, and one push at a time is admitted, oldest first. A push needs
+/// all its ranges, so two that each held one range would wait for each other forever. Invariant: all heads order the
+/// pushes alike, by the start time that the client states, and admit the oldest at the latest when the current push has
+/// stalled. A push commits after its worker's earlier ones, which are older. A skewed clock changes only the order.
 class DiskAdmission {
  public:
   static constexpr uint64_t kNoLimit = UINT64_MAX;
 
-  DiskAdmission(const ServerContext& server, const RangeLog& log) : server_(server), log_(log) {}
+  DiskAdmission(const ServerContext& server, const RangeLog& log, const ReplyPath& replies, MemoryAdmission& next_stage)
+      : server_(server), log_(log), replies_(replies), next_stage_(next_stage) {}
 
-  /// Head only. Returns false if `fragment` gets RETRY. `held_bytes` are admitted, but not in the log yet.
-  bool try_admit_fragment(const Buffer& fragment, size_t held_bytes);
+  /// Head only, after SYNC. Passes the valid `request` to the next stage or answers RETRY, now or later.
+  void submit_request(Buffer request);
+  void refuse_waiting_fragments();
+  /// Answers RETRY to the fragments of inactive clients, and to all once the queue has stalled.
+  void handle_tick();
+  [[nodiscard]] bool has_waiting_fragments() const { return !waiting_fragments_.empty(); }
 
   void set_downstream_limit(uint64_t limit_bytes) { downstream_limit_bytes_ = limit_bytes; }
   /// Returns the limit if it differs from the previous report.
@@ -30,21 +35,40 @@ class DiskAdmission {
   void reset_report() { reported_limit_bytes_ = kNoLimit; }
 
  private:
-  using PushKey = std::pair<uint64_t, WorkerId>;  // The sequence, and the worker.
+  struct PushKey {
+    Duration start_time{};
+    WorkerId worker{};
+    uint64_t sequence = 0;
+
+    auto operator<=>(const PushKey&) const = default;
+  };
+
+  using WaitingFragments = std::map<std::pair<PushKey, uint32_t>, Buffer>;  // By push and fragment index.
 
   [[nodiscard]] uint64_t get_limit_bytes() const;
-  /// Whether the log retains or has staged a large fragment of a push that `is_match`.
-  [[nodiscard]] bool has_pending_push(const std::function<bool(const PushKey&)>& is_match) const;
-  /// Whether `push` may replace `current_push_`.
-  [[nodiscard]] bool is_next_push(const PushKey& push) const;
+  [[nodiscard]] uint64_t get_unapplied_bytes() const;
+  [[nodiscard]] bool is_within_limit() const;
+  /// Whether a fragment of `current_push_` may be on its way to the tail.
+  [[nodiscard]] bool is_current_push_in_flight() const;
+  void add_waiting_fragment(Buffer fragment);
+  Buffer take_fragment(WaitingFragments::iterator position);
+  /// Returns the fragment to admit beyond the limit, or the end. May replace `current_push_`.
+  WaitingFragments::iterator select_fragment();
+  void admit_waiting_fragments();
 
   const ServerContext& server_;
   const RangeLog& log_;
+  const ReplyPath& replies_;
+  MemoryAdmission& next_stage_;
   uint64_t downstream_limit_bytes_ = kNoLimit;
   uint64_t reported_limit_bytes_ = kNoLimit;
-  std::map<PushKey, TimePoint> refusal_times_;
+  WaitingFragments waiting_fragments_;
+  size_t waiting_bytes_ = 0;
+  TimePoint progress_time_;
   PushKey current_push_;         // The last that was admitted beyond the limit.
-  TimePoint current_push_time_;  // Of its last request.
+  Ballot current_ballot_;        // Under a later one, its sequence may name a younger push.
+  TimePoint current_push_time_;  // When it last had a waiting fragment.
+  Timer poll_timer_{server_.transport, [this] { admit_waiting_fragments(); }};
 };
 
 }  // namespace chainps

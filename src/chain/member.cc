@@ -18,6 +18,16 @@ std::shared_ptr<Link> acquire_neighbour_link(const ServerContext& server, const 
   return server.acquire_link(config, std::ranges::find(config.members, server.id)[is_upstream ? -1 : 1], direction);
 }
 
+/// A promoted joiner has no files, so as the tail it would acknowledge while this member's stored map calls its files
+/// complete. A copy from a tail that has such files, and awaits its own map, must not wait for the other members,
+/// because only the end of the repair frees a full disk.
+bool must_await_stored_map(const ServerContext& server, const RangeConfig& config) {
+  if (config.joiners.empty()) return true;
+  if (is_bug_seeded("joiner_skips_stored_map")) return false;
+  return config.members.size() >= server.map.replica_count ||
+         (config.has_synced_participant(server.id) && !config.has_synced_participant(config.members.back()));
+}
+
 constexpr uint64_t kPrefetchedEntryCount = 8;
 
 /// Starts to load what the entries after the applied index, up to `last_index`, access first. They have left the cache
@@ -50,7 +60,7 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
       messages_{config.id, config.epoch},
       map_version_(server.map.version),
       syncs_entries_(server.is_durable() || config.is_synced()),
-      is_repaired_(!syncs_entries_ && config.joiners.empty()),
+      awaits_stored_map_(!syncs_entries_ && must_await_stored_map(server, config)),
       log_(std::move(log)),
       predecessor_(acquire_neighbour_link(server, config, LinkDirection::kUpstream)),
       successor_(acquire_neighbour_link(server, config, LinkDirection::kDownstream)),
@@ -74,6 +84,8 @@ void Member::handle_tick() {
   if (!is_collected_ && (is_tail() || successor_index_)) finish_collection();
   if (LogPersistence* persistence = log_->get_persistence()) persistence->compact_if_due();
   if (is_head()) admission_.detect_stall(is_synced_);
+  admission_.get_disk_admission().handle_tick();
+  if (is_synced_) report_push_limit();
   if (is_synced_ && admission_.get_memory_admission().is_report_stale()) send_acknowledgement();
   if (Buffer release = successor_cache_.expire_requests(); !release.empty()) successor_->send_frame(std::move(release));
   propagate_entries();  // Resumes the streams that waited for the rows of a split to be separated.
@@ -199,9 +211,7 @@ void Member::handle_successor_frame(Buffer frame) {
 }
 
 void Member::finish_collection() {
-  // A promoted joiner has no files, so as the tail it would acknowledge while this member's stored map calls its files
-  // complete. A copy must not wait here, because only the end of the repair frees a full disk.
-  if (is_repaired_ && server_.is_stored_map_synced() && server_.stored_map_version < map_version_) return;
+  if (awaits_stored_map_ && server_.is_stored_map_synced() && server_.stored_map_version < map_version_) return;
   is_collected_ = true;
   if (is_head()) {
     finish_sync();

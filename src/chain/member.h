@@ -26,6 +26,7 @@ class Member final : public Role {
   [[nodiscard]] bool is_head() const { return !predecessor_; }
   /// Head only. `request` holds at least a RequestHeader, and names this range's arc.
   void handle_request(Buffer request) { admission_.submit_request(std::move(request), is_synced_); }
+  [[nodiscard]] bool are_commits_awaited() const { return admission_.are_commits_awaited(); }
   /// Call it before the epoch ends.
   void refuse_held_requests() { admission_.refuse_waiting_requests(); }
   /// Call it before the head leaves the chain. Its successor may have dropped these entries, which nobody will resend.
@@ -69,7 +70,7 @@ class Member final : public Role {
   ChainMessageBuilder messages_;
   MapVersion map_version_;  // Of the first map with this epoch that the thread adopted.
   bool syncs_entries_;
-  bool is_repaired_;  // The chain is complete, and keeps its entries only in memory.
+  bool awaits_stored_map_;  // SYNC waits while the stored map relies on synced files.
   std::unique_ptr<RangeLog> log_;
   std::shared_ptr<Link> predecessor_;
   std::shared_ptr<Link> successor_;

@@ -30,6 +30,7 @@ class MemoryAdmission {
   void submit_request(Buffer request);
   /// Answers RETRY to the requests that are still undecided.
   void refuse_deferred_requests();
+  [[nodiscard]] size_t get_deferred_bytes() const { return deferred_bytes_; }
 
   /// Returns a kLogOffer or kAcknowledge with the usage report.
   [[nodiscard]] Buffer build_report_message(FrameType type, LogIndex index);

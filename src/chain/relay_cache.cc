@@ -16,6 +16,7 @@ constexpr uint32_t kCacheExpiryTicks = 10;
 void RelayCache::add_request(const Buffer& request) {
   if (request.size() < limits_.min_cached_request_bytes || byte_count_ > limits_.retained_bytes) return;
   auto& header = get_header<RequestHeader>(request);
+  if (header.get_push_start_time()) return;  // The number would replace it.
   header.frame.type = FrameType::kCachedRequest;
   header.index = LogIndex{++last_number_};
   byte_count_ += request.size();

@@ -14,6 +14,8 @@ struct ServerLimits {
   size_t retained_bytes = 64 * kMiB;
   /// Per range: beyond it, only a worker's oldest pending push is admitted.
   size_t staged_bytes = 256 * kMiB;
+  /// Per range: caps the limit that DiskAdmission derives from the free disk space.
+  size_t pending_push_bytes = SIZE_MAX;
   /// Per thread: beyond it, joiner logs spill to the data directory.
   size_t joiner_log_bytes = 2 * kGiB;
   /// Per thread: beyond it, replay logs are dropped, and their former members need a copy.

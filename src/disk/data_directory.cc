@@ -15,6 +15,7 @@ namespace {
 constexpr std::array<std::string_view, 5> kFileExtensions = {"snapshot", "continuation", "joiner-log", "stopped",
                                                              "started"};
 constexpr Duration kWriteErrorLifetime = 500ms;
+constexpr Duration kFreeSpaceInterval = 1s;
 
 }  // namespace
 
@@ -195,8 +196,19 @@ void DataDirectory::remove_superseded_files(const Arc& arc) {
 }
 
 void DataDirectory::record_free_bytes(uint64_t free_bytes) {
-  if (std::exchange(budget_map_version_, map_.version) != map_.version) budget_.adopt_map(map_, server_);
   budget_.set_free_bytes(free_bytes);
+  next_measurement_time_ = std::max(next_measurement_time_, transport_.get_time() + kFreeSpaceInterval);
+  update_budget();
+}
+
+void DataDirectory::update_budget() {
+  if (std::exchange(budget_map_version_, map_.version) != map_.version) budget_.adopt_map(map_, server_);
+  if (!budget_.may_start_syncing() || transport_.get_time() < next_measurement_time_) return;
+  next_measurement_time_ = TimePoint::max();
+  file_system_.measure_free_bytes(path_, [this](uint64_t free_bytes) {
+    next_measurement_time_ = TimePoint::min();
+    record_free_bytes(free_bytes);
+  });
 }
 
 void DataDirectory::record_write_error(const Status& status) {

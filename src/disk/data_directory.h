@@ -102,7 +102,9 @@ class DataDirectory {
   void remove_superseded_files(const Arc& arc);
 
   void record_free_bytes(uint64_t free_bytes);
-  /// As of the thread's last sync.
+  /// Call it periodically. Keeps the budget current while the thread syncs no file.
+  void update_budget();
+  /// As of the thread's last sync or update.
   [[nodiscard]] const DiskBudget& get_budget() const { return budget_; }
 
   void record_write_error(const Status& status);
@@ -124,6 +126,7 @@ class DataDirectory {
   uint64_t last_number_ = 0;
   DiskBudget budget_;
   MapVersion budget_map_version_{};
+  TimePoint next_measurement_time_ = TimePoint::min();  // TimePoint::max() during a measurement.
   std::string write_error_;
   TimePoint write_error_time_;
 };

@@ -21,6 +21,10 @@ class DiskBudget {
   [[nodiscard]] bool needs_compaction(uint64_t snapshot_bytes, uint64_t obsolete_bytes) const;
   /// Returns LogPersistence::get_push_limit(). With `awaits_snapshot`, the replica writes or needs a snapshot.
   [[nodiscard]] uint64_t get_push_limit(uint64_t snapshot_bytes, bool awaits_snapshot) const;
+  /// The same for a replica in memory. A synced epoch starts by writing all pending pushes, so they must fit already.
+  [[nodiscard]] uint64_t get_unsynced_push_limit(uint64_t snapshot_bytes) const;
+  /// Whether the two crashes that a range tolerates would leave too few servers, so that its epochs would be synced.
+  [[nodiscard]] bool may_start_syncing() const { return may_start_syncing_; }
 
  private:
   /// The free space of one replica after the snapshots and a margin.
@@ -29,6 +33,7 @@ class DiskBudget {
   uint64_t free_bytes_ = UINT64_MAX;
   uint64_t replica_count_ = 1;
   uint64_t concurrent_snapshot_count_ = 1;
+  bool may_start_syncing_ = false;
 };
 
 }  // namespace chainps

@@ -25,6 +25,9 @@ class TimedFileSystem final : public FileSystem {
                       std::function<void(const Status&, std::vector<std::string>)> callback) override {
     file_system_.list_directory(path, std::move(callback));
   }
+  void measure_free_bytes(const std::string& path, const std::function<void(uint64_t)>& callback) override {
+    file_system_.measure_free_bytes(path, callback);
+  }
 
   /// Call it at least every kHeartbeatInterval. A longer gap counts as a pause.
   void handle_tick();

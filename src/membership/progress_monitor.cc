@@ -54,6 +54,14 @@ void ProgressMonitor::update_servers(TimePoint now) {
     const bool is_stuck = std::exchange(progress.map_version, version) == version && version < map_.version;
     progress.map_lag = is_stuck ? progress.map_lag + kHeartbeatInterval : 0s;
 
+    progress.store_error.clear();
+    for (const ThreadView& thread : server.threads) {
+      if (thread.heartbeat.is_stored_map_stale && progress.store_error.empty())
+        progress.store_error = thread.heartbeat.write_error;
+    }
+    progress.store_failure_duration =
+        progress.store_error.empty() ? 0s : progress.store_failure_duration + kHeartbeatInterval;
+
     progress.disk_delay = server.get_disk_delay();
     progress.smoothed_disk_delay += (std::min(progress.disk_delay, failure_timeout_) - progress.smoothed_disk_delay) /
                                     (kDiskTimeConstant / kHeartbeatInterval);
@@ -97,6 +105,9 @@ std::string ProgressMonitor::describe_map_fault(const ServerView& server, const 
 }
 
 std::string ProgressMonitor::describe_disk_fault(const ServerProgress& progress) const {
+  // It holds up its repaired chains. The delay is for the removal of the synced files, which may free enough space.
+  if (progress.store_failure_duration >= failure_timeout_ && !is_bug_seeded("unstored_map_is_no_fault"))
+    return "it cannot store the cluster map: " + progress.store_error;
   const bool is_hung = progress.disk_delay >= (progress.is_available ? get_progress_timeout() : failure_timeout_);
   const Duration delay = is_hung ? progress.disk_delay : std::min(progress.disk_delay, progress.smoothed_disk_delay);
   // A slow disk still makes progress, so its replacement must cost no redundancy.

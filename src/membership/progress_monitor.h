@@ -40,8 +40,10 @@ class ProgressMonitor {
 
  private:
   struct ServerProgress {
-    MapVersion map_version{};  // Of the thread that is furthest behind.
-    Duration map_lag{};        // How long that thread has kept an outdated map.
+    MapVersion map_version{};           // Of the thread that is furthest behind.
+    Duration map_lag{};                 // How long that thread has kept an outdated map.
+    Duration store_failure_duration{};  // How long its writes have failed to replace a stale stored map.
+    std::string store_error;
     Duration disk_delay{};
     Duration smoothed_disk_delay{};
     bool is_available = false;

@@ -1,5 +1,7 @@
 #include "membership/stall_diagnosis.h"
 
+#include "base/test_hooks.h"
+
 namespace chainps {
 
 StallDiagnosis diagnose_stall(const RangeConfig& range, const ServerViews& servers) {
@@ -34,6 +36,12 @@ bool has_short_queues(const RangeConfig& range, const ServerViews& servers, Dura
   const auto is_lagging = [&](const auto& entry) {
     return contains_value(participants, entry.first) && std::max(entry.second.lag, entry.second.silence) >= delay_limit;
   };
+  // A member that cannot write holds up the range, and diagnose_stall() would blame another participant.
+  const auto has_write_error = [](const ThreadView& thread) { return !thread.heartbeat.write_error.empty(); };
+  for (const ServerId member : range.members) {
+    if (std::ranges::any_of(servers.at(member).threads, has_write_error) && !is_bug_seeded("write_error_blames_peer"))
+      return false;
+  }
   return std::ranges::all_of(participants, [&](ServerId id) {
     const ServerView& server = servers.at(id);
     return server.is_available() && server.is_heard_within(delay_limit, now) && server.get_disk_delay() < delay_limit &&

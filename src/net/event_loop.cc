@@ -245,6 +245,7 @@ void EventLoop::fail_connection(ConnectionId id, const ConnectionFailure& failur
 }
 
 TimePoint EventLoop::get_time() const { return iteration_time_ ? *iteration_time_ : TimePoint::clock::now(); }
+Duration EventLoop::get_wall_time() const { return std::chrono::system_clock::now().time_since_epoch(); }
 uint64_t EventLoop::generate_random() { return random_engine_(); }
 TimerId EventLoop::create_timer(std::function<void()> callback) { return timers_.create_timer(std::move(callback)); }
 void EventLoop::set_timer(TimerId timer, TimePoint deadline) { timers_.set_timer(timer, deadline); }

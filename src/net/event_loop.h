@@ -57,6 +57,7 @@ class EventLoop final : public Transport {
   [[nodiscard]] ThreadTimes get_thread_times() const override;
   [[nodiscard]] uint64_t get_transferred_bytes() const override;
   [[nodiscard]] TimePoint get_time() const override;
+  [[nodiscard]] Duration get_wall_time() const override;
   uint64_t generate_random() override;
   TimerId create_timer(std::function<void()> callback) override;
   void set_timer(TimerId timer, TimePoint deadline) override;

@@ -208,4 +208,16 @@ void ThreadedFileSystem::list_directory(const std::string& path,
       [names, callback = std::move(callback)](const Status& status) { callback(status, std::move(*names)); });
 }
 
+void ThreadedFileSystem::measure_free_bytes(const std::string& path, const std::function<void(uint64_t)>& callback) {
+  const auto free_bytes = std::make_shared<uint64_t>(UINT64_MAX);
+  submit_job(
+      path,
+      [path, free_bytes] {
+        std::error_code error;
+        const std::filesystem::space_info space = std::filesystem::space(path, error);
+        if (!error && space.capacity > 0) *free_bytes = space.available;
+      },
+      [free_bytes, callback](const Status&) { callback(*free_bytes); });
+}
+
 }  // namespace chainps

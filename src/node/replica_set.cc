@@ -106,7 +106,7 @@ void ReplicaSet::route_gateway_request(Buffer request, uint32_t gateway_thread_i
   }
   header.set_gateway(GatewayAddress{*index, gateway_thread_index});
   header.epoch = replica->get_config().epoch;
-  header.index = kNoLogIndex;
+  if (header.is_log_entry()) header.index = kNoLogIndex;
   replica->get_role()->relay_request(std::move(request));
 }
 
@@ -172,6 +172,16 @@ std::vector<WorkerId> ReplicaSet::sweep_fragments() {
     }
   }
   return {workers.begin(), workers.end()};
+}
+
+std::vector<WorkerId> ReplicaSet::probe_owners() {
+  std::vector<SessionRecord> sessions;
+  for (const auto& [id, replica] : replicas_) {
+    const Member* head = replica->get_head();
+    if (head == nullptr || !head->are_commits_awaited() || is_bug_seeded("no_owner_probe")) continue;
+    std::ranges::copy(head->get_log()->get_state().sessions.list_staging_records(), std::back_inserter(sessions));
+  }
+  return owner_prober_.probe_owners(sessions);
 }
 
 std::vector<WorkerId> ReplicaSet::sweep_sessions() {

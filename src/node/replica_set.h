@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "chain/replica.h"
+#include "node/owner_prober.h"
 #include "node/session_expiry.h"
 
 namespace chainps {
@@ -35,6 +36,8 @@ class ReplicaSet {
   void handle_tick();
   /// Returns the workers that have left fragments staged on a range that this thread heads, and are no longer active.
   std::vector<WorkerId> sweep_fragments();
+  /// Returns OwnerProber::probe_owners() for the ranges that this thread heads.
+  std::vector<WorkerId> probe_owners();
   /// Returns the expired workers of the headed range that has the most session records.
   std::vector<WorkerId> sweep_sessions();
   [[nodiscard]] std::vector<ReplicaReport> build_reports() const;
@@ -53,6 +56,7 @@ class ReplicaSet {
   Replicas replicas_;
   Timer separation_timer_;
   SessionExpiry session_expiry_{server_};
+  OwnerProber owner_prober_{server_};
   bool has_adopted_ranges_ = false;
 };
 

@@ -303,6 +303,7 @@ void ServerNode::handle_tick() {
   gateway_.handle_tick();
   peer_survey_.handle_tick();
   directory_.remove_released_files();
+  directory_.update_budget();
   const bool has_new_registry = registry_.get_version() != inherited_registry_version_;
   if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{} || has_new_registry)) {
     configuration_file_.store_changes(map_, fence_, registry_);
@@ -315,6 +316,10 @@ void ServerNode::handle_tick() {
     last_sweep_time_ = now;
     heartbeat.abandoned_workers = replicas_.sweep_fragments();
     heartbeat.expired_workers = replicas_.sweep_sessions();
+  }
+  if (now - last_probe_time_ >= OwnerProber::kInterval) {
+    last_probe_time_ = now;
+    std::ranges::copy(replicas_.probe_owners(), std::back_inserter(heartbeat.abandoned_workers));
   }
   managers_.send_heartbeat(encode_message(heartbeat));
 }
@@ -346,7 +351,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .stored_registry = context_.is_durable() || has_synced_range_
                                  ? std::optional(configuration_file_.get_stored_registry())
                                  : std::nullopt,
-          .has_final_checkpoint = service_ != nullptr && service_->has_final_checkpoint()};
+          .has_final_checkpoint = service_ != nullptr && service_->has_final_checkpoint(),
+          .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced()};
 }
 
 }  // namespace chainps

@@ -106,6 +106,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   Timer tick_timer_;
   TimePoint last_tick_time_;
   TimePoint last_sweep_time_;
+  TimePoint last_probe_time_;
   LoopDelayMonitor loop_monitor_{options_.thread_index};
   ServerContext context_;
   ReplicaSet replicas_{context_};

@@ -214,10 +214,18 @@ Outcome SessionTable::close_session(const RequestHeader& request) {
   return {};
 }
 
-bool SessionTable::has_fragment(const std::function<bool(const Buffer&)>& predicate) const {
-  return std::ranges::any_of(sessions_, [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.staged, predicate, &StagedFragment::frame);
-  });
+bool SessionTable::has_staged_push(WorkerId worker, const Ballot& ballot, uint64_t sequence) const {
+  const auto found = sessions_.find(worker);
+  return found != sessions_.end() && found->second.record.ballot == ballot &&
+         std::ranges::binary_search(found->second.staged, sequence, {}, &StagedFragment::sequence);
+}
+
+std::vector<SessionRecord> SessionTable::list_staging_records() const {
+  std::vector<SessionRecord> records;
+  for (const auto& [worker, session] : sessions_) {
+    if (std::ranges::any_of(session.staged, &StagedFragment::awaits_commit)) records.push_back(session.record);
+  }
+  return records;
 }
 
 LogIndex SessionTable::find_oldest_staged_index() const {

@@ -3,7 +3,6 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -67,7 +66,9 @@ class SessionTable {
   /// Starts to load the record of `worker`, and the first ids of its oldest staged fragment.
   void prefetch_session(WorkerId worker) const;
 
-  [[nodiscard]] bool has_fragment(const std::function<bool(const Buffer&)>& predicate) const;
+  [[nodiscard]] bool has_staged_push(WorkerId worker, const Ballot& ballot, uint64_t sequence) const;
+  /// Returns the sessions with a fragment that awaits its commit.
+  [[nodiscard]] std::vector<SessionRecord> list_staging_records() const;
   /// Returns kMaxLogIndex if no fragment awaits its commit.
   [[nodiscard]] LogIndex find_oldest_staged_index() const;
   /// Returns the sessions with a fragment that already awaited its commit at the previous call. Moves fragments that

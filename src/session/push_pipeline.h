@@ -38,9 +38,10 @@ class PushPipeline {
     bool keeps_last_step = step == 0;
     Completion completion;
     ReplyObserver observer;
-    uint64_t sequence = 0;       // 0 until the push is sent under the current ballot.
-    Status outcome;              // While there are fragments, a refusal that recovery may still overrule.
-    bool is_sent_alone = false;  // No other push is in flight with it.
+    uint64_t sequence = 0;               // 0 until the push is sent under the current ballot.
+    Status outcome;                      // While there are fragments, a refusal that recovery may still overrule.
+    std::optional<Duration> start_time;  // Set when its first large fragment is sent. A recovery keeps it.
+    bool is_sent_alone = false;          // No other push is in flight with it.
   };
 
   void handle_stage_reply(Push& push, const Reply& reply);
@@ -66,6 +67,7 @@ class PushPipeline {
   size_t sent_count_ = 0;  // The length of the prefix of pushes_ that needs no sending under the current ballot.
   uint64_t last_sequence_ = 0;
   uint64_t heartbeat_sequence_ = 0;  // The value of last_sequence_ one heartbeat interval ago.
+  Duration last_start_time_{};
   bool is_open_ = false;
   bool is_advancing_ = false;
   Status stop_reason_;

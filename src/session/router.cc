@@ -142,7 +142,11 @@ void Router::insert_request(PendingRequest request, Duration delay) {
     request.value_bytes = count_read_bytes(request.frame);
     request.minimum_index = progress.highest_index;
   }
-  if (carries_commit(request.operation)) request.commit_sequence = progress.sent_commit = commit_.sequence;
+  if (carries_commit(request.operation)) {
+    request.commit_sequence = commit_.sequence;
+    // A large fragment may wait at the head until the previous push is applied, so it cannot deliver that commit.
+    if (!get_header<RequestHeader>(request.frame).get_push_start_time()) progress.sent_commit = commit_.sequence;
+  }
 
   const bool may_poll = has_sections(request.operation) && are_servers_shared();
   transport_.add_pending_request(may_poll ? request.frame.size() + request.value_bytes : 0);

@@ -110,6 +110,7 @@ class Router final : private ConnectionHandler {
   /// Returns false if `frame` is malformed.
   bool handle_reply(ConnectionId connection, const Buffer& frame);
   bool handle_refusal(ConnectionId connection, PendingRequest& request, const Buffer& frame);
+  void release_commit(PendingRequest& request);
   void complete_request(PendingRequest& request, LogIndex index, std::span<const std::byte> body);
   void fail_request(PendingRequest& request, Status status, std::span<const std::byte> body = {});
   [[nodiscard]] Status describe_missing_table(TableId table) const;

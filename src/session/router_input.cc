@@ -49,6 +49,8 @@ void Router::handle_frame(ConnectionId connection, Buffer frame) {
     return map_fetcher_.handle_announcement(connection, notice->version);
   } else if (const auto update = decode_message<MapUpdate>(frame)) {
     return handle_map_update(connection, update->map);
+  } else if (decode_message<ClientHeartbeat>(frame)) {
+    return transport_.send_frame(connection, encode_message(ClientHeartbeat{}));
   } else if (const auto error = decode_message<ConnectionError>(frame)) {
     if (error->status.code == StatusCode::kWrongCluster) return handle_failure_(error->status);
   }
@@ -112,6 +114,7 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
   const std::span<const std::byte> body = get_body<ReplyHeader>(frame);
   switch (code) {
     case ReplyCode::kRetry:
+      if (request.operation == Operation::kStage) release_commit(request);
       // A head refuses the entries that a congested link holds up. Prompt retries would take that link's bandwidth.
       if (request.is_in_flight()) schedule_retry(request, std::min(estimate_chain_backlog(request), kMaxRetryDelay));
       return true;
@@ -153,6 +156,14 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
     default:
       return false;
   }
+}
+
+// The head may refuse a fragment until the commit that it carries has released an earlier push, so CommitSender takes
+// that over.
+void Router::release_commit(PendingRequest& request) {
+  RangeProgress& progress = routes_.get_route(request.range_index).progress;
+  if (std::exchange(request.commit_sequence, 0) == progress.sent_commit)
+    progress.sent_commit = progress.confirmed_commit;
 }
 
 void Router::complete_request(PendingRequest& request, LogIndex index, std::span<const std::byte> body) {

@@ -28,6 +28,7 @@ inline constexpr Duration kOwnerSilenceTimeout = 5s;
 /// An idle anonymous worker connects to new heads this often, so that its session does not expire.
 inline constexpr Duration kAnonymousReconnectInterval = 5s;
 
+/// A server answers it with a MapNotice. A client answers it with another: see OwnerProber.
 struct ClientHeartbeat {
   static constexpr FrameType kType = FrameType::kClientHeartbeat;
 };
@@ -203,6 +204,7 @@ struct ServerHeartbeat {
   std::optional<MapRecovery> abandoning_recovery;  // Because of which the thread refuses the managers' maps.
   std::optional<RegistryVersion> stored_registry;  // With disk durability: of the copy on disk.
   bool has_final_checkpoint = false;               // The thread refuses workers for good.
+  bool is_stored_map_stale = false;  // It relies on synced files that no range needs, so new epochs wait for a write.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

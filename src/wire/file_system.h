@@ -57,6 +57,9 @@ class FileSystem {
   /// Calls back with the sorted names of the entries. A missing directory has none.
   virtual void list_directory(const std::string& path,
                               std::function<void(const Status&, std::vector<std::string>)> callback) = 0;
+  /// Calls back as OutputFile::get_free_bytes() for the disk of `path`. The default knows no size, and never calls
+  /// back.
+  virtual void measure_free_bytes(const std::string& /*path*/, const std::function<void(uint64_t)>& /*callback*/) {}
 };
 
 }  // namespace chainps

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "chainps/table_spec.h"
 #include "ring/arc.h"
 #include "wire/frame.h"
@@ -72,6 +73,8 @@ inline constexpr uint16_t kMergedPushes = 32;
 /// RequestHeader::flags: two bits hold the gateway's member_index plus 1, or 0 for none, and eight its thread_index.
 inline constexpr uint32_t kGatewayMemberShift = 6;
 inline constexpr uint32_t kGatewayThreadShift = 8;
+/// RequestHeader::index, on the way to the head: the other bits are the start time of the fragment's push.
+inline constexpr uint64_t kPushStartTimeBit = uint64_t{1} << 63;
 
 struct RequestHeader {
   static constexpr FrameType kType = FrameType::kRequest;
@@ -95,7 +98,13 @@ struct RequestHeader {
   uint32_t fragment_index = 0;   // Among the fragments that the push sends to this range.
 
   /// False while the request is on its way to the head.
-  [[nodiscard]] bool is_log_entry() const { return index != kNoLogIndex; }
+  [[nodiscard]] bool is_log_entry() const { return index != kNoLogIndex && !get_push_start_time(); }
+  /// Only a large fragment has one, until the head assigns its index. See DiskAdmission.
+  [[nodiscard]] std::optional<Duration> get_push_start_time() const {
+    if ((to_underlying(index) & kPushStartTimeBit) == 0) return std::nullopt;
+    return Duration{static_cast<int64_t>(to_underlying(index) & ~kPushStartTimeBit)};
+  }
+  void set_push_start_time(Duration time) { index = LogIndex{static_cast<uint64_t>(time.count()) | kPushStartTimeBit}; }
   [[nodiscard]] std::optional<GatewayAddress> get_gateway() const {
     const uint32_t member_number = uint32_t{flags} >> kGatewayMemberShift & 3U;
     if (member_number == 0) return std::nullopt;
@@ -119,6 +128,11 @@ struct RequestHeader {
   [[nodiscard]] size_t get_sections_offset() const { return sizeof(RequestHeader) * (1 + get_merged_count()); }
 };
 static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representations_v<RequestHeader>);
+
+/// Whether `fragment` is too large to be admitted for every worker at once.
+inline bool is_large_fragment(const Buffer& fragment) {
+  return fragment.size() > 64 * kKiB || get_header<RequestHeader>(fragment).is_extra_fragment();
+}
 
 enum class ReplyCode : uint16_t {
   kOk = 0,

@@ -111,6 +111,8 @@ class Transport {
 
   /// The time at which the current loop iteration began.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  /// The time since an epoch that machines share. It may be skewed or step, so no safety rule may depend on it.
+  [[nodiscard]] virtual Duration get_wall_time() const { return get_time().time_since_epoch(); }
   virtual uint64_t generate_random() = 0;
 
   // Use these through Timer.

@@ -25,7 +25,6 @@ def start_on_small_disks(cluster, durability):
     cluster.wait_until_ready()
 
 
-@pytest.mark.xfail(reason="beyond the disk limit, the lowest sequence is always preferred", strict=False)
 def test_worker_with_more_pushes_does_not_starve(namespace_cluster):
     cluster = namespace_cluster
     start_on_small_disks(cluster, "disk")
@@ -73,29 +72,34 @@ def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster, du
         cluster.wait_for_status(lambda status: status["healthy"])
 
 
-@pytest.mark.xfail(reason="fragments from before a synced epoch were admitted without a disk limit", strict=False)
-def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster):
+@pytest.mark.parametrize("member_index", [0, 2])
+def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster, member_index):
     cluster = namespace_cluster
     start_on_small_disks(cluster, "memory")
     gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
-    barrier = threading.Barrier(WORKER_COUNT + 1, timeout=30)
+    push_counts = [0] * WORKER_COUNT
+    stop_event = threading.Event()
 
-    def run_pushes(index):
-        with chainps.connect(cluster.file, f"w{index}", timeout=10) as client:
-            tensor = client.create_tensor("tower", gradients.shape)
-            client.push_async({tensor: (None, gradients)})
-            barrier.wait()
-            result = client.push_async({tensor: (None, gradients)})
-            barrier.wait()
-            result.result(10)
+    def push_until_stopped(index):
+        with chainps.connect(cluster.file, f"w{index}") as client:
+            tensor = client.create_tensor("tower", gradients.shape, chainps.SGD(lr=1), chainps.Zeros())
+            while not stop_event.is_set():
+                for result in [client.push_async({tensor: (None, gradients)}) for _ in range(2)]:
+                    result.result(30)
+                    push_counts[index] += 1
 
-    tail = cluster.get_chain()[-1]
+    member = cluster.get_chain()[member_index]
     with ThreadPoolExecutor(WORKER_COUNT) as executor:
-        results = executor.map(run_pushes, range(WORKER_COUNT))
-        barrier.wait()
-        barrier.wait()
-        cluster.kill_nodes(tail)
+        results = executor.map(push_until_stopped, range(WORKER_COUNT))
+        try:
+            wait_until(lambda: min(push_counts))
+            cluster.kill_nodes(member)
+        finally:
+            stop_event.set()
         list(results)
+    with chainps.connect(cluster.file) as client:
+        tensor = client.create_tensor("tower", gradients.shape, chainps.SGD(lr=1), chainps.Zeros())
+        assert (tensor.pull() == -sum(push_counts)).all()
 
 
 def test_files_shrink_after_a_table_is_dropped(cluster):

@@ -17,6 +17,10 @@ chainps_require_failure(membership_test AdaptiveTimeoutTest.*
   silent_server_is_quarantined one_eviction_per_map)
 chainps_require_failure(simulation_test Rollback.ALostMapThatArrives* no_map_fence)
 chainps_require_failure(simulation_test MemoryLimit.ConcurrentPushes* no_row_reservation)
+chainps_require_failure(simulation_test Session.APausedWorkerDelays* no_owner_probe)
+chainps_require_failure(simulation_test Session.LargePushesBeyond* no_push_preemption)
+chainps_require_failure(simulation_test SyncedEpoch.ASurvivorThatCannotStore* unstored_map_is_no_fault)
+chainps_require_failure(simulation_test SyncedEpoch.AMembersFullDisk* write_error_blames_peer)
 chainps_require_failure(simulation_test Suspicion.* silence_is_reported_late)
 chainps_require_failure(membership_test FormerMemberReturnTest.*
   tokens_never_return tokens_return_after_copy long_replay_log_wins)

@@ -144,6 +144,73 @@ TEST(Session, AWorkerThatWasFencedWhilePausedNoticesNothing) {
   });
 }
 
+TEST(Session, APausedWorkerDelaysTheSyncOfAnotherByLessThanTwoSeconds) {
+  for (const bool crashes_manager : {false, true}) {
+    run_scenario({}, [&](Scenario& scenario) {
+      Worker& worker = scenario.open_worker("writer");
+      Worker& reader = scenario.open_worker("reader");
+      const TrackedRows rows = push_first_step(scenario, worker);
+      if (crashes_manager) scenario.cluster.get_manager(0).crash();
+      scenario.wait_for_success(worker.push(rows));
+      worker.pause();
+      const Call& sync = reader.sync();
+      scenario.train_for(1950ms);
+      EXPECT_TRUE(sync.status);
+      EXPECT_EQ(scenario.count_applied_pushes(reader, rows[0]), 2);
+      worker.resume();
+    });
+  }
+}
+
+TEST(Session, ASyncFencesNoLiveWorkerThatWaitsForAnotherRange) {
+  const SimulationOptions options{.cluster = {.server_count = 8, .range_count = 8}, .workload = {.worker_count = 0}};
+  run_scenario(options, [](Scenario& scenario) {
+    const std::vector<RangeConfig> ranges = scenario.cluster.get_map().ranges;
+    const auto other_range = std::ranges::find_if(ranges, [&](const RangeConfig& range) {
+      return std::ranges::none_of(range.members, [&](ServerId member) { return ranges[0].has_member(member); });
+    });
+    ASSERT_NE(other_range, ranges.end());
+    Worker& worker = scenario.open_worker("writer");
+    Worker& reader = scenario.open_worker("reader");
+    const TrackedRows rows{scenario.create_row(), scenario.create_row(other_range - ranges.begin())};
+    scenario.wait_for_success(worker.push(rows));
+    scenario.wait_for_success(worker.flush());
+
+    for (const ServerId member : other_range->members)
+      scenario.hold_frames(worker, scenario.cluster.get_server(member));
+    worker.push(rows);
+    scenario.train_for(50ms);
+    const Call& sync = reader.sync();
+    EXPECT_FALSE(scenario.wait_for_frame(match_frames(Operation::kFence), 3s));
+    EXPECT_FALSE(sync.status);
+    scenario.network.remove_all_rules();
+    scenario.wait_for_success(sync);
+  });
+}
+
+TEST(Session, LargePushesBeyondTheDiskLimitNeverWaitForEachOtherInACycle) {
+  SimulationOptions options{
+      .workload = {
+          .worker_count = 8, .max_rows_per_call = 12, .max_call_interval = 20ms, .operation_mask = kPushAndPullMask}};
+  options.cluster.limits.pending_push_bytes = 1;
+  run_scenario(options, [](Scenario& scenario) {
+    // Each of two pushes reaches one range first. The second push of a worker has one row per fragment.
+    const std::array workers = {&scenario.open_worker("first"), &scenario.open_worker("second")};
+    for (Worker* worker : workers) push_first_step(scenario, *worker);
+    for (size_t index = 0; index < workers.size(); ++index) {
+      scenario.hold_frames(*workers[index], scenario.cluster.get_server(scenario.get_range(index).members.front()));
+      workers[index]->push(
+          {scenario.create_row(0), scenario.create_row(0), scenario.create_row(1), scenario.create_row(1)});
+    }
+    scenario.train_for(80ms);
+    scenario.network.remove_all_rules();
+    for (int count = 0; count < 3; ++count) {
+      scenario.expect_progress(5s);
+      scenario.train_for(500ms);
+    }
+  });
+}
+
 TEST(Session, AFragmentOfASupersededProcessArrivesAfterItsSequenceWasReused) {
   run_scenario({}, [](Scenario& scenario) {
     Worker& old_process = scenario.open_worker("writer");

@@ -98,6 +98,44 @@ TEST(SyncedEpoch, TheNextEpochAcknowledgesNothingWhileTheStoredMapCallsTheFilesC
   });
 }
 
+TEST(SyncedEpoch, ASurvivorThatCannotStoreTheMapDoesNotBlockTheRepairedChain) {
+  for (const ChainPosition position : {kHead, kMiddle}) {
+    for (const bool is_hung : {false, true}) {
+      run_scenario(kOneChainOptions, [&](Scenario& scenario) {
+        SimulatedServer& paused = evict_tail(scenario);
+        Worker& worker = scenario.open_worker("writer");
+        scenario.train_for(200ms);
+        VirtualDisk& disk = scenario.get_member(position).data_disk;
+        disk.is_hung = is_hung;
+        if (!is_hung) disk.capacity_bytes = 0;
+        paused.resume();
+        scenario.wait_until("an epoch without syncs", [&] { return !scenario.get_range().is_synced(); });
+        for (int count = 0; count < 5; ++count) {
+          const Call& push = worker.push({scenario.create_row()});
+          scenario.train_for(2s);
+          EXPECT_TRUE(push.status) << "position " << int{position} << ", is_hung " << is_hung << ", push " << count;
+        }
+        scenario.cluster.end_disk_faults();
+        expect_full_repair(scenario);
+      });
+    }
+  }
+}
+
+TEST(SyncedEpoch, AMembersFullDiskGetsNoOtherServerEvicted) {
+  run_scenario(kOneChainOptions, [](Scenario& scenario) {
+    SimulatedServer& paused = evict_tail(scenario);
+    scenario.train_for(200ms);
+    const MapVersion version = scenario.cluster.get_map().version;
+    scenario.get_member(kHead).data_disk.capacity_bytes = 0;
+    scenario.train_for(5s);
+    EXPECT_EQ(scenario.cluster.get_map().version, version);
+    scenario.cluster.end_disk_faults();
+    paused.resume();
+    expect_full_repair(scenario);
+  });
+}
+
 TEST(SyncedEpoch, TwoCrashesBeforeTheFirstWriteLoseNothing) {
   run_scenario(kOneChainOptions, [](Scenario& scenario) {
     for (SimulatedServer* server : scenario.cluster.list_live_servers()) server->data_disk.is_hung = true;

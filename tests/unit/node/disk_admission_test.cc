@@ -32,12 +32,24 @@ class DiskAdmissionTest : public ScriptedServerTest {
                                   FrameType::kAcknowledge, LogIndex{index}, std::as_bytes(std::span(usages))));
   }
 
-  bool try_push_fragment(uint64_t worker) {
+  void send_fragment(uint64_t worker, Duration start_time) {
     RequestHeader header = make_header(Operation::kStage);
     header.worker = WorkerId{worker};
+    header.ballot = {.round = 1};
     header.sequence = 1;
+    header.set_push_start_time(start_time);
     deliver_frame(client_, build_row_request(header, {0, 1, 2, 3}, kStagedDim));
-    return !take_indexes(FrameType::kRequest).empty();
+  }
+
+  /// Returns the workers of the entries that the head forwards within `duration`, and acknowledges those.
+  std::vector<uint64_t> take_admitted_workers(Duration duration = 2ms) {
+    transport_.advance_time(duration);
+    std::vector<uint64_t> workers;
+    for (const auto& sent : transport_.take_frames(FrameType::kRequest)) {
+      workers.push_back(to_underlying(get_header<RequestHeader>(sent.frame).worker));
+      acknowledge_entry(to_underlying(get_header<RequestHeader>(sent.frame).index));
+    }
+    return workers;
   }
 
   ConnectionId successor_{};
@@ -53,26 +65,40 @@ TEST_F(DiskAdmissionTest, AMemberPassesItsSuccessorsLimitUpstream) {
   EXPECT_THAT(take_indexes(FrameType::kPushLimit), testing::ElementsAre(kMiB));
 }
 
-TEST_F(DiskAdmissionTest, BeyondTheLimitOnlyThePreferredPushIsAdmitted) {
+TEST_F(DiskAdmissionTest, BeyondTheLimitOnlyTheCurrentPushIsAdmitted) {
   start_head_with_staged_push();
   report_limit(4 * kMiB);
-  EXPECT_FALSE(try_push_fragment(8));
-  EXPECT_TRUE(try_push_fragment(7));
+  send_fragment(7, 1s);
+  send_fragment(8, 2s);
+  EXPECT_THAT(take_admitted_workers(), testing::ElementsAre(7));
   report_limit(0);
-  EXPECT_FALSE(try_push_fragment(7));
+  send_fragment(7, 1s);
+  EXPECT_THAT(take_admitted_workers(500ms), testing::IsEmpty());
   report_limit(16 * kMiB);
-  EXPECT_TRUE(try_push_fragment(8));
+  EXPECT_THAT(take_admitted_workers(), testing::ElementsAre(7, 8));
 }
 
-TEST_F(DiskAdmissionTest, APreferredPushPreemptsOnlyAStalledOne) {
+TEST_F(DiskAdmissionTest, AnOlderPushPreemptsOnlyAStalledOne) {
   start_head_with_staged_push();
   report_limit(4 * kMiB);
-  ASSERT_TRUE(try_push_fragment(7));
-  acknowledge_entry(3 + kStagedFragmentCount + 1);
-  EXPECT_FALSE(try_push_fragment(6));
-  transport_.advance_time(1100ms);
-  EXPECT_FALSE(try_push_fragment(8));
-  EXPECT_TRUE(try_push_fragment(6));
+  send_fragment(7, 2s);
+  ASSERT_THAT(take_admitted_workers(), testing::ElementsAre(7));
+  send_fragment(6, 3s);
+  send_fragment(8, 1s);
+  EXPECT_THAT(take_admitted_workers(50ms), testing::IsEmpty());
+  EXPECT_THAT(take_admitted_workers(100ms), testing::ElementsAre(8));
+}
+
+TEST_F(DiskAdmissionTest, AWaitingFragmentIsRefusedOnceAfterASecond) {
+  start_head_with_staged_push();
+  report_limit(0);
+  take_reply_codes();
+  send_fragment(8, 1s);
+  send_fragment(8, 1s);
+  transport_.advance_time(900ms);
+  EXPECT_THAT(take_reply_codes(), testing::IsEmpty());
+  transport_.advance_time(200ms);
+  EXPECT_THAT(take_reply_codes(), testing::ElementsAre(ReplyCode::kRetry));
 }
 
 }  // namespace
