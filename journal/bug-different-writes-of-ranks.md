@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | Ranks wrote different masks or values to the same rows of a `weight`. Only rank 0's took effect. | The ranks compared only rows and integer indices | They compare the operator and all operands, and refuse a difference before any change |
-| With DDP around the local layers, `weight.copy_(f(weight))` after `step()` erased a slower rank's push | Only the write waited for the ranks, and not the read | A read waits for the ranks' pushes, as `state_dict()` did. Both now wait for anonymous ranks too. |
+| With DDP around the local layers, `weight.copy_(f(weight))` after `step()` erased a slower rank's push | Only the write waited for the ranks, and not the read | A read waits for the ranks' pushes, as `state_dict()` did. Both now wait for anonymous ranks too. The first version also waited for other clients' gradients that were never pushed, and timed out. |
 | A `PushTimeoutError` in a common step deadlocked the ranks | One rank left between two barriers | It waits for the push, for up to the client's timeout. Releasing the others would let their `last_step` count a step that rank 0 has not applied. |
 
 A write to a `Dense` is no collective call, so a difference cannot be refused in time. Rank 0's values remain, as in its replica with `torch.nn`.

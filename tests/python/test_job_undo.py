@@ -231,6 +231,7 @@ def test_write_succeeds_although_its_log_does_not_fit(name, is_in_loop, caplog):
             if is_in_loop:
                 fill_cluster(cluster, filler.name)
                 model.weight.data.mul_(2)
+                break  # The job's next save needs new rows, whatever the log holds.
         if not is_in_loop:
             fill_cluster(cluster, filler.name)
             model.weight.data.mul_(2)

@@ -779,6 +779,7 @@ def test_different_writes_of_the_ranks_to_the_same_rows_are_refused(run_ranks, n
 
 
 def assign_function_of_weight(client, rank, name, has_worker_id):
+    (unpushed_model := build_counters(client, f"{name} unpushed"))(torch.tensor([0])).sum().backward()
     with chainps.connect(client.cluster_file, f"{name} {rank}" if has_worker_id else None) as client:
         embedding, tower = build_counters(client, name, RANK_COUNT), nn.Linear(1, 1, bias=False)
         nn.init.ones_(tower.weight)
@@ -789,6 +790,7 @@ def assign_function_of_weight(client, rank, name, has_worker_id):
             time.sleep(0.3 * rank)
             optimizer.step()
             embedding.weight.data.copy_(embedding.weight.data * 2)
+        assert unpushed_model.weight.grad is not None
         return read_rows_of_all_ranks(embedding.table, [0, 1])
 
 
@@ -856,3 +858,48 @@ def write_dense_values_of_rank(client, rank, name):
 
 def test_dense_has_the_values_of_the_first_rank_after_different_writes(run_ranks, name):
     assert run_ranks(write_dense_values_of_rank, name) == [22] * RANK_COUNT
+
+
+FLAT_NORMS = {
+    "cat": lambda gradients: torch.cat([gradient.flatten() for gradient in gradients]).norm(),
+    "cat and max": lambda gradients: torch.cat([gradient.detach().reshape(-1) for gradient in gradients]).abs().max(),
+    "view": lambda gradients: sum(gradient.view(-1).pow(2).sum() for gradient in gradients).sqrt(),
+    "parameters_to_vector": lambda gradients: nn.utils.parameters_to_vector(gradients).norm(1),
+}
+
+
+def clip_by_flat_norm(client, rank, name, norm_name):
+    local = nn.Sequential(nn.Embedding(ID_COUNT, DIM), nn.Linear(DIM, DIM))
+    options = {"client": client, "name": name, "optimizer": chainps.SGD(1)}
+    embedding = Embedding.from_pretrained(local[0].weight, False, **options)
+    remote = nn.Sequential(embedding, DistributedDataParallel(copy.deepcopy(local[1])))
+    norms = []
+    for model in (remote, DistributedDataParallel(local)):
+        model(torch.tensor([[0, 0, 1], [5, 5, 1]])[rank]).square().mean().backward()
+        norms.append(FLAT_NORMS[norm_name]([parameter.grad for parameter in model.parameters()]))
+        for parameter in model.parameters():
+            parameter.grad.view(-1).div_(norms[-1])
+            parameter.grad.view(-1).add_(parameter.grad.view(-1))
+    assert_close(*norms)
+    Optimizer(remote).step()
+    expected = local[0].weight - local[0].weight.grad
+    assert_close(torch.tensor(read_rows_of_all_ranks(embedding.table, ALL_IDS)), expected.flatten())
+
+
+@pytest.mark.parametrize("norm_name", FLAT_NORMS)
+def test_norm_of_flattened_gradients_is_that_of_their_average(run_ranks, name, norm_name):
+    run_ranks(clip_by_flat_norm, name, norm_name)
+
+
+def sum_local_gradients_with_all_reduce(client, rank, name):
+    with chainps.connect(client.cluster_file, f"{name} {rank}") as client:
+        counts = nn.ParameterList([torch.zeros(3)])
+        for batch in resume(client, {"counts": counts}).iterate_batches(range(3)):
+            counts[0][batch].backward()
+            client.push({})
+        distributed.all_reduce(counts[0].grad)
+        return counts[0].grad.tolist()
+
+
+def test_padding_batch_has_no_gradient_in_the_objects_of_the_job(run_ranks, name):
+    assert run_ranks(sum_local_gradients_with_all_reduce, name) == [[1, 1, 1]] * RANK_COUNT

@@ -832,3 +832,43 @@ def test_interrupted_pull_of_a_dense_is_not_taken_for_a_write(client, name, monk
         model(IDS)
     client.flush()
     assert list_values(model.module.weight) == model.tables["weight"].pull().ravel().tolist() == [11] * 4
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_load_of_a_tied_dense_weight_needs_only_one_of_its_keys(empty_cluster, is_local):
+    for is_restart in (False, True):
+        with empty_cluster.connect("trainer") as client:
+            layers = [nn.Embedding.from_pretrained(torch.zeros(2, 2), freeze=False) for _ in range(2)]
+            layers[1].weight = layers[0].weight
+            module = nn.ModuleList(layers[: 1 if is_local else 2])
+            module.forward = layers[0].forward
+            dense = Dense(module, client=client, name="head", optimizer=chainps.SGD(1))
+            if is_restart:
+                layers[1].load_state_dict({"weight": torch.full((2, 2), 7.0)})
+                assert list_values(dense(IDS)) == [7] * 4
+            take_steps(dense)
+
+
+def test_edit_of_indexed_rows_is_exact_with_bfloat16(cluster, name):
+    with cluster.connect(bfloat16=True) as client:
+        model, _ = build_model(client, name)
+        take_steps(model)
+        with torch.no_grad():
+            for _ in range(2):
+                model.weight[IDS] += 2**-12
+        assert list_values(model.weight) == [1 + 2**-11] * 4
+
+
+def test_save_of_a_dense_keeps_the_buffer_update_of_a_concurrent_forward_pass(client, name, monkeypatch):
+    model = Dense(nn.BatchNorm1d(1), client=client, name=name)
+    model(torch.zeros(2, 1)).sum().backward()
+    set_parameters = model._store.set_parameters
+
+    def count_batch_during_pull(values):
+        monkeypatch.undo()
+        model.module.num_batches_tracked.add_(1)
+        set_parameters(values)
+
+    monkeypatch.setattr(model._store, "set_parameters", count_batch_during_pull)
+    model.state_dict()
+    assert model.state_dict()["module.num_batches_tracked"] == 2

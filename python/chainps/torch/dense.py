@@ -80,12 +80,13 @@ class Dense(ServerModule):
 
     def pull_parameters(self) -> None:
         """Updates the parameters and buffers of `module` from the servers."""
-        self._store.request_pull()
-        if self.client._is_bfloat16:
-            self._store.pull_parameters()
-        else:
-            self._fetch_parameters()
-        self._store.pull_buffers()
+        with self.client._deferred_write_lock:  # Another thread may be training, as during an asynchronous save.
+            self._store.request_pull()
+            if self.client._is_bfloat16:
+                self._store.pull_parameters()
+            else:
+                self._fetch_parameters()
+            self._store.refresh_buffers()
 
     def _apply(self, fn: Callable[[torch.Tensor], torch.Tensor], recurse: bool = True) -> Self:
         """Implements `to()` and its relatives. The servers keep float32, so another dtype is no write."""

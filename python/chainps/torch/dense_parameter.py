@@ -1,5 +1,6 @@
 """The parameters of a `Dense`. They change their class, so that a forward pass reads them at full speed."""
 
+import contextlib
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -160,15 +161,18 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
     target = args[0] if args else kwargs.get("tensor")  # The functions of nn.init pass it by keyword.
     kind = _find_edit_kind(function.__name__)
     parameters = [] if kind is None else [p for p in map(_find_parameter, tree_leaves(target)) if p is not None]
-    for parameter in parameters:
-        parameter.store.publish_writes([parameter.key])  # An earlier write that bypassed this function.
-    with torch._C.DisableTorchFunctionSubclass():
-        result = function(*args, **kwargs)
-        if kind is None and (type(target) is _WatchedAlias or name in ("data", "__getitem__")):
-            result = _watch_alias(result, target)
-    for parameter in parameters:
-        assert kind is not None
-        parameter.store.publish_writes([parameter.key], kind)
+    with contextlib.ExitStack() as stack:
+        for parameter in parameters:
+            # A pull in another thread would overwrite the operation's result before it is sent.
+            stack.enter_context(parameter.table.client._deferred_write_lock)
+            parameter.store.publish_writes([parameter.key])  # An earlier write that bypassed this function.
+        with torch._C.DisableTorchFunctionSubclass():
+            result = function(*args, **kwargs)
+            if kind is None and (type(target) is _WatchedAlias or name in ("data", "__getitem__")):
+                result = _watch_alias(result, target)
+        for parameter in parameters:
+            assert kind is not None
+            parameter.store.publish_writes([parameter.key], kind)
     return result
 
 

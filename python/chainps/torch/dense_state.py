@@ -1,8 +1,8 @@
-"""Makes `load_state_dict` of a `Dense`, or of any layer inside it, write to the servers."""
+"""Makes `load_state_dict` of a `Dense`, or of any layer that has its tensors, write to the servers."""
 
 import functools
 import weakref
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from typing import Any
 
 import torch
@@ -11,14 +11,14 @@ from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.dense_store import DenseStore
 from chainps.torch.load_policy import WorkerSteps, check_whole_load, entry_checks, get_recorded_steps, is_keeping_rows
 
-# The store of each layer, and the layer's name in it. A copy of a layer has the hook too, but is local.
-_layers: weakref.WeakKeyDictionary[torch.nn.Module, tuple[weakref.ref[DenseStore], str]] = weakref.WeakKeyDictionary()
+# The store of each layer inside a `Dense`. A copy of a layer has the hook too, but is local.
+_layers: weakref.WeakKeyDictionary[torch.nn.Module, weakref.ref[DenseStore]] = weakref.WeakKeyDictionary()
 _load_local_entries = torch.nn.Module._load_from_state_dict
 
 
 def register_load_hooks(module: torch.nn.Module, store: DenseStore) -> None:
-    for name, layer in module.named_modules():
-        _layers[layer] = (weakref.ref(store), name)
+    for layer in module.modules():
+        _layers[layer] = weakref.ref(store)
         layer._register_load_state_dict_pre_hook(_load_layer, with_module=True)
 
 
@@ -26,43 +26,52 @@ def _load_layer(
     layer: torch.nn.Module, state_dict: dict[str, Any], prefix: str, local_metadata: dict[str, Any], *_: object
 ) -> None:
     """Runs before PyTorch copies the same entries to the layer's local tensors."""
-    if layer not in _layers or (store := _layers[layer][0]()) is None:
-        return
-    check_whole_load()
-    if is_keeping_rows():
-        for name, tensor in [*layer._parameters.items(), *layer._buffers.items()]:
-            if tensor is not None and store.has_tensor(tensor):  # Possibly under the key of a layer that shares it.
-                state_dict[prefix + name] = tensor.detach()
-    elif tensors := _select_entries(layer, store, state_dict, prefix):
-        store.load_tensors(tensors, get_recorded_steps(local_metadata))
+    for store, keys_by_name in _find_stored_tensors(layer).items():
+        check_whole_load()
+        if is_keeping_rows():
+            state_dict.update({prefix + name: getattr(layer, name).detach() for name in keys_by_name})
+        elif tensors := _select_entries(layer, keys_by_name, state_dict, prefix):
+            store.load_tensors(tensors, get_recorded_steps(local_metadata))
 
 
 @functools.wraps(_load_local_entries)
 def _load_from_state_dict(
-    self: torch.nn.Module, state_dict: dict[str, Any], prefix: str, *args: Any, **kwargs: Any
+    self: torch.nn.Module, state_dict: dict[str, Any], prefix: str, local_metadata: Any, *args: Any, **kwargs: Any
 ) -> None:
     """PyTorch has no global hook for a load, and any local layer may share a parameter of a `Dense`."""
-    if is_keeping_rows():
-        for name, parameter in self._parameters.items():
-            if isinstance(parameter, DenseParameter):
-                state_dict[prefix + name] = parameter.detach()
-    _load_local_entries(self, state_dict, prefix, *args, **kwargs)
+    if not _is_inside_dense(self):
+        _load_layer(self, state_dict, prefix, local_metadata)
+    _load_local_entries(self, state_dict, prefix, local_metadata, *args, **kwargs)
     check_whole_load()  # The outermost module comes first, so a refusal precedes the load of its local layers too.
 
 
 def _check_entries(layer: torch.nn.Module, state: Mapping[str, Any], prefix: str, saved_steps: WorkerSteps) -> None:
-    if layer in _layers and (store := _layers[layer][0]()) is not None:
-        store.check_load(_select_entries(layer, store, state, prefix), saved_steps)
+    for store, keys_by_name in _find_stored_tensors(layer).items():
+        store.check_load(_select_entries(layer, keys_by_name, state, prefix), saved_steps)
+
+
+def _is_inside_dense(layer: torch.nn.Module) -> bool:
+    return isinstance(layer, Hashable) and layer in _layers  # A module that is a dataclass may have no hash.
+
+
+def _find_stored_tensors(layer: torch.nn.Module) -> dict[DenseStore, dict[str, str]]:
+    """Returns the key in its store of each of the layer's own tensors, by the tensor's name in the layer."""
+    layer_store = _layers[layer]() if _is_inside_dense(layer) else None
+    keys: dict[DenseStore, dict[str, str]] = {}
+    for name, tensor in [*layer._parameters.items(), *layer._buffers.items()]:
+        store = tensor.store if isinstance(tensor, DenseParameter) else layer_store
+        if store is not None and (key := store.find_key(tensor)) is not None:
+            keys.setdefault(store, {})[name] = key
+    return keys
 
 
 def _select_entries(
-    layer: torch.nn.Module, store: DenseStore, state: Mapping[str, Any], prefix: str
+    layer: torch.nn.Module, keys_by_name: Mapping[str, str], state: Mapping[str, Any], prefix: str
 ) -> dict[str, torch.Tensor]:
     """Omits those that PyTorch reports as missing or mismatched."""
-    names = {key: key.rpartition(".")[2] for key in store.tables if key.rpartition(".")[0] == _layers[layer][1]}
     return {
         key: entry
-        for key, name in names.items()
+        for name, key in keys_by_name.items()
         if isinstance(entry := state.get(prefix + name), torch.Tensor) and entry.shape == getattr(layer, name).shape
     }
 

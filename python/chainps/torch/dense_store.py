@@ -209,7 +209,12 @@ class DenseStore:
 
     def _synchronize_buffers(self) -> None:
         """Runs after each sync of the client, because the use of a buffer cannot trigger a pull."""
-        with self._lock, contextlib.suppress(NotFoundError):
+        with contextlib.suppress(NotFoundError):
+            self.refresh_buffers()
+
+    def refresh_buffers(self) -> None:
+        """Like `pull_buffers`, but keeps unpublished changes."""
+        with self._lock:
             values = self._pull_exact_values(self._buffer_keys)
             changed_keys = [key for key in values if not np.array_equal(values[key], self._known_values[key])]
             # A forward pass in another thread may have modified a buffer, and is going to publish it.
@@ -224,8 +229,7 @@ class DenseStore:
                 )
                 if not is_replica or key in self._updating_keys:
                     self._set_parameter(key, values[parameter.table].reshape(self._known_values[key].shape))
-                parameter.__class__ = DenseParameter
-            self.watch_parameters()
+                parameter.__class__ = WatchedParameter if self.has_gradients else DenseParameter
 
     def _set_parameter(self, key: str, values: Rows) -> None:
         """Invariant: an interrupted update is never taken for a write, which would assign the outdated values."""
@@ -542,8 +546,9 @@ class DenseStore:
     def _has_known_values(self, key: str) -> bool:
         return np.array_equal(self._read_local(key), self._round_known_values(key))
 
-    def has_tensor(self, tensor: torch.Tensor) -> bool:
-        return any(self._get_tensor(key) is tensor for key in self.tables)
+    def find_key(self, tensor: torch.Tensor | None) -> str | None:
+        """Layers may share a tensor, whose key then has the name of the first."""
+        return next((key for key in self.tables if self._get_tensor(key) is tensor), None)
 
     def _get_tensor(self, key: str) -> torch.Tensor:
         if key in self.parameters:

@@ -38,7 +38,8 @@ class _Report:
 
     gradients: dict[_Key, _Gradient] = dataclasses.field(default_factory=dict)
     layouts: dict[_Key, GradientLayout] = dataclasses.field(default_factory=dict)  # Of the gradients that it keeps.
-    last_steps: dict[int, int] = dataclasses.field(default_factory=dict)  # Of the clients that push next, by hash.
+    # For each of those, the hash and the last step of the worker that pushes it next.
+    last_steps: dict[_Key, tuple[int, int]] = dataclasses.field(default_factory=dict)
     keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
     frozen_keys: list[_Key] = dataclasses.field(default_factory=list)  # Of all that need no gradient.
 
@@ -115,16 +116,11 @@ class _GradientExchange:
         own_gradients = {key: rows for key, p in other_parameters.items() if (rows := p.get_gradient_rows())}
         for key, rows in own_gradients.items():
             report.layouts[key] = GradientLayout(rows.ids, tuple(other_parameters[key].shape))
-        clients = {other_parameters[key].table.client for key in own_gradients}
-        report.last_steps = {
-            client._native.get_worker_hash(): client._native.get_last_step()
-            for client in filter(_can_await_push, clients)
-        }
+            if _can_await_push(client := other_parameters[key].table.client):
+                report.last_steps[key] = (client._native.get_worker_hash(), client._native.get_last_step())
         reports = self._gather_reports(report)
         norms_by_key = self._compute_norms(reports, own_gradients)
-        for client in {parameter.table.client for parameter in other_parameters.values()}:
-            client._rank_steps = {worker: step for report in reports for worker, step in report.last_steps.items()}
-            client._has_rank_stepped = False
+        _expect_rank_pushes(other_parameters, reports)
         for key, parameter in self._wrapped_parameters.items():
             if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
                 _set_average_gradient(parameter, gradients, len(reports))
@@ -167,6 +163,16 @@ class _GradientExchange:
 def _notify_exchange(get_exchange: "weakref.ref[_GradientExchange]", parameter: torch.Tensor) -> None:
     if (exchange := get_exchange()) is not None:
         exchange.handle_gradient(parameter)
+
+
+def _expect_rank_pushes(parameters: Mapping[_Key, ServerParameter], reports: list[_Report]) -> None:
+    """A client waits only for pushes to its own parameters. Another model may keep a gradient that is never pushed."""
+    for parameter in parameters.values():
+        parameter.table.client._rank_steps, parameter.table.client._has_rank_stepped = {}, False
+    for key, parameter in parameters.items():
+        parameter.table.client._rank_steps.update(
+            report.last_steps[key] for report in reports if key in report.last_steps
+        )
 
 
 def _can_await_push(client: Client) -> bool:

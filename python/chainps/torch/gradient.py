@@ -68,6 +68,7 @@ class ServerGradient(VirtualTensor):
     """Elementwise operators and reductions cost time in proportion to the stored rows. Others use a dense copy."""
 
     rows: GradientRows
+    base_rows: GradientRows | None = None  # Of the gradient of which this one is a flat view.
 
     def __new__(cls, rows: GradientRows, shape: Sequence[int]) -> "ServerGradient":
         gradient = torch.Tensor._make_wrapper_subclass(cls, shape, dtype=rows.values.dtype, device=rows.values.device)
@@ -112,6 +113,10 @@ class ServerGradient(VirtualTensor):
                 "DistributedDataParallel, or skip each chainps.torch.ServerParameter, whose pushes the servers combine"
             )
         result = NotImplemented
+        if isinstance(args[0], ServerGradient) and args[0].base_rows is not None:
+            if operator._schema.is_mutable:
+                return _apply_densely(operator, args, kwargs)
+            args[0].rows.global_reductions = _get_reductions(args[0])
         if isinstance(args[0], ServerGradient) and "out" not in kwargs:
             if handler := _HANDLERS.get(operator.overloadpacket):
                 result = handler(operator, *args, **kwargs)
@@ -145,8 +150,42 @@ def _apply_densely(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, 
             tensor.rows.values, tensor.rows.ids = tensor.materialize().contiguous(), None
             if not operator.is_view and tensor.rows.global_reductions:
                 tensor.rows.global_reductions = {}
-    args, kwargs = tree_map_only(ServerGradient, ServerGradient.materialize, (args, kwargs))
-    return operator(*args, **kwargs)
+            if not operator.is_view and tensor.base_rows is not None and tensor.base_rows.global_reductions:
+                tensor.base_rows.global_reductions = {}
+    dense_args, kwargs = tree_map_only(ServerGradient, ServerGradient.materialize, (args, kwargs))
+    result = operator(*dense_args, **kwargs)
+    # A hand-written norm flattens and concatenates the gradients, and must still be equal on all ranks.
+    if operator is aten.view.default and result.dim() == 1 and _get_reductions(args[0]) is not None:
+        with torch._C._InferenceMode(args[0].is_inference()):
+            view = ServerGradient(GradientRows(None, result), result.shape)
+        view.base_rows = args[0].base_rows or args[0].rows
+        return view
+    if operator is aten.cat.default and any(_get_reductions(part) is not None for part in args[0]):
+        return ServerGradient(GradientRows(None, result, global_reductions=_combine_norms(args[0])), result.shape)
+    return result
+
+
+def _get_reductions(tensor: torch.Tensor) -> dict[float | str, float] | None:
+    if not isinstance(tensor, ServerGradient):
+        return None
+    if tensor.base_rows is None:
+        return tensor.rows.global_reductions
+    is_current = tensor.base_rows.values.data_ptr() == tensor.rows.values.data_ptr()
+    return tensor.base_rows.global_reductions if is_current else {}
+
+
+def _combine_norms(parts: Sequence[torch.Tensor]) -> dict[float | str, float]:
+    """Returns the global norms of the concatenation of `parts`, of which the ordinary ones are equal on all ranks."""
+    norms: dict[float | str, list[float]] = {order: [] for order in NORM_ORDERS}
+    for part in filter(torch.Tensor.numel, parts):
+        reductions = _get_reductions(part)
+        if reductions is not None and 2 not in reductions:
+            return {}
+        for order, values in norms.items():
+            values.append(
+                float(torch.linalg.vector_norm(part.double(), order)) if reductions is None else reductions[order]
+            )
+    return {order: float(np.linalg.norm(values, float(order))) for order, values in norms.items()}
 
 
 def _make_result(operator: Operator, gradient: ServerGradient, rows: GradientRows) -> ServerGradient:
@@ -274,7 +313,10 @@ def _alias(operator: Operator, gradient: ServerGradient) -> ServerGradient:
     with torch._C._InferenceMode(
         gradient.is_inference()
     ):  # Every backward pass calls this, and the public API is slow.
-        return ServerGradient(gradient.rows, gradient.shape)
+        alias = ServerGradient(gradient.rows, gradient.shape)
+    if gradient.base_rows is not None:
+        alias.base_rows = gradient.base_rows
+    return alias
 
 
 def _clone(operator: Operator, gradient: ServerGradient, **kwargs: Any) -> Any:

@@ -313,7 +313,9 @@ class Job:
     def _open_window(self, window: PushWindow) -> Iterator[None]:
         self._client._push_window = self._client._unfinished_window = window
         try:
-            with mask_gradients(self._client) if window.is_padding else contextlib.nullcontext():
+            with (
+                mask_gradients(self._client, self._objects.values()) if window.is_padding else contextlib.nullcontext()
+            ):
                 yield
             self._client._unfinished_window = window.outer_window
         finally:

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
@@ -20,10 +20,15 @@ _wrappers: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()
 
 
 @contextlib.contextmanager
-def mask_gradients(client: Client) -> Iterator[None]:
-    """Replaces the gradients of all server parameters and wrapped layers by zeros, while `client` pads a job."""
+def mask_gradients(client: Client, objects: Iterable[object]) -> Iterator[None]:
+    """Replaces the gradients of server parameters, wrapped layers and `objects` by zeros, while `client` pads a job."""
     parameters: set[torch.Tensor] = {parameter for wrapper in _wrappers for parameter in wrapper.parameters()}
     parameters.update(parameter for parameter in list_live_parameters() if parameter.table.client is client)
+    for value in objects:  # The program may average their gradients with all_reduce().
+        if isinstance(value, torch.nn.Module):
+            parameters.update(value.parameters())
+        elif isinstance(value, torch.optim.Optimizer):
+            parameters.update(parameter for group in value.param_groups for parameter in group["params"])
     with contextlib.ExitStack() as stack:
         for parameter in parameters:
             if parameter.requires_grad:

@@ -198,7 +198,8 @@ class TableWeight(WeightView, ServerParameter):
             if self.matrix.row_count is None or ((ids >= 0) & (ids <= self.matrix.row_count - 1)).all():
                 if not torch.is_grad_enabled():  # As in `weight[ids] = normalize(weight[ids])`.
                     await_rank_pushes(self.table.client)
-                return self.attach_rows(ids, self.table.pull(ids))[torch.from_numpy(indices.reshape(index.shape))]
+                table = self.matrix.get_exact_table() if self.table.client._is_bfloat16 else self.table
+                return self.attach_rows(ids, table.pull(ids))[torch.from_numpy(indices.reshape(index.shape))]
         return super().__getitem__(index)
 
     def get_phase(self) -> Phase:
