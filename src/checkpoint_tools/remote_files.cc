@@ -200,6 +200,12 @@ Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::pa
   }
 }
 
+Manifest download_manifest(const ClusterFile& cluster, const std::string& directory, Duration timeout) {
+  Downloader downloader{EventLoop(cluster.read_credentials()), list_reachable_servers(cluster, timeout), directory,
+                        timeout};
+  return downloader.download_newest_manifests().front();
+}
+
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {
   EventLoop loop(cluster.read_credentials());
   Status status;

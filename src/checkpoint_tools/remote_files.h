@@ -9,6 +9,9 @@ namespace chainps {
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                            const std::filesystem::path& output_directory, Duration timeout);
 
+/// Returns the manifest of the checkpoint in `directory`. Throws kNotFound if no server has one.
+Manifest download_manifest(const ClusterFile& cluster, const std::string& directory, Duration timeout);
+
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories);
 
 }  // namespace chainps

@@ -4,6 +4,7 @@
 #include "checkpoint_tools/remote_files.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "launcher/local_cluster.h"
 #include "manager/restore.h"
 #include "os/unix_time.h"
 #include "safetensors/export.h"
@@ -66,7 +67,9 @@ void add_restore_command(CLI::App& app) {
     prepare_restore(cluster, checkpoint, arguments.timeout, *assumes_stopped);
     fmt::print("The checkpoint is intact. Start the servers now.\n");
     std::fflush(stdout);
-    finish_restore(cluster, arguments.timeout, load_new_cluster(cluster, checkpoint, arguments.timeout));
+    const ClusterId new_cluster = load_new_cluster(cluster, checkpoint, arguments.timeout);
+    LocalCluster::record_restore(arguments.cluster_file, checkpoint);
+    finish_restore(cluster, arguments.timeout, new_cluster);
     print_checkpoint("Restored", checkpoint.get_manifest(), *directory);
   };
   CLI::App& command = add_cluster_command(app, "restore", "Replace a cluster whose servers are stopped by a checkpoint",

@@ -1,11 +1,14 @@
 #include <memory>
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "chainps/client.h"
+#include "checkpoint_tools/remote_files.h"
 #include "cli/commands.h"
 #include "cli/drain.h"
 #include "cli/options.h"
 #include "client/blocking_calls.h"
+#include "manager/checkpoint_scheduler.h"
 
 namespace chainps {
 namespace {
@@ -33,9 +36,65 @@ ServerId resolve_server(const ClusterMap& map, const std::string& name_or_id) {
   return matches.empty() ? newest : matches.front();
 }
 
+/// A manager that is cut off from etcd may have an old map, in which a name means an earlier process.
+ClusterMap fetch_newest_map(const ClusterFile& cluster, Duration timeout) {
+  constexpr Duration kOtherManagerTimeout = 2s;
+  const auto get_rank = [](const ClusterMap& map) { return std::pair(map.origin.restore_generation, map.version); };
+  StatusResponse newest = fetch_status(cluster, timeout);
+  ClusterFile one_manager = cluster;
+  for (size_t index = 0; index < cluster.managers.size() && !newest.store_status.is_ok(); ++index) {
+    one_manager.managers = {cluster.managers[index]};
+    try {
+      StatusResponse status = fetch_status(one_manager, kOtherManagerTimeout);
+      if (get_rank(status.map) >= get_rank(newest.map)) newest = std::move(status);
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kTimeout) throw;
+    }
+  }
+  return newest.map;
+}
+
+/// The operator stops a server by its name, which must therefore still mean the process that was drained.
+void check_same_processes(const ClusterMap& map, const std::vector<std::string>& names) {
+  for (const ServerRecord& record : map.servers) {
+    if (!contains_value(names, record.info.name) || has_crashed(record.state) || record.is_drain_requested) continue;
+    throw_error(StatusCode::kConflict, "server {:?} has restarted, and its new process is not drained; drain it again",
+                record.info.name);
+  }
+}
+
+/// Whether each range of the latest periodic checkpoint has a copy on a server that has not been drained.
+bool is_checkpoint_retained(const ClusterFile& cluster, Duration timeout) try {
+  const StatusResponse status = fetch_status(cluster, timeout);
+  if (cluster.checkpoint_storage == CheckpointStorage::kShared || !status.checkpoint) return true;
+  const auto is_retained = [&](const RangeFile& file) {
+    return std::ranges::any_of(status.map.servers, [&](const ServerRecord& record) {
+      return record.info.name == file.server_name && record.is_available() && !record.is_drain_requested;
+    });
+  };
+  return std::ranges::all_of(download_manifest(cluster, status.checkpoint->directory, timeout).ranges,
+                             [&](const auto& copies) { return std::ranges::any_of(copies, is_retained); });
+} catch (const Error& error) {
+  if (error.get_code() != StatusCode::kNotFound) throw;
+  return true;  // It was restored from another machine, or no reachable server has any of it.
+}
+
+/// Invariant: a server is reported safe to stop only if it has no last copy of the latest periodic checkpoint.
+void replace_retired_checkpoint(const ClusterFile& cluster, Duration timeout) {
+  if (is_checkpoint_retained(cluster, timeout)) return;
+  try {
+    take_periodic_checkpoint(cluster, {});
+  } catch (const Error& error) {
+    throw_error(error.get_code(),
+                "the servers hold no replica, but the last copy of the latest periodic checkpoint, and this command "
+                "cannot take a new one: {}. Repeat it on a manager's machine, or after the next periodic checkpoint",
+                error.what());
+  }
+}
+
 void run_server_action(ServerAction action, const ServerArguments& arguments, const ClusterArguments& target) {
   const ClusterFile cluster = ClusterFile::read(target.cluster_file);
-  const ClusterMap map = fetch_status(cluster, target.timeout).map;
+  const ClusterMap map = fetch_newest_map(cluster, target.timeout);
   if (map.version == kNoMapVersion)
     throw_error(StatusCode::kUnavailable, "no manager knows the cluster map yet; see 'chainps status'");
   ServerActionRequest request{.action = action, .accepts_data_loss = arguments.accepts_data_loss};
@@ -45,6 +104,8 @@ void run_server_action(ServerAction action, const ServerArguments& arguments, co
     fmt::print("Removed {}.\n", map.format_names(request.servers));
   } else {
     drain_servers(cluster, request, {target.timeout});
+    replace_retired_checkpoint(cluster, target.timeout);
+    check_same_processes(fetch_newest_map(cluster, target.timeout), arguments.servers);
     fmt::print("Drained and safe to stop: {}.\n", map.format_names(request.servers));
   }
 }

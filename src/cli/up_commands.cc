@@ -107,6 +107,7 @@ void run_detached(const UpArguments& arguments) {
     close(writer);
     if (wait_for_launcher(child, reader, TerminationSignals())) return;
     LocalCluster::stop_interrupted_start(arguments.data_directory);
+    LocalCluster::stop_interrupted_recovery(arguments.data_directory, child);
     throw CLI::RuntimeError(EXIT_FAILURE);
   }
   LocalCluster cluster = start_cluster(arguments);

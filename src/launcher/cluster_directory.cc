@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "base/units.h"
+#include "disk/configuration_file.h"
 #include "disk/data_directory.h"
 #include "etcd/configuration.h"
 #include "launcher/local_model.h"
@@ -19,17 +21,29 @@ constexpr const char* kReservedSpaceFileName = "space.reserved";
 constexpr off_t kReservedSpaceBytes = 8 * kMiB;
 
 size_t count_server_directories(const fs::path& data_directory, const ClusterRecord& record,
-                                bool (DataDirectoryOptions::*is_counted)() const) {
+                                const std::function<bool(const DataDirectoryOptions&)>& is_counted) {
   return std::ranges::count_if(record.nodes, [&](const LocalNode& node) {
     const fs::path path = data_directory / kServersDirectoryName / node.name;
-    DataDirectoryOptions directory;
+    DataDirectoryOptions directory{.path = path};
     std::error_code error;
     for (const auto& entry : fs::directory_iterator(path, error))
       directory.file_names.push_back(entry.path().filename());
     if (error && error != std::errc::no_such_file_or_directory)
       throw_error(StatusCode::kIoError, "cannot list {:?}: {}", path.native(), error.message());
-    return (directory.*is_counted)();
+    std::ranges::sort(directory.file_names);
+    return is_counted(directory);
   });
+}
+
+/// The stop markers of a cluster that a restore has replaced stay in the directory, whose map is then a newer
+/// cluster's.
+bool has_current_stop_marker(const DataDirectoryOptions& directory) {
+  if (!directory.has_saved_cluster()) return false;
+  const ClusterId cluster = load_configuration(directory, read_file_bytes).map.cluster_id;
+  return cluster == ClusterId{} || std::ranges::any_of(directory.file_names, [&](const std::string& text) {
+           const auto name = DataFileName::parse_text(text);
+           return name && name->kind == DataFileKind::kStopMarker && name->cluster == cluster;
+         });
 }
 
 }  // namespace
@@ -51,7 +65,17 @@ void check_directory_unused(const fs::path& data_directory, const std::optional<
 }
 
 size_t count_stop_markers(const fs::path& data_directory, const ClusterRecord& record) {
-  return count_server_directories(data_directory, record, &DataDirectoryOptions::has_saved_cluster);
+  return count_server_directories(data_directory, record, has_current_stop_marker);
+}
+
+bool has_external_server(const fs::path& data_directory, const ClusterRecord& record) {
+  const auto is_external = [&](const ServerRecord& server) {
+    return server.state != ServerState::kRemoved &&
+           find_element(record.nodes, server.info.name, &LocalNode::name) == nullptr;
+  };
+  return count_server_directories(data_directory, record, [&](const DataDirectoryOptions& directory) {
+           return std::ranges::any_of(load_configuration(directory, read_file_bytes).map.servers, is_external);
+         }) > 0;
 }
 
 bool has_unsaved_model(const fs::path& data_directory, const ClusterRecord& record) {

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 
+#include "base/containers.h"
 #include "base/log.h"
 #include "etcd/configuration.h"
+#include "etcd/member_monitor.h"
 #include "launcher/node_processes.h"
 #include "os/polling.h"
 
@@ -44,7 +46,34 @@ void restart_ended_members(const std::filesystem::path& data_directory, bool is_
   }
 }
 
+void restart_member(const std::filesystem::path& data_directory, const LocalNode& member, bool is_detached) {
+  const FileDescriptor lock = ClusterRecord::lock(data_directory);
+  std::optional<ClusterRecord> record = ClusterRecord::read(data_directory);
+  LocalNode* node = record ? find_element(record->nodes, member.process, &LocalNode::process) : nullptr;
+  if (node == nullptr || !is_running(node->process)) return;
+  kill_nodes({node, 1});
+  spawn_node(data_directory, *record, *node, is_detached);
+}
+
 }  // namespace
+
+std::jthread monitor_etcd_members(const std::filesystem::path& data_directory, const ClusterFile& cluster,
+                                  bool is_detached) {
+  std::vector<EtcdMemberMonitor> monitors;
+  monitors.reserve(kLocalManagerCount);
+  for (size_t index = 0; index < kLocalManagerCount; ++index)
+    monitors.emplace_back(cluster, index, data_directory / kEtcdDirectoryName / get_etcd_member_name(index));
+  const auto check_members = [=](const std::stop_token& stop_token) mutable {
+    for (size_t index = 0; index < monitors.size() && !stop_token.stop_requested(); ++index) {
+      const std::optional<ClusterRecord> record = ClusterRecord::read(data_directory);
+      if (!record || record->launcher != get_current_process()) return;
+      const LocalNode* node = find_element(record->nodes, get_etcd_member_name(index), &LocalNode::name);
+      if (node != nullptr && is_running(node->process) && monitors[index].check_restart())
+        restart_member(data_directory, *node, is_detached);
+    }
+  };
+  return start_polling_thread("monitor etcd", check_members);
+}
 
 std::jthread supervise_etcd_members(const std::filesystem::path& data_directory, bool is_detached) {
   return start_polling_thread("restart an etcd member",

@@ -11,6 +11,7 @@
 #include "client/blocking_calls.h"
 #include "etcd/configuration.h"
 #include "launcher/cluster_directory.h"
+#include "launcher/etcd_supervision.h"
 #include "launcher/final_checkpoint.h"
 #include "launcher/node_processes.h"
 #include "launcher/readiness.h"
@@ -114,17 +115,17 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord
                                 output_directory.native(), location)};
 }
 
-/// Takes the checkpoint that replaces the recovery backup. Returns its error only if the cluster still has the model.
-Status save_recovered_model(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) try {
+/// Takes the checkpoint that replaces the recovery backup. Throws unless the cluster still has the model.
+void save_recovered_model(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) try {
   std::stop_source cancellation;
   const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
     if (!std::ranges::all_of(nodes, is_running, &LocalNode::process)) cancellation.request_stop();
   });
   take_periodic_checkpoint(cluster, cancellation.get_token());
-  return {};
 } catch (const Error& error) {
   wait_until_serving(cluster, nodes);
-  return error.get_status();
+  // The backup may have taken the space. The model is now as safe as before its servers stopped.
+  write_warning("the recovered model is in no checkpoint, so a crash of all servers would lose it: {}", error.what());
 }
 
 void record_failed_recovery(const fs::path& data_directory) {
@@ -185,8 +186,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   const bool is_resumed = can_resume && options.restore_directory.empty();
   std::optional<CheckpointDirectory> checkpoint;
   if (is_resumed) {
-    before_serving();
-    cluster.resume_nodes(*previous, options);
+    cluster.resume_nodes(*previous, options, before_serving);
   } else {
     LocalModel model(directory);
     if (previous && has_unsaved_model(directory, *previous)) model.mark_lost(previous->options.durability);
@@ -196,7 +196,8 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   }
   lock = {};
 
-  const ClusterFile cluster_file = ClusterFile::read(cluster.get_cluster_file_path());
+  cluster.cluster_file_ = std::make_unique<const ClusterFile>(ClusterFile::read(cluster.get_cluster_file_path()));
+  const ClusterFile& cluster_file = *cluster.cluster_file_;
   try {
     wait_until_serving(cluster_file, cluster.list_nodes());
   } catch (const Error& error) {
@@ -212,25 +213,21 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
     throw Error(StatusCode::kDataLoss, LocalModel(directory).describe_loss());
   }
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
-  Status save_status;
   if (is_resumed && previous->options.durability == Durability::kMemory) {
     if (previous->phase == ClusterPhase::kOpening) finish_restore(cluster_file, kCheckpointTimeout);
-    save_status = save_recovered_model(cluster_file, cluster.list_nodes());
+    save_recovered_model(cluster_file, cluster.list_nodes());
   }
   before_serving();
+  // After `before_serving`, so that the thread inherits the signal mask.
+  cluster.etcd_monitor_ = monitor_etcd_members(directory, cluster_file, options.is_detached);
   cluster.complete_start(checkpoint);
-  // The backup may have taken the space. Without the checkpoint, the model is as safe as before its servers stopped.
-  try {
-    if (!save_status.is_ok()) take_periodic_checkpoint(cluster_file, {});
-  } catch (const Error& error) {
-    write_warning("the recovered model is in no checkpoint, so a crash of all servers would lose it: {}", error.what());
-  }
   wait_for_all_managers(cluster_file);
   cluster.stops_on_destruction_ = !options.is_detached;
   return cluster;
 }
 
-void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions& options) {
+void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions& options,
+                                const std::function<void()>& before_serving) {
   check_original_path(data_directory_, record);
   record.launcher = get_current_process();
   record.options.is_launcher_dedicated = options.is_launcher_dedicated;
@@ -241,8 +238,15 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
   for (LocalNode& node : record.nodes) node.process = {};  // See stop_interrupted_recovery().
   record.write(data_directory_);
   stops_on_destruction_ = true;
-  if (record.options.durability == Durability::kMemory) create_recovery_backup(data_directory_, record);
-  for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, options.is_detached);
+  bool is_detached = options.is_detached;
+  if (record.options.durability == Durability::kMemory && !has_external_server(data_directory_, record)) {
+    create_recovery_backup(data_directory_, record);
+  } else if (record.options.durability == Durability::kMemory) {
+    // No rollback could include that server, so the nodes will have the only copy, and must outlive a killed launcher.
+    before_serving();
+    is_detached = true;
+  }
+  for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, is_detached);
 }
 
 void LocalCluster::start_nodes(const LocalClusterOptions& options,
@@ -308,19 +312,29 @@ void LocalCluster::stop_interrupted_start(const fs::path& data_directory) {
   LocalCluster(data_directory).end_nodes(*record, /*discards_model=*/false);
 }
 
-void LocalCluster::stop_interrupted_recovery(const fs::path& data_directory) {
+void LocalCluster::stop_interrupted_recovery(const fs::path& data_directory, pid_t own_launcher) {
   if (!fs::exists(data_directory)) return;
   const FileDescriptor lock = ClusterRecord::lock(data_directory);
   const std::optional<ClusterRecord> record = try_read_own_record(data_directory);
   if (!record || !record->is_recovering || is_running(record->launcher)) return;
   roll_back_recovery(data_directory, *record);
-  // With disk durability, a cluster that has all its nodes may already serve workers.
-  if (find_element(record->nodes, ProcessId{}, &LocalNode::process) == nullptr ||
+  // Without a backup, a cluster that has all its nodes may already serve workers.
+  const bool has_all_nodes = find_element(record->nodes, ProcessId{}, &LocalNode::process) == nullptr;
+  if ((has_all_nodes && record->launcher.pid != own_launcher) ||
       std::ranges::none_of(record->nodes, is_running, &LocalNode::process)) {
     return;
   }
   stop_servers(record->nodes);
   kill_all_nodes(data_directory, *record);
+}
+
+void LocalCluster::record_restore(const fs::path& cluster_file, const CheckpointDirectory& checkpoint) {
+  const fs::path data_directory = fs::canonical(cluster_file).parent_path();
+  if (!exists(data_directory)) return;
+  const FileDescriptor lock = ClusterRecord::lock(data_directory);
+  const ClusterRecord record = read_own_record(data_directory);
+  if (has_unsaved_model(data_directory, record))
+    LocalModel(data_directory).mark_serving(checkpoint, record.options.durability);
 }
 
 LocalCluster LocalCluster::attach(const fs::path& data_directory) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "launcher/cluster_record.h"
@@ -38,7 +39,10 @@ class LocalCluster {
   /// Stops the nodes of a start whose launcher was killed before they could serve a worker, if there are any.
   static void stop_interrupted_start(const std::filesystem::path& data_directory);
   /// Ends a recovery whose launcher was killed before the nodes could serve a worker, so that it can be repeated.
-  static void stop_interrupted_recovery(const std::filesystem::path& data_directory);
+  /// That of `own_launcher`, which the caller has started, is ended in any case.
+  static void stop_interrupted_recovery(const std::filesystem::path& data_directory, pid_t own_launcher = -1);
+  /// Records that `chainps restore` has replaced the model, if `cluster_file` is that of a local cluster.
+  static void record_restore(const std::filesystem::path& cluster_file, const CheckpointDirectory& checkpoint);
   /// Controls a cluster that was started elsewhere. Nodes started through the result outlive this process.
   static LocalCluster attach(const std::filesystem::path& data_directory);
   /// True if `data_directory` holds the record of a cluster that was started and has not been stopped.
@@ -73,7 +77,8 @@ class LocalCluster {
   // These need the lock of the record.
 
   /// Restarts the nodes of a resumable cluster, with the options that they had, and the current executable.
-  void resume_nodes(ClusterRecord record, const LocalClusterOptions& options);
+  void resume_nodes(ClusterRecord record, const LocalClusterOptions& options,
+                    const std::function<void()>& before_serving);
   void start_nodes(const LocalClusterOptions& options, const std::optional<CheckpointDirectory>& checkpoint);
   /// Also completes the start of a launcher that died in ClusterPhase::kOpening.
   void admit_workers(ClusterRecord& record) const;
@@ -90,6 +95,8 @@ class LocalCluster {
   std::unique_ptr<NodePlanner> planner_;  // Null once moved from.
   FileDescriptor launched_directory_;     // Open only in the launcher.
   bool stops_on_destruction_ = false;
+  std::unique_ptr<const ClusterFile> cluster_file_;  // This and the next member are set only in the launcher.
+  std::jthread etcd_monitor_;
 };
 
 }  // namespace chainps

@@ -75,6 +75,8 @@ Status check_serving(const ClusterFile& cluster, ptrdiff_t server_count, uint64_
     return response.map.find_server(server.info.id) != nullptr && server.map_version >= response.map.version;
   });
   if (response.has_healthy_ranges && ready_count >= server_count) return {};
+  if (ready_count >= server_count && response.stalled_ranges.empty())
+    return {StatusCode::kUnavailable, "some ranges lack replicas, as when --memory-limit is too low for them"};
   return make_status(
       StatusCode::kUnavailable, "{} of {} servers have the map, and {} ranges are stalled{}", ready_count, server_count,
       response.stalled_ranges.size(),

@@ -41,12 +41,15 @@ void copy_sparse_file(const fs::path& source, const fs::path& target) {
     throw_errno("cannot write {}", target.native());
 }
 
-/// Durably gives `target` the files of `source` and no others. A nested backup directory is ignored in both.
-void mirror_directory(const fs::path& source, const fs::path& target, FileTransfer transfer) {
+/// Durably gives `target` the files of `source`, and removes its others unless they were written before `start_time`.
+/// A nested backup directory is ignored in both.
+void mirror_directory(const fs::path& source, const fs::path& target, FileTransfer transfer,
+                      fs::file_time_type start_time = fs::file_time_type::min()) {
   create_directory(target, source);
   for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(target), {})) {
     const fs::path original = source / path.filename();
     std::error_code error;
+    if (!exists(original) && last_write_time(path, error) < start_time) continue;
     const bool is_kept = is_directory(path) ? is_directory(original) : equivalent(original, path, error);
     if (!is_kept && path.filename() != kRecoveryBackupDirectoryName) remove_all(path);
   }
@@ -108,9 +111,9 @@ void roll_back_recovery(const fs::path& data_directory, const ClusterRecord& rec
   check_nodes_visible(data_directory, record);
   kill_all_nodes(data_directory, record);
   for (const fs::path& directory : list_node_directories(data_directory, record, NodeRole::kServer)) {
-    // An operator may have replaced the directory, or added the server.
+    // An operator may have replaced the directory, added the server, or moved missing files back during the recovery.
     if (const fs::path backup = directory / kRecoveryBackupDirectoryName; exists(backup))
-      mirror_directory(backup, directory, FileTransfer::kLink);
+      mirror_directory(backup, directory, FileTransfer::kLink, last_write_time(backup));
   }
   for (const fs::path& directory : list_node_directories(data_directory, record, NodeRole::kEtcd)) {
     const fs::path backup = data_directory / kRecoveryBackupDirectoryName / directory.filename();

@@ -1,5 +1,6 @@
 #include "net/acceptor.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -17,13 +18,6 @@ constexpr Duration kOverloadHandshakeTimeout = 1s;
 /// A failover needs new ones, and a server that cannot open them would be evicted.
 int get_reserved_descriptor_count(int descriptor_limit) { return std::clamp(descriptor_limit / 8, 48, 4096); }
 
-/// If the data directory has been moved, the backup may have moved with it.
-bool may_have_backup(const std::filesystem::path& backup_directory) {
-  if (backup_directory.empty()) return false;
-  return access(backup_directory.c_str(), F_OK) == 0 || errno != ENOENT ||
-         access(backup_directory.parent_path().c_str(), F_OK) != 0;
-}
-
 }  // namespace
 
 Acceptor::Acceptor(const Socket& listening_socket) : socket_(listening_socket) {
@@ -38,7 +32,16 @@ Acceptor::~Acceptor() {
 
 void Acceptor::start(Options options) {
   options_ = std::move(options);
+  const std::filesystem::path& backup_directory = options_.credentials.recovery_backup_directory;
+  if (!backup_directory.empty()) backup_parent_ = open_file(backup_directory.parent_path(), O_PATH);
   thread_ = std::jthread([this] { run(); });
+}
+
+bool Acceptor::check_recovery_backup() {
+  const std::filesystem::path& path = options_.credentials.recovery_backup_directory;
+  if (backup_parent_ && faccessat(backup_parent_.get(), path.filename().c_str(), F_OK, 0) != 0 && errno == ENOENT)
+    backup_parent_ = {};
+  return static_cast<bool>(backup_parent_);
 }
 
 void Acceptor::run() {
@@ -72,10 +75,8 @@ void Acceptor::accept_connections() {
     const int descriptor_limit = getdtablesize();
     const int free_count = descriptor_limit - socket.get_descriptor();
     const int reserved_count = get_reserved_descriptor_count(descriptor_limit);
-    std::filesystem::path& backup_directory = options_.credentials.recovery_backup_directory;
-    if (!may_have_backup(backup_directory)) backup_directory.clear();
     WorkerRefusal refusal = free_count <= reserved_count ? WorkerRefusal::kNoDescriptors : WorkerRefusal::kNone;
-    if (!backup_directory.empty()) refusal = WorkerRefusal::kRecovery;
+    if (check_recovery_backup()) refusal = WorkerRefusal::kRecovery;
     handshakes_.add_handshake(
         Handshake(std::move(socket), ConnectionRole::kAcceptor, options_.credentials, {options_.server}, refusal),
         std::bind_front(&Acceptor::finish_handshake, this));

@@ -8,6 +8,7 @@
 #include "net/failure_log.h"
 #include "net/handshake_pool.h"
 #include "net/task_queue.h"
+#include "os/file.h"
 
 namespace chainps {
 
@@ -32,11 +33,14 @@ class Acceptor {
  private:
   void run();
   void accept_connections();
+  /// Returns whether the recovery backup of the credentials may still exist.
+  bool check_recovery_backup();
   void pause_accepting(std::string_view cause);
   void finish_handshake(Handshake& handshake, const ConnectionFailure* failure);
 
   const Socket& socket_;
   Options options_;
+  FileDescriptor backup_parent_;  // Open while there is a recovery backup. It follows a move of the data directory.
   Poller poller_;
   TaskQueue tasks_{poller_};
   HandshakePool handshakes_{poller_};

@@ -10,6 +10,7 @@ import shlex
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -499,3 +500,33 @@ def test_down_counts_no_removed_server_as_crashed(cluster):
     cluster.stop()
     cluster.start()
     assert push_row(cluster) == 2
+
+
+def test_local_cluster_regains_a_quorum_after_two_etcd_members_return_empty(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.control_nodes("kill", "etcd-0", "etcd-1")
+    wait_until(lambda: all(has_exited(read_node_pids(cluster)[name]) for name in ("etcd-0", "etcd-1")))
+    for name in ("etcd-0", "etcd-1"):
+        shutil.rmtree(cluster.data_directory / "etcd" / name)
+    cluster.control_nodes("restart", "etcd-0", "etcd-1")
+    chainps.connect(cluster.file, timeout=TIMEOUT_S).close()
+    assert push_row(cluster) == 2
+
+
+def test_crash_after_a_restore_is_reported_with_the_restored_checkpoint(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.run_command("checkpoint", "--output", tmp_path / "saved")
+    push_row(cluster)
+    cluster.run_command("checkpoint", "--output", cluster.data_directory / "checkpoints/auto-undone")
+    cluster.run_command("stop")
+    wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
+    restore = start_process("chainps", "restore", tmp_path / "saved", "--cluster", cluster.file)
+    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
+    time.sleep(1)  # The times of checkpoints are whole seconds.
+    cluster.control_nodes("restart", "server-0", "server-1", "server-2")
+    assert restore.wait(TIMEOUT_S) == 0
+    crash_cluster(cluster)
+    error = run_down(cluster, expect_success=False).stderr
+    assert str(tmp_path / "saved") in shlex.split(re.search("chainps (up --.*)", error)[1])

@@ -6,8 +6,9 @@ import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
-from harness import TIMEOUT_S, get_error, kill_processes, list_pids, run_chainps, wait_until
+from harness import TIMEOUT_S, Cluster, get_error, kill_processes, list_pids, list_servers, run_chainps, wait_until
 from test_lifecycle import push_row
 from test_local_model import crash_cluster, read_node_pids
 
@@ -138,3 +139,71 @@ def test_recovered_cluster_ends_with_its_launcher(cluster, start_process):
     wait_until(lambda: "serving" in up.log_file.read_text())
     up.kill()
     wait_until(lambda: not list_pids(cluster.data_directory))
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_recovery_without_enough_memory_ends_on_a_signal(cluster, start_process, durability):
+    cluster.start("--durability", durability, "--threads", 1, "--memory-limit", "128MiB", servers=4, ranges=8)
+    ids = np.arange(300_000)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 32).assign(ids, np.ones((len(ids), 32), np.float32))
+    stop_servers(cluster) if durability == "memory" else crash_cluster(cluster)
+    previous_pid = read_node_pids(cluster)["server-3"]
+    up = start_process("chainps", "up", "--detach", "--data-dir", cluster.data_directory, "--memory-limit", "20MiB")
+    wait_until(lambda: read_node_pids(cluster).get("server-3") not in (previous_pid, None))
+    up.terminate()
+    assert up.wait(TIMEOUT_S) == 1
+    assert not list_pids(cluster.data_directory)
+    cluster.start("--memory-limit", "128MiB")
+    with chainps.connect(cluster.file) as client:
+        assert (client.get_table("item").pull(ids) == 1).all()
+
+
+def test_killed_recovery_of_a_cluster_with_an_external_server_loses_nothing(cluster, start_process):
+    def start_server():
+        options = ["--name", "external", "--threads", 1, "--listen", "127.0.0.1:0"]
+        return start_process("chainps", "server", "--cluster", cluster.file, *options)
+
+    cluster.start("--threads", 1, ranges=4)
+    server = start_server()
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    push_row(cluster)
+    stop_servers(cluster)
+    server.wait(TIMEOUT_S)
+    start_server()
+    up = pause_recovery(cluster, start_process)
+    up.kill()
+    up.wait()
+    assert "already running" in get_error("up", "--detach", "--data-dir", cluster.data_directory, timeout=TIMEOUT_S)
+    cluster.stop()
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_failed_recovery_keeps_the_files_that_were_moved_back_during_it(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, servers=4, ranges=4)
+    push_row(cluster)
+    stop_servers(cluster)
+    paths = list(cluster.data_directory.glob("servers/server-[0-2]/*"))
+    for index, path in enumerate(paths):
+        path.rename(tmp_path / f"file-{index}")
+    previous_pid = read_node_pids(cluster)["server-3"]
+    start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    wait_until(lambda: read_node_pids(cluster).get("server-3") not in (previous_pid, None))
+    crash_cluster(cluster)
+    for index, path in enumerate(paths):
+        (tmp_path / f"file-{index}").rename(path)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_recovered_cluster_admits_workers_after_its_directory_was_moved(cluster, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    stop_servers(cluster)
+    cluster.start()
+    moved = Cluster(cluster.data_directory.rename(tmp_path / "moved"))
+    try:
+        assert push_row(moved) == 2
+    finally:
+        moved.data_directory.rename(cluster.data_directory)

@@ -129,6 +129,17 @@ def test_restore_refuses_while_silent_servers_may_serve_a_worker(namespace_clust
     assert run_trainer(cluster) == 7
 
 
+@pytest.mark.xfail(reason="nothing that is reachable knows the servers, so the cluster looks like a new one")
+def test_restore_refuses_while_servers_are_silent_after_etcd_was_wiped(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    cluster.network.partition_hosts(*cluster.servers)
+    cluster.kill_nodes(*cluster.managers)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+
+
 def test_restore_proceeds_if_one_member_of_each_range_has_exited(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)

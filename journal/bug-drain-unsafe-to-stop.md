@@ -1,0 +1,10 @@
+# `drain` called servers safe to stop that were not
+
+| Found by an independent, model-run | Symptom | Cause | Fix |
+|---|---|---|---|
+| review of the operator's tools | After three servers had been drained and stopped in turn, `gather` found no copy of the latest periodic checkpoint. | With `"local"` storage, replicas move but checkpoint files do not. | If the drained servers have the last copy of one of its ranges, `drain` takes a periodic checkpoint first. |
+| check of the core | With one manager cut off, `drain NAME` succeeded for a restarted server that held every range. | That manager's map resolved the name to the crashed process. | The name is resolved in the newest map of all managers, and checked again at the end. |
+
+- **Cost:** Such a checkpoint needs the etcd credentials. Without them `drain` fails until the managers have taken the next one.
+  Checkpoints from `chainps checkpoint` are recorded nowhere, so the operator has to gather them first.
+- **Test:** tests/cluster/test_safe_drain.py

@@ -1,0 +1,54 @@
+"""A server that `drain` calls safe to stop has no replica, and no last copy of a checkpoint."""
+
+import re
+import subprocess
+
+from harness import TIMEOUT_S, call_etcd, get_error, list_servers, run_chainps, wait_until
+from test_command_outcomes import OWN_DISK
+from test_etcd_members import run_trainer
+
+
+def set_key(path, key, value):
+    path.write_text(re.sub(rf"(?m)^{key} = .*$", f"{key} = {value!r}", path.read_text()))
+
+
+def test_drain_replaces_a_checkpoint_whose_last_copy_it_retires(namespace_cluster, tmp_path):
+    cluster = namespace_cluster
+    cluster.configure_nodes(ranges=3, thread_count=1)
+    manager_files = [cluster.hosts[name].directory / "cluster.toml" for name in cluster.managers]
+    for path in [cluster.source_file, *manager_files]:
+        set_key(path, "checkpoint_directory", f"{OWN_DISK}/checkpoints")
+        set_key(path, "checkpoint_interval_s", 1)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    run_trainer(cluster, 5)
+    cluster.wait_for_status(lambda status: status.get("checkpoint"))
+    for path in manager_files:
+        set_key(path, "checkpoint_interval_s", 3600)
+    cluster.restart_nodes(*cluster.managers)
+    cluster.wait_until_ready()
+
+    for name in list(cluster.servers):
+        cluster.start_nodes(cluster.add_server(thread_count=1))
+        cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4)
+        run_chainps("drain", name, "--cluster", cluster.source_file)
+        cluster.kill_nodes(name)
+
+    def gather_latest_checkpoint():  # A manager's status follows etcd with a delay.
+        directory = cluster.get_status()["checkpoint"]["directory"]
+        command = ["chainps", "gather", directory, "--cluster", cluster.file, "--output", tmp_path / "gathered"]
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    wait_until(gather_latest_checkpoint, lambda result: result.returncode == 0)
+
+
+def test_drain_ignores_the_old_map_of_a_manager_that_is_cut_off(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=3, thread_count=1)
+    cluster.network.cut_links(["manager-2"], ["manager-0", "manager-1", *cluster.servers])
+    wait_until(lambda: not call_etcd(cluster.source_file, 2, "/v3/kv/range", {"key": "AA=="}))
+    wait_until(lambda: cluster.get_status()["etcd_error"])
+    cluster.restart_nodes("server-0")
+    wait_until(lambda: cluster.get_status("server-1"), lambda status: status["healthy"] and status["map_version"] > 2)
+    for _ in range(12):  # The command asks a random manager first.
+        assert "2 serving servers would remain" in get_error("drain", "server-0", "--cluster", cluster.file)
