@@ -25,7 +25,7 @@ The durability checks have [their own table](bug-81-82-simulator-durability-chec
 | The simulator had no late copies of catalog requests | Fixed: `repeat_manager_requests` sends them, and catches the seeded bugs `drop_by_name` and `creation_ignores_drops`. |
 | `is_in_ring_order` in test_status.py | [Fixed in `up`](bug-83-up-returns-before-a-manager-has-the-map.md). |
 | test_resize.py read the managers' logs before they were written | Fixed: it waits for the line. A false eviction on an overloaded machine would still fail it. |
-| test_bench.py expects exactly one eviction | Fixed, with the same assertion. The file tests the bench, and now uses the fixed failure timeout of 500 ms, which leaves less of the 2 s. The simulator tests the adaptive timeout. |
+| test_bench.py expects exactly one eviction | **Unchanged.** It fails only if the machine leaves a server unscheduled for a failure timeout, which was not seen in any whole run. A fixed timeout of 500 ms was tried and undone: a second review found that the test then no longer covers the default. |
 | test_bench.py expects exactly four late calls | Fixed, with the same assertion. The pause lasts 4 s instead of 2.3 s, so a worker may start its call 2 s late. `unit/bench/report_test.cc` tests the limit at 2,000 and 2,001 ms. |
 | `ConnectorTest.RepeatsAnUnansweredSynOnNewSockets` counts sockets in real time | Fixed. It supplies the time, and requires exactly one new socket per 200 ms. |
 | `LargeCallTest.TheLargestPushOfNarrowRowsEvictsNobody` failed in 2 of 12 runs at a load of 100 on 32 cores | **Still sensitive to load**; no regression was found. In four paired runs of such a push and pull, the longest loop iteration of a server took 38 to 46 ms of CPU time, and 39 to 42 ms on 4d97cfa. With a third of a core, either exceeds the failure timeout of 100 ms. Nothing tells such a server from a paused one, and a longer timeout would loosen the test, so it is unchanged. CI runs nothing beside it. |
@@ -86,6 +86,8 @@ One run of `tests/cluster` and `tests/history` on 32 overloaded cores had these.
 | `test_saturated_links_evict_no_server` | A server was evicted during the start. The test now waits for health, and counts every eviction from then on. |
 | Three cases of `test_corrupted_history_is_detected` | A slow `close()` appended an event behind the one that they corrupt. The fixture removes it from its copy. |
 | `test_growth_drain_and_rolling_restart_under_load` | The rolling restart outlasted the 25 s of load, which now lasts 60 s. No document bounds its duration. |
+
+A second independent, model-run review accepted the changes to these three tests, and the longer pause in test_bench.py.
 
 The expected failures in `tests/cluster` stay non-strict: they depend on timing or on the release of etcd.
 

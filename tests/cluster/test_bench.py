@@ -13,8 +13,7 @@ OPTIMIZERS = ["sgd", "adagrad", "rowwise_adagrad", "adam", "ftrl"]
 
 
 def run_bench(directory, *arguments, expect_success=True, **overrides):
-    # With the adaptive timeout, a server that the kernel does not schedule for 50 ms may be evicted.
-    workload = write_workload(directory / "workload.toml", ranges=8, min_failure_timeout_ms=500, **overrides)
+    workload = write_workload(directory / "workload.toml", **({"ranges": 8} | overrides))
     run_chainps("bench", workload, "--report", directory / "report.json", *arguments, expect_success=expect_success)
     return json.loads((directory / "report.json").read_text())
 
