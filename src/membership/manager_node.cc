@@ -17,6 +17,8 @@ constexpr size_t kMaxQueuedBytes = 32 * kMiB;
 /// How long a new manager waits for the first heartbeats of all servers before it settles for those of some.
 constexpr Duration kStartupPeriod = 1s;
 constexpr Duration kRegistryLoadInterval = 1s;
+/// How long the cluster marker of a silent server prevents a new cluster.
+constexpr Duration kMarkerLifetime = 5s;
 
 bool is_valid_heartbeat(const ServerHeartbeat& heartbeat) {
   return heartbeat.server.id != ServerId{} && heartbeat.thread_index < heartbeat.server.thread_count &&
@@ -197,8 +199,25 @@ void ManagerNode::handle_message(ConnectionId connection, TableRequest& request)
 }
 
 Status ManagerNode::get_store_status() const {
-  const Status& status = publisher_.get_store_status();
-  return status.is_ok() && publisher_.get_fence() ? publisher_.get_recovery_status(detector_.get_servers()) : status;
+  if (const Status& status = publisher_.get_store_status(); !status.is_ok()) return status;
+  return publisher_.get_fence() ? publisher_.get_recovery_status(detector_.get_servers()) : check_lost_cluster();
+}
+
+// Invariant: only a restore starts a cluster with the servers of an earlier one. After a wipe of the store, a silent
+// server may still have the model, and workers would train an empty one.
+Status ManagerNode::check_lost_cluster() const {
+  if (get_map().version != kNoMapVersion || get_map().origin.restore_generation != 0) return {};
+  for (const auto& [id, server] : detector_.get_servers()) {
+    if (!server.threads.front().heartbeat.has_cluster_marker ||
+        !server.is_heard_within(kMarkerLifetime, transport_.get_time()))
+      continue;
+    return make_status(StatusCode::kDataLoss,
+                       "etcd has no cluster, but server {:?} has been part of one; waiting for a server that has its "
+                       "map. If none is left, restore a checkpoint, or delete the servers' data directories to start "
+                       "an empty cluster",
+                       server.info.name);
+  }
+  return {};
 }
 
 // A restore ends by storing the first owner number. Unlike kOwnerDuringRestore, its absence survives a wipe.
@@ -337,7 +356,7 @@ bool ManagerNode::can_reconfigure() const {
   const auto has_newer_map = [&](const ServerHeartbeat& heartbeat) {
     return heartbeat.map_version > get_map().version;
   };
-  return publisher_.can_propose() && is_up_to_date(has_newer_map);
+  return publisher_.can_propose() && is_up_to_date(has_newer_map) && check_lost_cluster().is_ok();
 }
 
 void ManagerNode::reconfigure_cluster() {

@@ -72,6 +72,8 @@ class ManagerNode : public ConnectionHandler {
   void update_probes();
   /// Returns an error while the store keeps this manager from changing the map.
   [[nodiscard]] Status get_store_status() const;
+  /// Returns kDataLoss if the store has no cluster, although a server has been part of one.
+  [[nodiscard]] Status check_lost_cluster() const;
   [[nodiscard]] bool can_reconfigure() const;
   void reconfigure_cluster();
   Status propose_server_action(const ServerActionRequest& request);

@@ -40,6 +40,7 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
       file_system_(file_system, transport),
       directory_(file_system_, options_.data_directory, transport, map_, options_.info.id),
       configuration_file_(directory_, options_.thread_index, std::bind_front(&ServerNode::handle_stored_map, this)),
+      cluster_marker_(file_system, options_.data_directory),
       links_(transport, *this, options_.info.id, options_.thread_index),
       clients_(transport, options_.limits.client_queue_bytes),
       siblings_(transport, options_.info.thread_count, options_.limits.retained_bytes, options_.post_batch),
@@ -250,6 +251,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   prefetch_server_addresses(transport_, map_);
   map_frame_ = frame.compact();
   is_map_inherited_ = false;
+  if (options_.thread_index == 0 && !context_.is_durable()) cluster_marker_.write_once();
   has_synced_range_ = std::ranges::any_of(
       map_.ranges, [this](const RangeConfig& range) { return range.has_synced_participant(options_.info.id); });
   if (has_synced_range_) context_.synced_map_version = map_.version;
@@ -338,6 +340,7 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .registry = registry_.get_version(),
           .write_error = directory_.get_write_error(),
           .is_map_inherited = is_map_inherited_,
+          .has_cluster_marker = cluster_marker_.is_inherited(),
           .stored_replicas = file_survey_.get_reports(),
           .disk_delay = file_system_.get_delay(),
           .map_error = map_error_,

@@ -5,6 +5,7 @@
 
 #include "disk/configuration_file.h"
 #include "disk/timed_file_system.h"
+#include "node/cluster_marker.h"
 #include "node/file_survey.h"
 #include "node/history_guard.h"
 #include "node/loop_delay_monitor.h"
@@ -96,6 +97,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   TimedFileSystem file_system_;
   DataDirectory directory_;
   ConfigurationFile configuration_file_;
+  ClusterMarker cluster_marker_;
   LinkSet links_;
   ClientRegistry clients_;
   SiblingThreads siblings_;

@@ -192,6 +192,7 @@ struct ServerHeartbeat {
   RegistryVersion registry;                 // Of the copy that thread 0 keeps.
   std::string write_error;                  // Not empty if a write to the data directory has just failed.
   bool is_map_inherited = false;            // The map and the registry are those that an earlier process stored.
+  bool has_cluster_marker = false;          // An earlier process on its data directory has joined a cluster.
   std::vector<StoredReplicaReport> stored_replicas;
   Duration disk_delay{};  // The longest that a pending or recent operation on the data directory has taken.
   std::string map_error;  // Not empty if the thread has refused the latest map that it received.

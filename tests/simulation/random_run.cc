@@ -176,7 +176,7 @@ uint64_t run_seed(uint64_t seed, bool is_traced) {
   if (options.checks_latency) {
     inject_repairable_faults(context);
   } else {
-    exclude_undetectable_rollbacks(simulation.cluster);
+    exclude_undetectable_rollbacks(simulation);
     start_removing_dead_witnesses(simulation);
     inject_arbitrary_faults(context);
   }

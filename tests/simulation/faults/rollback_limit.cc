@@ -47,9 +47,27 @@ bool has_machine_with_map(Cluster& cluster) {
          std::ranges::any_of(cluster.list_stopped_servers(), has_map);
 }
 
+/// If no machine has a map after a wipe, the managers wait for an operator. This one finds a backup.
+void start_restoring_wiped_map(Simulation& simulation) {
+  simulation.scheduler.schedule_task(1s, [&simulation] {
+    Cluster& cluster = simulation.cluster;
+    VirtualStore::Records records = cluster.get_store().records;
+    const SimulatedManager& manager = cluster.get_manager(0);
+    if (records[kMapKey].empty() && manager.is_alive() && manager.node.get_map().version == kNoMapVersion &&
+        manager.node.get_status().store_status.code == StatusCode::kDataLoss && !has_machine_with_map(cluster)) {
+      record_probe("wiped_map_restored");
+      records[kMapKey] = encode_record(cluster.get_map());
+      restore_store(simulation, records);
+    }
+    start_restoring_wiped_map(simulation);
+  });
+}
+
 }  // namespace
 
-void exclude_undetectable_rollbacks(Cluster& cluster) {
+void exclude_undetectable_rollbacks(Simulation& simulation) {
+  Cluster& cluster = simulation.cluster;
+  start_restoring_wiped_map(simulation);
   cluster.get_store().map_swap_filter = [&cluster](const std::string& old_value, const std::string& new_value) {
     MapRecord old_record;
     MapRecord new_record;

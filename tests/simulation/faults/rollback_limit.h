@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/cluster.h"
+#include "simulation.h"
 
 namespace chainps::simulation {
 
@@ -10,6 +10,6 @@ namespace chainps::simulation {
 ///
 /// It counts only the servers that a recovery must wait for, and takes any other holder of a newer map for unreachable.
 /// scenarios/store_restart_test.cc checks that each kind of reachable holder prevents the rollback.
-void exclude_undetectable_rollbacks(Cluster& cluster);
+void exclude_undetectable_rollbacks(Simulation& simulation);
 
 }  // namespace chainps::simulation

@@ -147,6 +147,48 @@ TEST(ForkedHistory, ARemovedLiveServerBringsNoEntryOfALostEpochIntoTheRecoveredC
   });
 }
 
+TEST(ForkedHistory, RestartedServersStartNoSecondClusterInAWipedStore) {
+  run_scenario(make_fork_options(Durability::kMemory), [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    push_new_row(scenario);
+    SimulatedServer& survivor = scenario.get_member(kHead);
+    survivor.pause();
+    restore_store(scenario, {});
+    cluster.restart_managers();
+    for (const ChainPosition position : {kMiddle, kTail}) cluster.restart_server(scenario.get_member(position));
+    cluster.add_server();
+    scenario.scheduler.run_for(10s);
+    const ManagerNode& manager = cluster.get_manager(0).node;
+    ASSERT_EQ(manager.get_map().version, kNoMapVersion);
+    EXPECT_EQ(manager.get_status().store_status.code, StatusCode::kDataLoss);
+
+    survivor.resume();
+    start_removing_dead_witnesses(scenario);
+  });
+}
+
+TEST(ForkedHistory, EmptiedDirectoriesOrARestoreStartANewClusterInAWipedStore) {
+  for (const bool is_restore : {false, true}) {
+    Scheduler scheduler(1);
+    const Tracer tracer(scheduler, false);
+    VirtualNetwork network(scheduler, {});
+    Cluster cluster(network, make_fork_options(Durability::kMemory).cluster);
+    scheduler.run_for(5s);
+    VirtualStore::Records records;
+    if (is_restore) records[kMapKey] = encode_record(make_restored_map({}, 0));
+    cluster.get_store().restore_snapshot(records);
+    cluster.restart_managers();
+    for (SimulatedServer* server : cluster.list_live_servers()) {
+      server->crash();
+      if (!is_restore) server->data_disk.restore_image({});
+      cluster.restart_server(*server);
+    }
+    scheduler.run_for(5s);
+    EXPECT_EQ(cluster.get_manager(0).node.get_map().version, MapVersion{1});
+    network.release_all_sockets();
+  }
+}
+
 TEST(ForkedHistory, TheFenceOfAReplacedClusterIsNoEvidenceOfARollback) {
   Scheduler scheduler(1);
   const Tracer tracer(scheduler, false);
