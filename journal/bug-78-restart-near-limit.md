@@ -21,4 +21,5 @@ rebuilds and received another share as copies. Full servers then held each other
 **Cost.** Near the limit, a repair may wait for the right server instead of filling another. Servers that start over 10 s apart can
 still take a cluster that is nearly full past its limit for a while, if every range has a server but one lacks a second participant.
 
-**Tests.** `RestartTest`, `test_servers_that_start_far_apart_stay_within_their_memory`.
+**Tests.** `RestartTest`, `test_servers_that_start_far_apart_stay_within_their_memory`. The rest is an expected failure:
+`test_servers_that_have_every_range_stay_within_their_memory_until_the_others_start`.

@@ -91,11 +91,11 @@ A second independent, model-run review accepted the changes to these three tests
 
 The expected failures in `tests/cluster` stay non-strict: they depend on timing or on the release of etcd.
 
-## Seeds that still fail
+## Seeds that failed
 
-Three of the 440,000 seeds from 20,000,000 on 2883887 fail for these causes. No fault was narrowed to hide them.
+Three of the 440,000 seeds from 20,000,000 on 2883887 failed after a rollback or a wipe of etcd. No fault was narrowed: two showed that
+[a recovery abandoned a former member](bug-recovery-abandons-former-member.md), and one [a second cluster](bug-second-cluster-after-wipe.md).
 
-| Seeds | Cause |
-|---|---|
-| 20149387, 20206604 | After a rollback of etcd, a former member has a newer map and refuses the recovered one. The simulated operator empties its directory as the message advises, although a rebuild needs it, so the range waits forever. |
-| 20334781 | etcd is wiped while the only server with a map is paused, and three empty servers found a new cluster. The frame monitor sees two maps with version 1. |
+The fix of the last shifted every schedule. `SlowServer.BecomesTheSpareOfLastResort` then failed in its setup: the start of the delay is
+a silence of 110 ms, so the server was replaced as silent instead of slow. Like its neighbour, the test now has a minimum timeout of
+200 ms. It keeps its assertions, runs 10 seeds instead of 2, and still catches `slow_spare_is_forgotten`.

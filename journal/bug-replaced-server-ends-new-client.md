@@ -6,3 +6,7 @@
 - **Fix.** A client's first frame states its restore generation. A server of a lower one answers `kUnavailable`, so the client retries.
 - **Cost.** None. The frame belongs to wire protocol 3, which is unreleased.
 - **Test.** `ClientHelloTest.AServerThatOutlivedARestoreEndsNoClientOfTheRestoredCluster`.
+
+An independent, model-run check of the core then found the same in a manager that was cut off during a restore: it failed the new
+clients' table calls. Those state the generation too, and are retried at another manager. The test is
+`ManagerNodeTest.AManagerThatMissedARestoreLetsTheRestoredClustersClientsRetry`.

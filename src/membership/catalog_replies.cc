@@ -2,16 +2,27 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "wire/codec.h"
 
 namespace chainps {
 
-void CatalogReplies::send_response(ConnectionId connection, const TableResponse& response) {
-  if (response.status.code == StatusCode::kUnavailable)
+void CatalogReplies::send_response(ConnectionId connection, TableAction action, const TableResponse& response) {
+  // A table that was found depends on no later change, which may wait for a server for as long as a cut lasts.
+  const bool is_found = action == TableAction::kGet && response.status.is_ok() && response.tables.size() == 1;
+  if (response.status.code == StatusCode::kUnavailable || (is_found && is_creation_stored(response.tables[0].id)))
     return transport_.send_frame(connection, encode_message(response));
   responses_.push_back({connection, encode_message(response), registry_.get_changes().size()});
   send_stored_responses();
+}
+
+bool CatalogReplies::is_creation_stored(TableId table) {
+  const std::vector<CatalogChange>& changes = registry_.get_changes();
+  if (stored_count_ < changes.size()) stored_count_ = std::max(stored_count_, count_stored_changes());
+  // The changes before its creation, such as the drop of an earlier table of that name, are then stored too.
+  return std::ranges::none_of(changes | std::views::drop(stored_count_),
+                              [&](const CatalogChange& change) { return change.table.id == table; });
 }
 
 void CatalogReplies::send_stored_responses() {

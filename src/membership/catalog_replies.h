@@ -19,7 +19,7 @@ class CatalogReplies {
   CatalogReplies(Transport& transport, const Registry& registry, const ClusterMap& map, const ServerViews& servers)
       : transport_(transport), registry_(registry), map_(map), servers_(servers) {}
 
-  void send_response(ConnectionId connection, const TableResponse& response);
+  void send_response(ConnectionId connection, TableAction action, const TableResponse& response);
   /// Call it after the map or a heartbeat has changed.
   void send_stored_responses();
   /// Returns the highest owner number that as many servers have stored, or failed to, as a range has replicas. Two
@@ -35,6 +35,7 @@ class CatalogReplies {
     uint64_t change_count = 0;  // The length of the registry's prefix that it reflects.
   };
 
+  [[nodiscard]] bool is_creation_stored(TableId table);
   /// Returns the length of the registry's prefix that as many servers have stored as a range has replicas.
   [[nodiscard]] uint64_t count_stored_changes() const;
   /// Returns the highest result of `get_position` that `server_count` servers reach, or else all available ones.

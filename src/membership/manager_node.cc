@@ -185,11 +185,13 @@ void ManagerNode::handle_message(ConnectionId connection, const OpenSessionReque
 }
 
 void ManagerNode::handle_message(ConnectionId connection, TableRequest& request) {
-  const auto answer = [this, connection](const TableResponse& response) {
+  const auto answer = [this, connection, action = request.action](const TableResponse& response) {
     channels_.broadcast_registry();
-    catalog_replies_.send_response(connection, response);
+    catalog_replies_.send_response(connection, action, response);
   };
   Status status = check_readiness();
+  if (status.is_ok() && request.restore_generation > get_map().origin.restore_generation)
+    status = {StatusCode::kUnavailable, "the manager has missed the restore that created the client's cluster"};
   if (status.is_ok() && request.cluster_id != ClusterId{} && request.cluster_id != get_map().cluster_id) {
     status = make_status(StatusCode::kWrongCluster, "the cluster id has changed from {:016x} to {:016x}",
                          to_underlying(request.cluster_id), to_underlying(get_map().cluster_id));

@@ -225,6 +225,7 @@ void Session::compact_records(CallId call) {
 
 void Session::call_catalog(CallId call, TableRequest request, std::function<void(TableResponse)> handler) {
   request.cluster_id = get_cluster_id();
+  request.restore_generation = router_->get_routes().get_map().origin.restore_generation;
   calls_.at(call).changes_catalog = request.action == TableAction::kCreate || request.action == TableAction::kDrop;
   call_manager<TableResponse>(call, request, std::move(handler));
 }

@@ -38,6 +38,7 @@ struct TableRequest {
   /// about the last table of that name.
   uint64_t drop_count = 0;
   ClusterId cluster_id{};  // Unless it is 0, another cluster refuses the request. A restore keeps the table ids.
+  uint64_t restore_generation = 0;  // Of that cluster.
 };
 
 struct TableResponse {

@@ -3,6 +3,7 @@
 import time
 
 import numpy as np
+import pytest
 
 import chainps
 
@@ -13,18 +14,35 @@ def assign_rows(table, row_count):
     table.assign(np.arange(row_count), np.ones((row_count, table.dim), np.float32))
 
 
-def test_servers_that_start_far_apart_stay_within_their_memory(namespace_cluster):
-    cluster = namespace_cluster
+def check_memory_after_partial_start(cluster, started_servers):
     cluster.start(servers=6, ranges=6, thread_count=1, memory_limit="64MiB")
     with chainps.connect(cluster.file) as client:
         assign_rows(client.create_table("item", DIM), 105_000)  # 83% of the limits.
     cluster.run_command("stop")
     for name in cluster.servers:
         cluster.processes[name].wait()
-    cluster.start_nodes(*cluster.servers[:3])
+    cluster.start_nodes(*cluster.servers[started_servers])
     deadline = time.monotonic() + 15
     while time.monotonic() < deadline:
         assert all((server["allocated_bytes"] or 0) <= 64 << 20 for server in cluster.get_status()["servers"])
+
+
+def test_servers_that_start_far_apart_stay_within_their_memory(namespace_cluster):
+    check_memory_after_partial_start(namespace_cluster, slice(3))
+
+
+@pytest.mark.xfail(reason="a range takes a second participant whatever its memory", strict=False)
+def test_servers_that_have_every_range_stay_within_their_memory_until_the_others_start(namespace_cluster):
+    check_memory_after_partial_start(namespace_cluster, slice(0, None, 2))
+
+
+@pytest.mark.xfail(reason="a new table waits for a server that the managers evict only after 5 s", strict=False)
+def test_table_creation_is_prompt_while_a_server_is_cut_from_the_managers(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start()
+    with chainps.connect(cluster.file, timeout=2) as client:
+        cluster.network.cut_links(cluster.get_chain()[:1], cluster.managers)
+        client.create_table("item", DIM)
 
 
 def test_connect_is_prompt_while_a_disk_server_is_cut_from_the_managers(namespace_cluster):

@@ -155,5 +155,22 @@ TEST(Catalog, AConnectDoesNotWaitForADiskServerThatIsCutFromTheManagersOnly) {
   });
 }
 
+TEST(Catalog, AStoredTableIsFoundWhileAnotherCreationWaitsForAServer) {
+  SimulationOptions options = kCatalogOptions;
+  options.cluster.server_count = 3;
+  run_scenario(options, [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("reader");
+    const TableId table = request_item_table(scenario, worker, TableAction::kCreate);
+    scenario.scheduler.run_for(2s);
+    for (const ChainPosition position : {kHead, kMiddle, kTail})
+      scenario.hold_frames(scenario.get_member(position), scenario.cluster.get_manager(position));
+    const Call& creation = scenario.open_worker("creator").request_tables(
+        TableAction::kCreate, {.name = "other", .dim = 1}, [](const TableRecord& /*table*/) {});
+    scenario.scheduler.run_for(3s);
+    EXPECT_EQ(request_item_table(scenario, worker, TableAction::kGet), table);
+    EXPECT_FALSE(creation.status.has_value());
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation

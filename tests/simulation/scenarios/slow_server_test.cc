@@ -66,7 +66,9 @@ TEST(SlowServer, BecomesTheSpareOfLastResort) {
     scenario.wait_for_repair();
     EXPECT_EQ(get_listed_state(scenario, server), ServerState::kSpare);
   };
-  run_scenario(make_slow_server_options(2), script, 2);
+  SimulationOptions options = make_slow_server_options(2);
+  options.cluster.min_failure_timeout = 200ms;  // Otherwise it may be replaced for silence, and not for being slow.
+  run_scenario(options, script, 10);
 }
 
 TEST(SlowServer, StaysWithoutASpare) {

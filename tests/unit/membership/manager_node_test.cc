@@ -281,5 +281,12 @@ TEST_F(ManagerNodeTest, ClosesAConnectionThatSendsAMalformedFrame) {
   EXPECT_FALSE(transport.connections.contains(client));
 }
 
+TEST_F(ManagerNodeTest, AManagerThatMissedARestoreLetsTheRestoredClustersClientsRetry) {
+  TableRequest request{.action = TableAction::kList, .cluster_id = ClusterId{2}};
+  EXPECT_EQ(call_manager<TableResponse>(request).status.code, StatusCode::kWrongCluster);
+  request.restore_generation = 1;
+  EXPECT_EQ(call_manager<TableResponse>(request).status.code, StatusCode::kUnavailable);
+}
+
 }  // namespace
 }  // namespace chainps
