@@ -27,3 +27,4 @@ Independent, model-run checks of the fix and of the tools found these. The tests
 | On a nearly full disk, SIGKILL to `up` lost the model before any warning. | A second checkpoint followed the removal of the backup. | `up` warns and serves; the managers retry the checkpoint. |
 | After a move of its directory, a recovered cluster refused workers. | A missing parent counted as a backup. | The listeners hold the parent open. |
 | A recovery that stalled ignored Ctrl-C for 240 s, as it had before the fix. | Signals were blocked from its start. | They are blocked only once the nodes may have the only copy. |
+| A server from `local add-server` during a recovery blocked the next one. | It had no backup, and saved a newer map. | The command refuses while there is a backup. |

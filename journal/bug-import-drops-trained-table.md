@@ -14,7 +14,8 @@
 - **Found by:** an independent, model-run review of that fix.
 - **Symptom:** The table's very first push could be acknowledged between the two calls, and was then lost.
 - **Fix:** An import drops no table. Its memory check precedes the creation of tables, with a stand-in for a new table's id, so a refused
-  input still changes nothing.
+  input still changes nothing. A check of the fix found that this estimate can pass an input that does not fit, so the exact check
+  follows the creation, before any row. If only that one fails, the empty tables stay.
 - **Cost:** An import that runs out of memory later also keeps its empty tables, and names them.
 - **Test:** `test_import_that_runs_out_of_memory_changes_no_value`
 - **Still open:** Such an import leaves the rows that it has created in a large existing table, with their initial values. Servers can

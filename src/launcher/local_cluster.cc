@@ -399,6 +399,10 @@ LocalNode LocalCluster::add_server(bool is_spare) {
     throw_error(StatusCode::kNotFound, "the cluster in data directory '{}' is stopped", data_directory_.string());
   }
   check_nodes_visible(data_directory_, record);
+  if (has_recovery_backup(data_directory_, record)) {
+    throw_error(StatusCode::kConflict, "the cluster in data directory '{}' is recovering; add a server once it serves",
+                data_directory_.string());
+  }
   if (!is_spare) ++record.added_server_count;
   LocalNode& node = record.nodes.emplace_back(planner_->plan_server(record.options, server_count, is_spare));
   planner_->record_ports(record);

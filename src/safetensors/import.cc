@@ -140,13 +140,15 @@ void import_tensors(Client& client, const TensorReader& reader, const ImportOpti
     check_distinct_ids(reader, table_import);
   }
   client.sync();
-  check_free_memory(client, reader, plan, fetch_memory_status());
+  check_free_memory(client, reader, plan, fetch_memory_status(), /*are_tables_created=*/false);
   for (const auto& [key, reason] : plan.skipped_tensors) report(fmt::format("Skipped {:?}, because {}.", key, reason));
 
   std::vector<Table> tables;
   bool has_changed_existing_table = false;
   try {
     for (const TableImport& table_import : plan.imports) tables.push_back(client.create_table(table_import.spec));
+    if (std::ranges::any_of(plan.imports, &TableImport::is_new_table))
+      check_free_memory(client, reader, plan, fetch_memory_status(), /*are_tables_created=*/true);
     // Invariant: no push after the first change of an existing table's values creates a row. Workers may take the free
     // memory at any time.
     const ImportPhases phases = divide_imports(plan, tables);

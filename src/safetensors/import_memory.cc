@@ -53,14 +53,15 @@ bool is_memory_ample(const ImportPlan& plan, const StatusResponse& status) {
 
 /// Returns an element per range of `map`.
 std::vector<RangeRowCounts> count_rows_by_range(Client& client, const TensorReader& reader,
-                                                const TableImport& table_import, const ClusterMap& map) {
+                                                const TableImport& table_import, const ClusterMap& map,
+                                                bool are_tables_created) {
   // A new table has no id yet. Ring positions are hashes, so any id gives about the same counts.
   auto table_id = static_cast<TableId>(hash_string(table_import.spec.name));
   std::vector<uint64_t> stored_ids;
-  if (!table_import.is_new_table) {
+  if (are_tables_created || !table_import.is_new_table) {
     const Table table = client.get_table(table_import.spec.name);
     table_id = table.get_handle()->record.id;
-    stored_ids = client.list_ids(table);
+    if (!table_import.is_new_table) stored_ids = client.list_ids(table);
   }
   std::vector<RangeRowCounts> counts(map.ranges.size());
   const auto get_counts = [&](uint64_t id) -> RangeRowCounts& {
@@ -110,13 +111,13 @@ void check_cluster_capacity(const TensorReader& reader, const ImportPlan& plan, 
       reader.get_path().native(), byte_count, capacity_bytes);
 }
 
-void check_free_memory(Client& client, const TensorReader& reader, const ImportPlan& plan,
-                       const StatusResponse& status) {
+void check_free_memory(Client& client, const TensorReader& reader, const ImportPlan& plan, const StatusResponse& status,
+                       bool are_tables_created) {
   if (is_memory_ample(plan, status)) return;
   std::map<ServerId, ServerGrowth> growth_by_server;
   for (const TableImport& table_import : plan.imports) {
-    add_table_growth(table_import, count_rows_by_range(client, reader, table_import, status.map), status.map,
-                     growth_by_server);
+    add_table_growth(table_import, count_rows_by_range(client, reader, table_import, status.map, are_tables_created),
+                     status.map, growth_by_server);
   }
   for (const ServerStatus& server : status.servers) {
     const uint64_t required_bytes = growth_by_server[server.info.id].compute_required_bytes();

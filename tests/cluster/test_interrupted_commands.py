@@ -67,7 +67,7 @@ def test_killed_up(cluster, origin, first_step):
     assert push_row(cluster) == value + 1
 
 
-@pytest.mark.parametrize("first_step", [1, 2, 3, 4])  # Only divides the work.
+@pytest.mark.parametrize("first_step", range(1, 9))  # Only divides the work.
 def test_cluster_that_is_killed_with_up_keeps_the_model_of_its_stop(cluster, first_step):
     arguments = ["up", "--detach", "--data-dir", cluster.data_directory, *SMALL_CLUSTER]
     run_chainps(*arguments)
@@ -78,7 +78,7 @@ def test_cluster_that_is_killed_with_up_keeps_the_model_of_its_stop(cluster, fir
         cluster.stop()
         return arguments
 
-    for _ in iterate_interruptions(stop_servers, itertools.count(first_step, 16)):
+    for _ in iterate_interruptions(stop_servers, itertools.count(first_step, 8)):
         crash_cluster(cluster)
         repeat = run_command(*arguments)
         if repeat.returncode != 0:  # It had admitted workers.

@@ -1,5 +1,6 @@
 """A recovery from the servers' files loses no saved model, whichever processes are killed."""
 
+import contextlib
 import re
 import shlex
 import shutil
@@ -207,3 +208,28 @@ def test_recovered_cluster_admits_workers_after_its_directory_was_moved(cluster,
         assert push_row(moved) == 2
     finally:
         moved.data_directory.rename(cluster.data_directory)
+
+
+def test_no_server_is_added_to_a_recovery_that_may_be_rolled_back(cluster, start_process):
+    cluster.start("--threads", 1, ranges=3)
+    stop_servers(cluster)
+    pause_recovery(cluster, start_process).kill()
+    assert "is recovering" in get_error("local", "add-server", "--data-dir", cluster.data_directory)
+
+
+@pytest.mark.xfail(reason="an old directory beside an empty one cannot be told from a current one")
+def test_old_and_empty_directory_of_a_synced_range_serve_no_old_rows(cluster, start_process, tmp_path):
+    servers = cluster.data_directory / "servers"
+    cluster.start("--threads", 1, ranges=3)
+    cluster.control_nodes("kill", "server-1")
+    push_row(cluster)
+    shutil.copytree(servers / "server-0", tmp_path / "old", ignore=shutil.ignore_patterns("*-tmp"))
+    push_row(cluster)
+    crash_cluster(cluster)
+    for name in ("server-0", "server-2"):
+        shutil.rmtree(servers / name)
+    (tmp_path / "old").rename(servers / "server-0")
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    with contextlib.suppress(AssertionError):  # It may wait for an operator.
+        wait_until(lambda: up.poll() is not None or "is serving" in up.log_file.read_text())
+    assert "is serving" not in up.log_file.read_text() or push_row(cluster) == 3
