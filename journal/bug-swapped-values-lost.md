@@ -1,30 +1,30 @@
 # A crash lost the trained values while others were swapped in
 
-**Found by.** An independent, model-run check of the clients.
+**Found by.** An independent, model-run check of the clients. Another one broke the first fix.
 
 **Symptom.** `backup = weight.clone(); weight.copy_(average); evaluate(); weight.copy_(backup)`, killed during the evaluation. The restart took the
-average for its backup, and trained on from it. A `mul_` after an epoch was applied twice if the process died before the next epoch began.
+average for its backup, and trained on from it.
 
-**Cause.** The write was durable and the backup was not. A repeated batch read the rows as they were after the write that it then skipped.
+**Cause.** The write was durable and the backup was not. The repeated code copied the rows as they were after the write.
 
-**Options.**
+**First fix, withdrawn (8f44194).** Every write logged its old values in the job's table, and a restart undid the writes of the code that it was about to
+repeat. That also made a `mul_` after an epoch exactly-once. The check found three regressions within minutes:
 
-| Option | Outcome |
-|---|---|
-| Show the repeated code the old rows, and change nothing on the servers | Not built. It needs a hook in every read, and fails if the restart skips the evaluation, as with `if not job.is_repeat`. |
-| Undo the writes after the last push | Rejected. With a push between the two writes, it undoes only the restoration, and so causes the loss. |
-| Undo all writes of the repeated code, or none | Chosen. |
+- A write under `if not job.is_repeat` was undone and never made again (6 instead of 24).
+- Another worker's pushes during the undo were erased (0 of 20 left).
+- The log kept 2.67 times the table's memory for good, so a job that had fitted ran out.
 
-**Fix.** `UndoLog` adds the replaced values to each write's push, in regions 7 and 8 of the job's table. Just before a restart repeats the code, it
-checks by checksums that the elements still have the written values, undoes the writes, and returns their job steps. The next batch, a save and a
-successful exit make writes final. Tables that version 3 wrote earlier have an empty log.
+The first cannot be repaired. A swap and a permanent write leave the same rows, and differ only in what the dead process would have done next.
 
-**What cannot be undone.** Once a push has followed a write, or another worker has changed its elements, an undo would erase or reorder
-acknowledged training, and nothing tells a swap from a permanent write. Outside a job, no code is known to run again. With several ranks, each
-writes the differences that it finds in a load, in no common order. docs/resuming.md lists these cases.
+**Fix.** A restart changes no parameter. A write that follows a copy stores the replaced values in its push (`SwapLog`). The copy that the repeated code takes at the same
+point, counted in writes to that table, gets those values if the elements are still as written. Only the program's own restoration then changes the rows. A `Dense` is copied
+locally, so its pulls get the values. The log has its own table, which is dropped after use unless it is small or needed in every batch.
 
-**Cost.** A write in a job sends 4/3 of its changed rows more, in units of 4 KiB, and the job's table keeps that memory. A batch with writes takes one more
-round trip, and a load one more pull. If a process dies after a write, and the restarted program does not make it again, the write is undone, like its
-changes to the local layers.
+**Still open.** A restart that does not repeat the swap, for the reason above, and the other cases in docs/resuming.md. Outside a job no code is known to run
+again. With several ranks, another than rank 0 may write a load's differences first. A write after an epoch still runs again; skipping it by its
+index would drop a different write if the restart omits one.
 
-**Tests.** `tests/python/test_job_undo.py`; `test_ranks_that_crash_while_other_values_are_swapped_in_keep_the_trained_ones`.
+**Cost.** A write after a copy sends 4/3 of its changed rows more, and a load takes one more pull. The table's creation and drop need a manager. If a restart
+omits a permanent write but repeats the copy before it, later copies at that position have the values from before the write too.
+
+**Tests.** `tests/python/test_job_swaps.py`; `test_ranks_that_crash_while_other_values_are_swapped_in_keep_the_trained_ones`.

@@ -11,7 +11,6 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Seq
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn, Self, TypeAlias
 
-import numpy as np
 from numpy.typing import ArrayLike
 
 from chainps import _native
@@ -35,7 +34,7 @@ from chainps.optimizers import SGD, Optimizer
 from chainps.table import Ids, Rows, Table
 
 if TYPE_CHECKING:
-    from chainps.torch.undo_log import UndoLog
+    from chainps.torch.swap_log import SwapLog
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
@@ -102,14 +101,16 @@ class Client:
         self._sync_count = 0
         self._write_step_count = 0  # The steps that writes to parameters have taken in the batches of jobs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
-        self._resumed_tables: set[str] = set()  # The names of those that these jobs had trained before.
+        self._resumed_tables: set[str] = set()  # Of each of these jobs, until the program has reached its position.
+        # By the name of such a table, the error of an ignored write, unless the program turns out to be repeating it.
+        self._ignored_write_errors: dict[str, ConflictError] = {}
         # While a restarted program repeats code outside a job's loop, and the servers have training that followed that
         # code: the names of the job's tables, writes to which are skipped.
         self._skipped_tables: set[str] = set()
         # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
         # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
-        self._undo_logs: dict[str, UndoLog] = {}  # By the name of each job whose rank 0 this is.
+        self._swap_logs: dict[str, SwapLog] = {}  # By the name of the job. That of the latest loop is last.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._unfinished_window: PushWindow | None = None  # That of the last batch, unless it has run to its end.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
@@ -293,7 +294,9 @@ class Client:
         try:
             timeout = self._run_deferred_writes(timeout)
             if _is_success(sys.exc_info()[1]):  # A `finally` clause may call this method.
-                timeout = self._end_undo_logs(timeout)
+                timeout = self._end_swap_logs(timeout)
+                if self._ignored_write_errors:
+                    raise self._ignored_write_errors.popitem()[1]
         finally:
             self._end_deferred_writes()
             self._native.close(convert_timeout(timeout))
@@ -328,7 +331,7 @@ class Client:
         try:
             self._native.sync(_FINALIZER_TIMEOUT_S)  # A cluster that has stopped must not delay the exit for long.
             self._run_deferred_writes()
-            self._end_undo_logs(None)
+            self._end_swap_logs(None)
         except ClosedError:
             pass  # In a forked child, the writes are the parent's.
         except Error as error:
@@ -353,17 +356,17 @@ class Client:
                 self._auxiliary_client.flush()
             return convert_timeout(None)
 
-    def _end_undo_logs(self, timeout: float | None) -> float | None:
-        """Makes the last writes of a program that has succeeded final. Returns what remains of `timeout`."""
-        if not self._undo_logs:
+    def _end_swap_logs(self, timeout: float | None) -> float | None:
+        """A program that has succeeded has restored what it has swapped. Returns what remains of `timeout`."""
+        if not self._swap_logs:
             return timeout
         with share_timeout(timeout):
-            for log in self._undo_logs.values():
-                log.stop_recording()
+            for log in list(self._swap_logs.values()):
+                log.discard_entries()
             return convert_timeout(None)
 
     def _end_deferred_writes(self) -> None:
-        self._undo_logs.clear()
+        self._swap_logs.clear()
         self._sync_handlers.clear()
         for key, writes in list(self._deferred_writes.items()):
             for owner in list(writes):
@@ -440,8 +443,7 @@ class Client:
         if not has_job_step:
             self._assign_without_step([push] if log_push is None else [push, log_push])
         elif self._admit_push(pushes := [push], None, None, is_write=True):
-            if log_push is not None and pushes[-1] is not push:  # The job has added its progress, in the same table.
-                pushes[-1] = join_assignments(pushes[-1], log_push)
+            pushes += [] if log_push is None else [log_push]
             last_step = self._native.get_last_step()
             self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
             self._write_step_count += self._native.get_last_step() - last_step
@@ -451,11 +453,6 @@ class Client:
         """Uses this session, because the successor of a worker fences no other."""
         self._update_count += 1
         self._native.assign_without_step(pushes, convert_timeout(None))
-
-
-def join_assignments(first: "_native.Push", second: "_native.Push") -> "_native.Push":
-    """Joins two assignments to different rows of one table, which may appear only once in a push."""
-    return first[0], np.concatenate([first[1], second[1]]), np.concatenate([first[2], second[2]]), first[3]
 
 
 def _list_table_names(pushes: list["_native.Push"]) -> set[str]:

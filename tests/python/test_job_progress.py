@@ -750,9 +750,9 @@ def test_restart_does_not_repeat_the_write_after_a_stage_that_ends_with_break(
                     increment_counter(model)
                     if batch == 1 and not (stage == 1 and is_middle_stage_complete):
                         break
-                layer.weight.data.mul_(10)
                 if crash_point == "between stages":
                     raise SimulatedCrashError
+                layer.weight.data.mul_(10)
             for batch in resume(client, {}).iterate_batches(range(3)):
                 increment_counter(model)
                 if batch == crash_point:
@@ -830,3 +830,63 @@ def test_unsent_dense_write_of_an_interrupted_batch_is_applied_once(cluster, nam
             for crash_index in crash_indices:
                 train(client, model, layer, crash_index)
     assert read_counts(cluster, f"{name}.weight", 1) == [33]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("has_next_epoch", [False, True])
+def test_new_write_after_the_evaluation_of_a_resumed_job_is_not_silently_ignored(
+    cluster, name, is_dense, has_next_epoch
+):
+    with cluster.connect(name) as client:
+        model, _ = build_counter(client, name, is_dense)
+        for _ in resume(client, {}).iterate_batches(range(2)):
+            increment_counter(model)
+    with pytest.raises(chainps.ConflictError, match="would erase"), cluster.connect(name) as client:
+        model, layer = build_counter(client, name, is_dense)
+        job = resume(client, {})
+        model(torch.tensor([0]))
+        layer.weight.data.mul_(10)
+        for _ in job.iterate_batches(range(2), epoch=job.epoch + 1) if has_next_epoch else ():
+            pytest.fail("the epoch has begun without the write")
+
+
+def test_earlier_job_is_not_taken_for_a_later_stage(cluster, name):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            model, _ = build_counter(client, name, is_dense=False)
+            for stage in range(2):
+                for _ in resume(client, {}, name=f"{name} {stage}").iterate_batches(range(2)):
+                    increment_counter(model)
+            create_counters(client, f"{name} metrics").assign([0], [[1]])
+            if not is_restart:
+                raise SimulatedCrashError
+            model.weight.data.mul_(10)
+    assert read_counts(cluster, name, 1) == [40]
+
+
+@pytest.mark.xfail(strict=True, reason="code outside the loop runs again, and its writes have no job step")
+def test_write_that_follows_an_epoch_is_applied_once_after_a_crash_before_the_next(cluster, name):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            model, _ = build_counter(client, name, is_dense=False)
+            for _ in resume(client, {}).iterate_batches(range(2)):
+                increment_counter(model)
+            model.weight.data.mul_(10)
+            if not is_restart:
+                raise SimulatedCrashError
+    assert read_counts(cluster, name, 1) == [20]
+
+
+def test_resume_sends_the_unsent_write_of_a_batch_whose_push_has_timed_out(cluster, name):
+    with cluster.connect(name) as client:
+        model, layer = build_counter(client, name, is_dense=True)
+        for is_retry in (False, True):
+            for _ in resume(client, {"model": model}).iterate_batches(range(1)):
+                increment_counter(model)
+                alias = layer.weight.detach()
+                with contextlib.suppress(chainps.PushTimeoutError):
+                    client.push({}, timeout=None if is_retry else 0)
+                alias.add_(10)
+                if not is_retry:
+                    break
+    assert read_counts(cluster, f"{name}.weight", 1) == [11]

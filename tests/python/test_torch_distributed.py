@@ -903,3 +903,17 @@ def sum_local_gradients_with_all_reduce(client, rank, name):
 
 def test_padding_batch_has_no_gradient_in_the_objects_of_the_job(run_ranks, name):
     assert run_ranks(sum_local_gradients_with_all_reduce, name) == [[1, 1, 1]] * RANK_COUNT
+
+
+def gather_flat_gradients(client, rank, name):
+    embedding, tower = build_counters(client, name, RANK_COUNT), nn.Linear(1, 1, bias=False)
+    nn.init.ones_(tower.weight)
+    wrapper = DistributedDataParallel(tower)
+    wrapper(embedding(torch.tensor([rank]))).sum().backward()
+    gradients = [torch.empty(RANK_COUNT) for _ in range(RANK_COUNT)]
+    distributed.all_gather(gradients, torch.cat([embedding.weight.grad.view(-1)]))
+    return [gradient.tolist() for gradient in gradients]
+
+
+def test_copy_of_the_flattened_gradients_can_be_gathered(run_ranks, name):
+    assert run_ranks(gather_flat_gradients, name) == [[[1, 0], [0, 1]]] * RANK_COUNT

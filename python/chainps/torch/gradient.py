@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from chainps._native import find_distinct_ids, sum_rows_by_index
 from chainps.errors import UnsupportedOperationError
@@ -41,6 +41,7 @@ class GradientRows:
     is_cleared: bool = False
     is_unscaled: bool = False
     is_pushed: bool = False
+    is_flattened: bool = False  # Whether it derives from a flat view or a concatenation of gradients.
     is_averaged: bool = False  # Whether all ranks hold this gradient, so that only one may push it.
     # If each of several ranks pushes its own gradient: their number, and the results of reductions over all of them, by
     # norm order, "sum" or "max". Clipping by a rank's own norm would make the replicas of the local layers diverge.
@@ -108,6 +109,11 @@ class ServerGradient(VirtualTensor):
         if operator is aten.detach.default:
             return _alias(operator, *args)
         if operator.namespace == "c10d":
+            gradients = [leaf for leaf in tree_leaves(args) if isinstance(leaf, ServerGradient)]
+            if all(gradient.rows.is_flattened for gradient in gradients):
+                for gradient in gradients if "gather" not in operator.name() else ():  # It becomes the program's own.
+                    gradient.base_rows = gradient.rows.global_reductions = None
+                return _apply_densely(operator, args, kwargs)
             raise UnsupportedOperationError(
                 f"after {operator.name()} on the gradient of a server parameter, every rank would push the result; use "
                 "DistributedDataParallel, or skip each chainps.torch.ServerParameter, whose pushes the servers combine"
@@ -157,11 +163,12 @@ def _apply_densely(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, 
     # A hand-written norm flattens and concatenates the gradients, and must still be equal on all ranks.
     if operator is aten.view.default and result.dim() == 1 and _get_reductions(args[0]) is not None:
         with torch._C._InferenceMode(args[0].is_inference()):
-            view = ServerGradient(GradientRows(None, result), result.shape)
+            view = ServerGradient(GradientRows(None, result, is_flattened=True), result.shape)
         view.base_rows = args[0].base_rows or args[0].rows
         return view
     if operator is aten.cat.default and any(_get_reductions(part) is not None for part in args[0]):
-        return ServerGradient(GradientRows(None, result, global_reductions=_combine_norms(args[0])), result.shape)
+        rows = GradientRows(None, result, is_flattened=True, global_reductions=_combine_norms(args[0]))
+        return ServerGradient(rows, result.shape)
     return result
 
 

@@ -23,7 +23,7 @@ from chainps.torch.load_policy import keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import find_wrapper_group, mask_gradients
 from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters
-from chainps.torch.undo_log import UndoLog
+from chainps.torch.swap_log import Position, SwapLog
 
 _Value = TypeVar("_Value")
 
@@ -76,9 +76,9 @@ class Job:
         self._ranks = _Ranks(process_group)
         if client.worker_id is None:
             raise InvalidArgumentError('client must have a worker_id, as in connect(file, f"trainer-{rank}"), got None')
-        check_replicated_objects(self._objects)
         client._native.flush(None)  # An earlier attempt with this client may have a push in flight.
         client._native.forget_timed_out_pushes()
+        check_replicated_objects(self._objects)  # It may send the writes of that attempt's last batch.
         if client._get_abandoned_window() is not None:
             client._run_deferred_writes()  # That batch's last writes belong to the progress that is read below.
             client._unfinished_window = None
@@ -91,7 +91,7 @@ class Job:
         self._end_abandoned_batches()
 
         client._complete_jobs.pop(self.name, None)
-        if (previous_log := client._undo_logs.pop(self.name, None)) is not None:
+        if (previous_log := client._swap_logs.pop(self.name, None)) is not None:
             previous_log.hand_over()
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         self._confirm_worker_ids()
@@ -102,9 +102,7 @@ class Job:
         table = client.get_table(JOB_PREFIX + self.name)
         make_assignment = functools.partial(make_progress_assignment, table, self._ranks.rank)
         self._recorder = ProgressRecorder(client._native, make_assignment)
-        self._undo_log = UndoLog(table, len(workers) > 1)
-        if self._ranks.rank == 0:
-            client._undo_logs[self.name] = self._undo_log
+        self._swap_log = SwapLog(table, self._ranks.rank == 0)
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self.is_new = record is None
         self.epoch = self._first_epoch = self._record.epoch
@@ -161,6 +159,7 @@ class Job:
         if epoch >= self._first_epoch:
             return self._run_epoch(epoch, batches, prefetch, is_first_call)
         self._client._skipped_tables |= self._list_table_names()
+        self._resolve_ignored_writes(epoch)
         return iter(())
 
     def _begin_epoch(self, epoch: int, batches: EpochBatches, is_first_call: bool) -> None:
@@ -195,24 +194,28 @@ class Job:
         self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None, is_first_call: bool
     ) -> Iterator[Any]:
         self._end_abandoned_batches()
+        if self._client._resumed_tables.intersection(self._record.table_names):
+            self._client._run_deferred_writes()  # Those to a Dense are classified only now.
+        self._resolve_ignored_writes(epoch)
+        self._client._resumed_tables.difference_update(self._record.table_names)
         self._check_equal_batches(epoch, batches)
         self._begin_epoch(epoch, batches, is_first_call)
         is_complete, is_repeated = self._record.next_batch_index >= batches.batch_count, bool(self._record.schedules)
         has_later_stage = is_repeated and self._ranks.broadcast_result(lambda: self._has_later_stage(is_complete))
         self._client._skipped_tables = self._list_table_names() if has_later_stage else set()
-        if is_repeated and not has_later_stage:
-            self._undo_last_writes()
+        self._open_swap_log(has_later_stage)
         if is_complete:
             # The program may have been interrupted before a write that follows the epoch.
             if is_repeated and not has_later_stage:
                 self._watch_for_later_stage()
-                self._undo_log.start_recording(self._next_base_step, self._list_table_names())
                 self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
+                self._swap_log.begin_position(Position(epoch, batches.batch_count, is_batch=False))
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
+        self._swap_log.end_position()
         self._begin_training(self._list_parameters())
-        base_step, is_save_due, table_names = schedule.base_step, False, self._list_table_names()
+        base_step, is_save_due = schedule.base_step, False
         loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
         if prefetch is not None:
             loader = prefetch_batches(loader, prefetch)
@@ -234,13 +237,13 @@ class Job:
                 find_applied_offsets(self._earlier_schedules, group.start),
                 group.start < self._record.load_end_index,
             )
-            self._undo_log.start_recording(window, table_names)
+            self._swap_log.begin_position(Position(epoch, group.start, is_batch=True))
             with self._open_window(window):
                 yield batch
                 self._check_current_epoch(epoch)
                 window.is_in_loop = None
                 self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
-            self._undo_log.stop_recording()
+            self._swap_log.end_position()
             if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self._is_untrained()):
                 _check_first_batch(window)
             self._has_finished_batch = True
@@ -250,7 +253,13 @@ class Job:
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
         self._client._skipped_tables = set()
-        self._undo_log.start_recording(self._next_base_step, self._list_table_names())
+        self._swap_log.begin_position(Position(epoch, batches.batch_count, is_batch=False))
+
+    def _resolve_ignored_writes(self, epoch: int) -> None:
+        """A write before the saved epoch, or an earlier one, is a repetition. One before a later epoch is new."""
+        errors = [self._client._ignored_write_errors.pop(name, None) for name in self._record.table_names]
+        if epoch > self._first_epoch and (error := next(filter(None, errors), None)) is not None:
+            raise error
 
     def _is_untrained(self) -> bool:
         """A job is not new if its first start has saved, and was then refused."""
@@ -258,7 +267,7 @@ class Job:
 
     def _watch_for_later_stage(self) -> None:
         if self._store is not None:
-            write_record = functools.partial(self._store.record_later_stage, self._next_base_step)
+            write_record = functools.partial(self._record_later_stage, self._next_base_step)
             self._client._complete_jobs[self.name] = (set(self._record.table_names), write_record)
 
     def _list_table_names(self) -> set[str]:
@@ -267,17 +276,18 @@ class Job:
         stores = {p.store for p in self._list_parameters() if isinstance(p, DenseParameter) and p.table.name in names}
         return names | {table.name for store in stores for table in store.tables.values()}
 
-    def _undo_last_writes(self) -> None:
-        """Call it just before the program repeats the code that was interrupted, so that it reads the same values."""
-        schedule = self._record.schedules[-1]
+    def _record_later_stage(self, end_step: int) -> None:
+        assert self._store is not None
+        self._store.record_later_stage(end_step)
+        self._swap_log.discard_entries()
 
-        def undo_writes() -> int | None:
-            assert self._store is not None
-            return self._undo_log.undo_writes(self._store, schedule.base_step, len(schedule.worker_ids))
-
-        if (job_step := self._ranks.broadcast_result(undo_writes)) is not None:
-            schedule.last_steps[0] = max(job_step, schedule.base_step)
-            self._client.sync()  # Updates the copies that each Dense holds.
+    def _open_swap_log(self, has_later_stage: bool) -> None:
+        if self._client._swap_logs.pop(self.name, None) is not self._swap_log and not self.is_new:
+            self._swap_log.load_entries()
+            self._ranks.gather_values(None)
+        self._client._swap_logs[self.name] = self._swap_log
+        if has_later_stage:
+            self._swap_log.discard_entries()
 
     def _has_later_stage(self, is_complete: bool) -> bool:
         """Returns whether the program has trained since it left the loop, and so has made the writes that follow it."""
@@ -288,8 +298,15 @@ class Job:
         if end_step == self._next_base_step:
             return True
         # A stage that has its own client leaves no record in this job.
-        session = self._store.table.client
-        return self._has_later_pushes and len(list_training_jobs(session, *self._record.table_names)) > 1
+        if not self._has_later_pushes:
+            return False
+        records = list_training_jobs(self._store.table.client, *self._record.table_names)
+        records.pop(self._store.table.name, None)
+        return any(not self._is_earlier_stage(record) for record in records.values())
+
+    def _is_earlier_stage(self, record: JobRecord) -> bool:
+        is_same_worker = record.schedules[-1].worker_ids[0] == self._record.schedules[-1].worker_ids[0]
+        return is_same_worker and record.client_step < self._record.client_step
 
     def _discard_gradients(self) -> None:
         """The gradients of an interrupted batch would be added to those of its repetition."""

@@ -17,21 +17,18 @@ from chainps.torch.sessions import pull_rows, split_requests
 JOB_PREFIX = "chainps.job/"
 
 _FORMAT_VERSION = 3
-_DIM = 1024
+DIM = 1024
 _BYTES_PER_VALUE = 3  # Rows hold only finite values, and float32 represents every 24-bit integer.
-ROW_BYTES = _DIM * _BYTES_PER_VALUE
+ROW_BYTES = DIM * _BYTES_PER_VALUE
 
 # The table holds byte strings, each in consecutive rows from the id `region << 32`. Region 0 is the header: the format
 # version, the slot of the latest save, and the sizes of its record and state. Slot s has the regions 2s+1 and 2s+2.
 # Region 5 has a row for each rank, with the job steps of its last push and of its last load. Version 1 used the
 # client's last step instead. Region 6 has the end step of the last schedule that a later stage has followed.
-# Regions 7 and 8 hold the UndoLog.
 _HEADER = struct.Struct("<4Q")
 _PROGRESS_REGION = 5
 _LATER_STAGE_REGION = 6
-UNDO_HEADER_REGION = 7
-UNDO_ENTRY_REGION = 8
-STEP_BYTES = 24
+_STEP_BYTES = 24
 
 
 class JobStore:
@@ -49,7 +46,7 @@ class JobStore:
         if previous_session := client._job_sessions.pop(name, None):
             previous_session.close()
         session = client._job_sessions[name] = client._open_session(name)
-        table = session.create_table(name, _DIM)
+        table = session.create_table(name, DIM)
         session.sync()
         return cls(table)
 
@@ -67,9 +64,9 @@ class JobStore:
 
         def decode_steps(offset: int) -> list[int]:
             starts = range(offset, len(content), ROW_BYTES)
-            return [int.from_bytes(content[start : start + STEP_BYTES], "little") for start in starts]
+            return [int.from_bytes(content[start : start + _STEP_BYTES], "little") for start in starts]
 
-        return decode_steps(0), decode_steps(STEP_BYTES)
+        return decode_steps(0), decode_steps(_STEP_BYTES)
 
     def write_snapshot(self, record: JobRecord, state: bytes) -> None:
         """Is atomic: it fills the unused slot, and then selects that with one assignment."""
@@ -84,12 +81,12 @@ class JobStore:
         """Stores that the program trains on, outside this job, after the schedule with `end_step`."""
         self.table.client.forget_timed_out_pushes()  # An earlier call has assigned the same value.
         with contextlib.suppress(NotFoundError):  # The program may have deleted the job.
-            self._write_region(_LATER_STAGE_REGION, end_step.to_bytes(STEP_BYTES, "little"))
+            self._write_region(_LATER_STAGE_REGION, end_step.to_bytes(_STEP_BYTES, "little"))
             self.table.client.sync()  # A checkpoint that has a push of that stage then also has this record.
 
     def read_later_stage(self) -> int:
         """Returns the last argument of `record_later_stage`, or 0."""
-        return int.from_bytes(self.read_region(_LATER_STAGE_REGION, STEP_BYTES), "little")
+        return int.from_bytes(self.read_region(_LATER_STAGE_REGION, _STEP_BYTES), "little")
 
     def read_region(self, region: int, byte_count: int) -> bytes:
         words = pull_rows(self.table, _make_ids(region, byte_count)).astype("<u4")
@@ -97,13 +94,13 @@ class JobStore:
 
     def _write_region(self, region: int, content: bytes) -> None:
         ids = _make_ids(region, len(content))
-        for part in split_requests(len(ids), _DIM):
+        for part in split_requests(len(ids), DIM):
             self.table.assign(ids[part], _encode_rows(content[part.start * ROW_BYTES : part.stop * ROW_BYTES]))
 
 
 def make_progress_assignment(table: Table, rank: int, job_step: int, load_job_step: int) -> "_native.Push":
     """Returns the part of a push that stores its `job_step` in the job's `table`."""
-    content = b"".join(step.to_bytes(STEP_BYTES, "little") for step in (job_step, load_job_step))
+    content = b"".join(step.to_bytes(_STEP_BYTES, "little") for step in (job_step, load_job_step))
     return make_region_assignment(table, _PROGRESS_REGION, content, rank)
 
 
@@ -112,18 +109,18 @@ def make_region_assignment(table: Table, region: int, content: bytes, first_row:
     return table._native, ids.view(np.uint64), _encode_rows(content), _native.WriteKind.ASSIGN
 
 
-def list_training_jobs(client: Client, *table_names: str) -> list[str]:
-    """Returns the table names of the jobs that train any of `table_names`."""
-    tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == _DIM]
+def list_training_jobs(client: Client, *table_names: str) -> dict[str, JobRecord]:
+    """Returns the records of the jobs that train any of `table_names`, by the names of their own tables."""
+    tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == DIM]
     records = {table.name: JobStore(table).read_record() for table in tables}
-    return [name for name, record in records.items() if record and set(table_names) & set(record.table_names)]
+    return {name: record for name, record in records.items() if record and set(table_names) & set(record.table_names)}
 
 
 def _encode_rows(content: bytes) -> Rows:
     triples = np.frombuffer(content + bytes(-len(content) % ROW_BYTES), np.uint8).reshape(-1, _BYTES_PER_VALUE)
     words = np.zeros((len(triples), 4), np.uint8)
     words[:, :_BYTES_PER_VALUE] = triples
-    return words.view("<u4").astype(np.float32).reshape(-1, _DIM)
+    return words.view("<u4").astype(np.float32).reshape(-1, DIM)
 
 
 def _make_ids(region: int, byte_count: int) -> NDArray[np.int64]:

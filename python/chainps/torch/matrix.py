@@ -28,7 +28,7 @@ from chainps.torch.load_policy import (
     read_cluster_steps,
     select_steps_of_values,
 )
-from chainps.torch.parameter import Phase, is_resumed_table, make_ambiguous_write_error
+from chainps.torch.parameter import Phase, excuse_ambiguous_write, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows
 from chainps.torch.sessions import (
     get_auxiliary_client,
@@ -37,6 +37,7 @@ from chainps.torch.sessions import (
     rebind_table,
     split_requests,
 )
+from chainps.torch.swap_log import count_copy, has_replaced_rows, insert_replaced_rows
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
 from chainps.torch.writes import EditKind, edit_rows, is_next_write_skipped, load_once, overwrite_rows
 
@@ -91,16 +92,15 @@ class TableMatrix:
                 rows[:] = self._compute_default_rows(np.arange(len(rows)))
         elif self.table.client._get_push_window() is None and is_next_write_skipped(self.table):
             return
-        elif self.phase == Phase.TRAINING or self._is_write_ambiguous():
+        elif self.phase != Phase.INITIALIZING:
             load_once(self.table, self._reset_stored_rows)
-
-    def _is_write_ambiguous(self) -> bool:
-        return self.phase == Phase.READING and not is_resumed_table(self.table)
 
     def _reset_stored_rows(self) -> None:
         table = self.get_exact_table()
         ids = table.list_ids().view(np.int64)
         if self.phase == Phase.READING and (ids != self._padding_id).any():
+            if excuse_ambiguous_write(self.table):
+                return
             raise make_ambiguous_write_error(table.name)
         for part in split_requests(len(ids), table.dim):
             self.overwrite_rows(ids[part], self._compute_default_rows(ids[part]))
@@ -126,6 +126,17 @@ class TableMatrix:
         if (loaded_rows := self._get_loaded_rows()) is not None:
             return loaded_rows[ids.start : ids.stop].copy()
         return pull_rows(table, np.arange(ids.start, ids.stop))
+
+    def copy_rows(self, ids: range) -> Rows:
+        """Like `read_rows`, for a copy that the program may restore later."""
+        rows = self.read_rows(ids)
+        self.finish_copy(np.arange(ids.start, ids.stop), rows)
+        return rows
+
+    def finish_copy(self, ids: NDArray[np.int64], rows: Rows) -> None:
+        count_copy(self.table)
+        if has_replaced_rows(self.table):
+            insert_replaced_rows(self.table, ids, rows)
 
     @contextlib.contextmanager
     def edit_rows(self, ids: range, kind: EditKind) -> Iterator[Rows]:
@@ -156,7 +167,10 @@ class TableMatrix:
             self._published_rows = self._compute_default_rows(np.arange(self.shape[0]))
         if self._draft is None:
             all_ids = np.arange(self.shape[0])
-            if self._is_write_ambiguous() and not self._test_untrained(self.get_exact_table(), all_ids).all():
+            is_ambiguous = (
+                self.phase == Phase.READING and not self._test_untrained(self.get_exact_table(), all_ids).all()
+            )
+            if is_ambiguous and not excuse_ambiguous_write(self.table):
                 raise make_ambiguous_write_error(self.table.name)
             get_auxiliary_client(self.table.client)  # Opening it in a flush would ignore that call's timeout.
             self._draft = self._published_rows.copy()
@@ -308,10 +322,13 @@ class ReplacedMatrix(TableMatrix):
 
     def __init__(self, matrix: TableMatrix) -> None:
         super().__init__(matrix.table, matrix.row_count)
-        self._rows = matrix.read_rows(range(matrix.shape[0]))
+        self._rows = matrix.copy_rows(range(matrix.shape[0]))
 
     def read_rows(self, ids: range) -> Rows:
         return self._rows[ids.start : ids.stop]
+
+    def copy_rows(self, ids: range) -> Rows:
+        return self.read_rows(ids)
 
     @contextlib.contextmanager
     def edit_rows(self, ids: range, kind: EditKind) -> Iterator[Rows]:

@@ -28,9 +28,12 @@ class Phase(enum.IntEnum):
     TRAINING = enum.auto()
 
 
-def is_resumed_table(table: Table) -> bool:
-    """If so, the program repeats earlier writes until its job's position, and those in READING are no edits either."""
-    return table.name in table.client._resumed_tables
+def excuse_ambiguous_write(table: Table) -> bool:
+    """Returns whether to ignore a write in the phase READING, because a resumed job may be repeating it."""
+    client = table.client
+    if table.name in client._resumed_tables and table.name not in client._skipped_tables:
+        client._ignored_write_errors[table.name] = make_ambiguous_write_error(table.name)
+    return table.name in client._resumed_tables | client._skipped_tables
 
 
 def make_ambiguous_write_error(name: str) -> ConflictError:

@@ -15,7 +15,7 @@ from chainps.errors import ConflictError
 from chainps.table import Rows, Table
 from chainps.torch.saved_checksums import forget_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_requests
-from chainps.torch.undo_log import find_undo_log
+from chainps.torch.swap_log import count_write, find_swap_log
 
 
 class EditKind(enum.Enum):
@@ -54,8 +54,7 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     Invariant: a load takes one job step, after its writes. Their number depends on the rows, so with a step for each
     a repeated batch would number its later writes differently. An interrupted load is safe to repeat.
     """
-    if (log := find_undo_log(table.client)) is not None:
-        log.begin_load()
+    count_write(table)
     if (window := table.client._get_push_window()) is None:
         load()
         return
@@ -75,6 +74,8 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
 
 def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load: bool = True) -> None:
     """With `is_load`, call it inside `load_once`."""
+    if not is_load:
+        count_write(table)
     for part in split_requests(len(ids), table.dim):
         _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part], is_load=is_load)
     if restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id()):
@@ -83,16 +84,18 @@ def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load:
 
 def edit_rows(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind) -> None:
     """Changes `old_rows` to `rows`. An element that is equal in both keeps the value that the servers have by now."""
+    count_write(table)
     # The requests do not depend on the values, so that a job that repeats the edit gives them the same steps.
     for part in split_requests(len(ids), table.dim):
         (indices,) = (rows[part] != old_rows[part]).any(1).nonzero()
         changed_rows = old_rows[part][indices]
         coefficients = _fit_transform(changed_rows, rows[part][indices], kind)
-        _send_transform(table, ids[part][indices], *coefficients, old_rows=changed_rows)
+        _send_transform(table, ids[part][indices], *coefficients, kind=kind, old_rows=changed_rows)
 
 
 def follow_edit(table: Table, row_count: int) -> bool:
     """Call it instead of `edit_rows` if rank 0 sends the edit. Returns whether a job has already applied it."""
+    count_write(table)
     if (window := table.client._get_push_window()) is None:
         return is_next_write_skipped(table)
     return window.follow_writes(table.name, len(list(split_requests(row_count, table.dim))))
@@ -139,6 +142,7 @@ def _send_transform(
     scales: Rows,
     offsets: Rows,
     *,
+    kind: EditKind = EditKind.ASSIGNMENT,
     old_rows: Rows | None = None,
     is_load: bool = False,
 ) -> None:
@@ -151,12 +155,10 @@ def _send_transform(
     forget_saved_rows(table)
     push = (table._native, ids.view(np.uint64), np.concatenate([scales, offsets], axis=1), _native.WriteKind.TRANSFORM)
     send = functools.partial(client._send_write, push, has_job_step=has_job_step)
-    log = find_undo_log(client)
-    if log is not None and is_skipped:
-        log.stop_recording()
-    if log is None or len(ids) == 0 or not log.admit_write(table):
+    log = find_swap_log(client)
+    if log is None or len(ids) == 0 or is_skipped or not log.is_write_logged(table, kind is EditKind.ASSIGNMENT):
         return send()
-    if old_rows is None:
+    if old_rows is None or log.has_inherited_entries():  # With those, a Dense holds other values than the servers.
         client._native.flush(convert_timeout(None))
         old_rows = rebind_table(table, get_auxiliary_client(client)).pull(ids)
     with np.errstate(all="ignore"):

@@ -1,4 +1,4 @@
-"""A restart undoes the writes of the code that it repeats, so that this code reads the same values again."""
+"""The code that a restart repeats copies the same values as the first time, and the restart itself changes no row."""
 
 import contextlib
 import copy
@@ -104,19 +104,45 @@ for _ in resume(client, {}).iterate_batches(range(3)):
     model.zero_grad()
     model(torch.arange(2)).neg().sum().backward()
     Optimizer(model).step()
-if action != "nothing":
-    model.weight.data.mul_(2)
+backup = model.weight.detach().clone()
+print(backup[0].item())
+model.weight.data.fill_(100)
 if action == "kill":
     os.kill(os.getpid(), signal.SIGKILL)
+if action == "restore":
+    model.weight.data.copy_(backup)
 """
 
 
-def test_write_after_the_last_epoch_is_applied_once_after_a_kill_and_is_final_after_an_exit(cluster, name, run_script):
-    for action, exit_code in [("kill", -signal.SIGKILL), ("exit", 0), ("nothing", 0)]:
-        run_script(KILLED_PROGRAM, str(cluster.cluster_file), name, action, expected_exit_code=exit_code)
-        assert read_counts(cluster, name) == [6, 6]
+def test_copy_has_the_replaced_values_after_a_kill_but_not_after_an_exit(cluster, name, run_script):
+    arguments = (KILLED_PROGRAM, str(cluster.cluster_file), name)
+    run_script(*arguments, "kill", expected_exit_code=-signal.SIGKILL)
+    assert [float(run_script(*arguments, action)) for action in ("restore", "keep", "restore")] == [3, 3, 100]
 
 
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_in_loop", [False, True])
+def test_restart_keeps_a_write_that_it_does_not_repeat(cluster, name, is_dense, is_in_loop):
+    def copy_and_write(model):
+        model.state_dict()
+        next(model.parameters()).data.fill_(10)
+        raise SimulatedCrashError
+
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            model, job = build_counter(client, name, is_dense), resume(client, {})
+            for epoch in range(2):
+                for _ in job.iterate_batches(range(1), epoch=epoch):
+                    increment_counter(model)
+                    if is_in_loop and not is_restart:
+                        copy_and_write(model)
+                if not is_restart:
+                    copy_and_write(model)
+            assert next(model.parameters()).flatten().tolist() == [11, 11]
+    assert read_counts(cluster, name, is_dense) == [11, 11]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a swap that is not repeated from a permanent write")
 def test_restart_that_skips_the_evaluation_trains_on_the_trained_values(cluster, name):
     for _ in range(2):
         with open_attempt(cluster, name) as client:
@@ -129,26 +155,21 @@ def test_restart_that_skips_the_evaluation_trains_on_the_trained_values(cluster,
     assert read_counts(cluster, name) == [3, 3]
 
 
-@pytest.mark.parametrize("ending", ["close", "resume", "next batch"])
-def test_write_that_the_program_does_not_repeat_is_final_once_its_code_has_ended(cluster, name, ending):
-    def train(client, has_write):
+@pytest.mark.parametrize("ending", ["close", "resume"])
+def test_copy_has_a_write_that_has_followed_a_finished_run(cluster, name, ending):
+    def train_and_copy(client):
         model = build_counter(client, name)
-        for batch in resume(client, {}).iterate_batches(range(2)):
-            crash_if(has_write and (batch, ending) == (1, "next batch"))
+        for _ in resume(client, {}).iterate_batches(range(2)):
             increment_counter(model)
-            if has_write and (batch, ending) == (0, "next batch"):
-                model.weight.data.fill_(9)
-        if has_write:
-            model.weight.data.fill_(10)
+        values = model.weight.detach().clone()
+        model.weight.data.fill_(10)
+        return values.flatten().tolist()
 
-    with open_attempt(cluster, name) as client:
-        train(client, has_write=True)
-        if ending == "resume":
-            train(client, has_write=False)
-            raise SimulatedCrashError
     with cluster.connect(name) as client:
-        train(client, has_write=False)
-    assert read_counts(cluster, name) == [10, 10]
+        assert train_and_copy(client) == [2, 2]
+        assert ending != "resume" or train_and_copy(client) == [10, 10]
+    with cluster.connect(name) as client:
+        assert train_and_copy(client) == [10, 10]
 
 
 def test_restart_does_not_erase_a_push_that_follows_the_write(cluster, name):
@@ -157,7 +178,7 @@ def test_restart_does_not_erase_a_push_that_follows_the_write(cluster, name):
             model = build_counter(client, name)
             for _ in resume(client, {}).iterate_batches(range(1)):
                 increment_counter(model)
-                model.weight.data.fill_(10)
+                model.weight.data.copy_(model.weight.detach().clone() * 10)
                 crash_if(not is_restart)
         with cluster.connect() as other_client:
             other_client.get_table(name).push([0], [[-1]])
@@ -177,34 +198,23 @@ def train_and_report_while_swapped(cluster, name, crash_point):
     return read_counts(cluster, name)
 
 
-def test_restart_does_not_undo_only_the_restoration(cluster, name):
-    assert train_and_report_while_swapped(cluster, name, "restored") == [1, 1]
+@pytest.mark.parametrize("crash_point", ["swapped", "restored"])
+def test_crash_after_a_push_while_other_values_are_swapped_in_keeps_the_trained_ones(cluster, name, crash_point):
+    assert train_and_report_while_swapped(cluster, name, crash_point) == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="a write is final once a push of its batch has followed it")
-def test_crash_after_a_push_while_other_values_are_swapped_in_keeps_the_trained_ones(cluster, name):
-    assert train_and_report_while_swapped(cluster, name, "swapped") == [1, 1]
-
-
-def test_restart_completes_an_interrupted_undo(cluster, name, monkeypatch):
-    assign_without_step = chainps.Client._assign_without_step
-
-    def crash_after_write(client, pushes):
-        assign_without_step(client, pushes)
-        crash_if(len(pushes) == 2)
-
-    for attempt in range(3):
-        with open_attempt(cluster, name) as client, monkeypatch.context() as patch:
-            models = torch.nn.ModuleList(build_counter(client, f"{name} {index}") for index in range(2))
-            if attempt == 1:
-                patch.setattr(chainps.Client, "_assign_without_step", crash_after_write)
-            for _ in resume(client, {}).iterate_batches(range(1)):
-                assert attempt != 1
-                for model in models:
-                    increment_counter(model)
-                with swap_values(models):
-                    crash_if(attempt == 0)
-    assert [read_counts(cluster, f"{name} {index}") for index in range(2)] == [[1, 1]] * 2
+def test_large_log_is_dropped_after_its_use(cluster, name):
+    with cluster.connect(name) as client:
+        model, job = Embedding(2048, 256, client=client, name=name), resume(client, {})
+        table_names = {table.name for table in client.list_tables()}
+        for epoch in range(2):
+            for _ in job.iterate_batches(range(1), epoch=epoch):
+                assert {table.name for table in client.list_tables()} == table_names
+                increment_counter(model)
+            with swap_values(model):
+                assert len(client.list_tables()) == len(table_names) + 1
+    with cluster.connect() as client:
+        assert {table.name for table in client.list_tables()} == table_names
 
 
 def test_buffers_that_were_swapped_after_an_epoch_are_restored(cluster, name):
@@ -230,13 +240,13 @@ def test_write_succeeds_although_its_log_does_not_fit(name, is_in_loop, caplog):
             client.push({})
             if is_in_loop:
                 fill_cluster(cluster, filler.name)
-                model.weight.data.mul_(2)
+                model.weight.data.copy_(model.weight.detach().clone() * 2)
                 break  # The job's next save needs new rows, whatever the log holds.
         if not is_in_loop:
             fill_cluster(cluster, filler.name)
-            model.weight.data.mul_(2)
+            model.weight.data.copy_(model.weight.detach().clone() * 2)
         assert model.weight.unique().tolist() == [2]
-    assert "cannot undo" in caplog.text
+    assert "cannot read the replaced" in caplog.text
 
 
 def fill_cluster(cluster, table_name):
