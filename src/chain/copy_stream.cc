@@ -28,6 +28,8 @@ uint64_t get_creation_credit(const RangeLog& log) { return 2 * log.get_state().t
 
 CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, const RangeLog& log, ServerId joiner)
     : transport_(server.transport),
+      starts_(server.stream_starts),
+      max_start_bytes_(server.limits.stream_start_bytes),
       messages_{config.id, config.epoch},
       log_(log),
       link_(server.acquire_link(config, joiner, LinkDirection::kDownstream)),
@@ -45,7 +47,7 @@ CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, c
 
 void CopyStream::advance_stream() {
   if (is_broken_ || !link_->is_open()) return;
-  if (!std::exchange(is_started_, true)) send_snapshot();
+  if (!is_started_ && !try_start_stream()) return record_probe("stream_start_deferred");
   send_entries();
   send_fragments();
   if (!fragments_.empty()) {
@@ -72,17 +74,23 @@ void CopyStream::handle_link_close() {
   window_ = nullptr;
 }
 
-void CopyStream::send_snapshot() {
+bool CopyStream::try_start_stream() {
+  if (starts_.iteration_time != transport_.get_time()) starts_ = {transport_.get_time()};
+  if (starts_.byte_count >= max_start_bytes_) return false;
+  is_started_ = true;
   window_ = std::make_unique<CopyWindow>(link_->get_copy_queue(), rank_, max_window_bytes_, epoch_start_time_);
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
   compensated_bytes_ = get_creation_credit(log_);
-  link_->send_frame(build_begin_message(messages_, log_));
+  Buffer begin_message = build_begin_message(messages_, log_);
+  starts_.byte_count += begin_message.size();
+  link_->send_frame(std::move(begin_message));
   fragments_ = FragmentBacklog(log_);
   fragments_.add_credit(window_->get_chunk_bytes());
   const ReplayLog* replay_log = log_.get_replay_log();
-  if (replay_log == nullptr || replay_log->get_first_epoch() > eviction_epoch_) return;
+  if (replay_log == nullptr || replay_log->get_first_epoch() > eviction_epoch_) return true;
   replay_end_ = replay_log->get_entry_count();
   link_->send_frame(messages_.build_message(FrameType::kStreamReplay));
+  return true;
 }
 
 void CopyStream::send_replay_log() {

@@ -23,11 +23,13 @@ class CopyStream {
 
   [[nodiscard]] bool uses_link(const Link& link) const { return link_.get() == &link; }
   [[nodiscard]] bool is_broken() const { return is_broken_; }
+  /// Whether advance_stream() must be called again in a later loop iteration. See ServerLimits::stream_start_bytes.
+  [[nodiscard]] bool is_start_deferred() const { return !is_started_ && link_->is_open(); }
   /// The last entry that the joiner is known to hold.
   [[nodiscard]] LogIndex get_echoed_index() const { return echoed_index_; }
 
  private:
-  void send_snapshot();
+  bool try_start_stream();
   void send_entries();
   void send_fragments();
   void send_replay_log();
@@ -38,6 +40,8 @@ class CopyStream {
   size_t send_chunk(size_t byte_limit, uint64_t chunk_number);
 
   Transport& transport_;
+  StreamStarts& starts_;
+  size_t max_start_bytes_;
   ChainMessageBuilder messages_;
   const RangeLog& log_;
   std::shared_ptr<Link> link_;

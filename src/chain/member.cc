@@ -291,7 +291,10 @@ void Member::apply_replicated_entries() {
     const Duration period = std::max<Duration>(server_.limits.acknowledge_delay, 1ns);
     if (!is_head()) acknowledge_timer_.fire_within(period - server_.transport.get_time().time_since_epoch() % period);
   }
-  for (CopyStream& stream : streams_) stream.advance_stream();
+  for (CopyStream& stream : streams_) {
+    stream.advance_stream();
+    if (stream.is_start_deferred()) stream_timer_.fire_within(1ms);
+  }
 }
 
 void Member::apply_and_acknowledge() {

@@ -80,6 +80,7 @@ class Member final : public Role {
   Admission admission_;
   std::vector<CopyStream> streams_;
   Timer acknowledge_timer_;
+  Timer stream_timer_{server_.transport, [this] { propagate_entries(); }};
 
   bool is_collected_ = false;  // The log includes those of all members downstream.
   bool is_synced_ = false;

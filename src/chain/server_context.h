@@ -17,6 +17,12 @@ struct DownstreamMemory {
   size_t unacknowledged_bytes = 0;  // The growth that the thread has admitted, and that the reports may lack.
 };
 
+/// The kStreamBegin messages that a thread has encoded in one loop iteration.
+struct StreamStarts {
+  TimePoint iteration_time;
+  size_t byte_count = 0;
+};
+
 /// The parts of a server thread that its replicas share.
 struct ServerContext {
   ServerId id;
@@ -40,6 +46,7 @@ struct ServerContext {
   mutable size_t replay_log_bytes = 0;
   mutable RepairTraffic repair_traffic{};
   mutable DownstreamMemory downstream_memory{};
+  mutable StreamStarts stream_starts{};
   DiskContext disk{.transport = transport,
                    .memory = memory,
                    .directory = directory,

@@ -138,5 +138,17 @@ TEST(Copy, AJoinerIgnoresTheStreamOfAnEarlierEpoch) {
   set_seeded_bug("");
 }
 
+TEST(Copy, LargeSnapshotMessagesOfManyRangesAreEncodedInSeveralIterations) {
+  SimulationOptions options{.cluster = {.server_count = 3, .spare_count = 1, .range_count = 12, .max_thread_count = 1},
+                            .checks_latency = true};
+  options.cluster.limits.stream_start_bytes = 1;
+  run_scenario(options, [](Scenario& scenario) {
+    take_probe_counts();
+    scenario.get_member(kHead).crash();
+    scenario.wait_for_repair();
+    EXPECT_TRUE(take_probe_counts().contains("stream_start_deferred"));
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
