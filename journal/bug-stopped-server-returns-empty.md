@@ -5,6 +5,9 @@
   The ranges waited for `remove --accept-data-loss`, although the third had synced every push.
 - **Cause.** `find_copy` took the files of a stopped server for absent before it asked whether the server had returned empty.
 - **Fix.** They count as erased, like those of a crashed server. One directory still decides only if at most one other is erased and none is absent.
+- **Regression.** The first version also matched the stopped server by its address. An independent, model-run check gave that address to a new server, and
+  one old directory then lost pushes that the intact save had. Only an explicit `--name` matches now, so a server without one still needs the operator.
+  `test_rebuild_waits_for_a_stopped_server_whose_address_another_has_taken` shows it.
 - **Cost.** As after crashes, a second fault goes unnoticed if the one remaining directory is old and no manager kept running.
 - **Test.** `test_two_directories_suffice_after_two_stops_and_a_crash`. It used to stop both servers at once and erase the first, which usually had no
   part in the synced epoch. It now orders the stops, and erases either.

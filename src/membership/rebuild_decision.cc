@@ -65,6 +65,9 @@ bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
     return other.name == server.name || other.address == server.address;
   };
   return std::ranges::any_of(map.servers, [&](const ServerRecord& successor) {
+    // A scheduler may give the address of a stopped server, which is also its default name, to any other.
+    const bool has_its_name = successor.info.name == server.name && server.name != server.address;
+    if (server.disk_id == DiskId{} && map.may_have_stopped(server.id) && !has_its_name) return false;
     // Otherwise two servers have merely exchanged their addresses.
     const auto wrote_its_disk = [&](const ServerRecord& other) {
       return successor.info.has_directory_of(other.info) && !is_same_machine(other.info);

@@ -38,22 +38,40 @@ def test_up_waits_for_the_synced_files_of_ranges_that_were_reported_lost(cluster
         assert (client.get_table("item").pull(ids) == 1).all()
 
 
-@pytest.mark.parametrize("empty_index", [0, 1])
-def test_two_directories_suffice_after_two_stops_and_a_crash(namespace_cluster, empty_index):
-    cluster = namespace_cluster
+def stop_two_servers_and_kill_the_third(cluster):
     cluster.start()
-    ids = np.arange(100)
     for name in cluster.servers[:2]:  # The second push is in a synced epoch, which the first server misses.
         with chainps.connect(cluster.file) as client:
             table = client.create_table("item", 4, chainps.SGD(lr=1), chainps.Zeros())
-            table.push(ids, np.ones((len(ids), 4), np.float32))
+            table.push(np.arange(100), np.ones((100, 4), np.float32))
         cluster.signal_nodes(signal.SIGINT, name)
         cluster.processes[name].wait(30)
     cluster.kill_nodes(cluster.servers[2])
+
+
+@pytest.mark.parametrize("empty_index", [0, 1])
+def test_two_directories_suffice_after_two_stops_and_a_crash(namespace_cluster, empty_index):
+    cluster = namespace_cluster
+    stop_two_servers_and_kill_the_third(cluster)
     shutil.rmtree(cluster.get_data_directory(cluster.servers[empty_index]))
     cluster.start_nodes(*cluster.servers)
     with chainps.connect(cluster.file, timeout=15) as client:
-        assert (client.get_table("item").pull(ids) == -2).all()
+        assert (client.get_table("item").pull(np.arange(100)) == -2).all()
+
+
+def test_rebuild_waits_for_a_stopped_server_whose_address_another_has_taken(namespace_cluster):
+    cluster = namespace_cluster
+    stop_two_servers_and_kill_the_third(cluster)
+    name = cluster.servers[1]
+    command = cluster.node_commands[name]
+    cluster.node_commands[name] = ["--name=other" if word == f"--name={name}" else word for word in command]
+    cluster.start_nodes(*cluster.servers)
+    with pytest.raises(chainps.TimeoutError):
+        chainps.connect(cluster.file, timeout=6)
+    cluster.node_commands[name] = command
+    cluster.restart_nodes(name)
+    with chainps.connect(cluster.file) as client:
+        assert (client.get_table("item").pull(np.arange(100)) == -2).all()
 
 
 def test_second_server_on_a_data_directory_is_refused(cluster):
