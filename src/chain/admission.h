@@ -27,6 +27,7 @@ class Admission {
   /// Every member reports its memory and its disk through them, not only the head.
   [[nodiscard]] MemoryAdmission& get_memory_admission() { return memory_admission_; }
   [[nodiscard]] DiskAdmission& get_disk_admission() { return disk_admission_; }
+  [[nodiscard]] const DiskAdmission& get_disk_admission() const { return disk_admission_; }
 
   void submit_request(Buffer request, bool is_synced);
   /// Call it after SYNC.

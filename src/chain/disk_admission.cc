@@ -9,9 +9,12 @@ namespace {
 
 /// After this long without an admission, waiting fragments get RETRY. Their repeats keep their positions in the queue.
 constexpr Duration kQueueStallTimeout = 1s;
-/// Each preemption leaves another incomplete push on the disk, so only a push that seems to wait elsewhere is
-/// preempted.
-constexpr Duration kPreemptionTimeout = 100ms;
+/// After this long without a fragment in flight, the current push seems to wait for another range.
+constexpr Duration kPushStallTimeout = 250ms;
+/// If no manager has begun to abort it by then, an older push is staged beside it.
+constexpr Duration kPreemptionTimeout = 5s;
+/// Of a push that was staged before this epoch. Every waiting push counts as older.
+constexpr Duration kUnknownStartTime = Duration::max();
 constexpr Duration kAdmissionPollInterval = 1ms;
 
 }  // namespace
@@ -90,18 +93,64 @@ bool DiskAdmission::is_current_push_in_flight() const {
   return next_stage_.get_deferred_bytes() > 0;
 }
 
+const SessionRecord* DiskAdmission::find_current_session() const {
+  const SessionRecord* record =
+      log_.get_state().sessions.find_staging_record(current_push_.worker, current_push_.sequence);
+  return record != nullptr && (record->ballot == current_ballot_ || !record->is_open) ? record : nullptr;
+}
+
+bool DiskAdmission::has_blocked_older_push(Duration timeout) const {
+  return !waiting_fragments_.empty() && waiting_fragments_.begin()->first.first < current_push_ &&
+         server_.transport.get_time() - current_push_time_ > timeout && !is_bug_seeded("no_push_preemption");
+}
+
+std::optional<WorkerId> DiskAdmission::find_blocking_worker() const {
+  if (!has_blocked_older_push(kPushStallTimeout) || find_current_session() == nullptr) return std::nullopt;
+  record_probe("push_blocks_older_push");
+  return current_push_.worker;
+}
+
+std::vector<SessionRecord> DiskAdmission::list_waiting_sessions() const {
+  std::vector<SessionRecord> sessions;
+  for (const auto& [key, fragment] : waiting_fragments_) {
+    const auto& header = get_header<RequestHeader>(fragment);
+    if (sessions.empty() || sessions.back().worker != header.worker)
+      sessions.push_back({header.worker, to_underlying(header.client)});
+  }
+  return sessions;
+}
+
+// Each new epoch would otherwise stage one more push.
+void DiskAdmission::adopt_staged_push() {
+  if (current_push_ == PushKey{}) {
+    const Buffer fragment = log_.get_state().sessions.find_largest_push();
+    if (fragment.empty() || !is_large_fragment(fragment)) return;
+    const auto& header = get_header<RequestHeader>(fragment);
+    current_push_ = {kUnknownStartTime, header.worker, header.sequence};
+    current_ballot_ = header.ballot;
+    current_push_time_ = server_.transport.get_time();
+  }
+  if (current_push_.start_time != kUnknownStartTime) return;
+  for (const auto& [key, fragment] : waiting_fragments_) {
+    if (key.first.worker == current_push_.worker && key.first.sequence == current_push_.sequence)
+      current_push_ = key.first;
+  }
+}
+
 DiskAdmission::WaitingFragments::iterator DiskAdmission::select_fragment() {
   const TimePoint now = server_.transport.get_time();
+  adopt_staged_push();
   auto position = waiting_fragments_.lower_bound({current_push_, 0});
   if (position == waiting_fragments_.end() || position->first.first != current_push_) {
+    if (is_current_push_in_flight()) {
+      current_push_time_ = now;
+      return waiting_fragments_.end();
+    }
+    if (const SessionRecord* session = find_current_session()) {
+      if (!session->is_open || !has_blocked_older_push(kPreemptionTimeout)) return waiting_fragments_.end();
+      record_probe("push_preempted");
+    }
     position = waiting_fragments_.begin();
-    const bool is_preempted = position->first.first < current_push_ && now - current_push_time_ > kPreemptionTimeout &&
-                              !is_bug_seeded("no_push_preemption");
-    const bool is_pending =
-        log_.get_state().sessions.has_staged_push(current_push_.worker, current_ballot_, current_push_.sequence) ||
-        is_current_push_in_flight();
-    if (is_pending && !is_preempted) return waiting_fragments_.end();
-    if (is_pending) record_probe("push_preempted");
     current_push_ = position->first.first;
   }
   current_push_time_ = now;

@@ -10,10 +10,11 @@ namespace chainps {
 /// Keeps the pushes of a range within the disk space of its members. See DiskBudget. Each member reports the lowest
 /// limit of itself and its successors to its predecessor, and the head enforces it.
 ///
-/// Beyond the limit, large fragments wait at the head, and one push at a time is admitted, oldest first. A push needs
-/// all its ranges, so two that each held one range would wait for each other forever. Invariant: all heads order the
-/// pushes alike, by the start time that the client states, and admit the oldest at the latest when the current push has
-/// stalled. A push commits after its worker's earlier ones, which are older. A skewed clock changes only the order.
+/// Beyond the limit, large fragments wait at the head, and one push at a time is staged, oldest first. A push needs all
+/// its ranges, so two that each held one range would wait for each other forever. Invariant: all heads order the pushes
+/// alike, by the start time that the client states, and a stalled push yields to an older one. A manager aborts it, so
+/// that incomplete pushes do not accumulate on the disk, and its worker sends it again. A push commits after its
+/// worker's earlier ones, which are older. A skewed clock changes only the order.
 class DiskAdmission {
  public:
   static constexpr uint64_t kNoLimit = UINT64_MAX;
@@ -27,6 +28,11 @@ class DiskAdmission {
   /// Answers RETRY to the fragments of inactive clients, and to all once the queue has stalled.
   void handle_tick();
   [[nodiscard]] bool has_waiting_fragments() const { return !waiting_fragments_.empty(); }
+
+  /// Each record has only the worker and its owner.
+  [[nodiscard]] std::vector<SessionRecord> list_waiting_sessions() const;
+  /// Returns the worker whose stalled push holds up an older one. A manager should recover it.
+  [[nodiscard]] std::optional<WorkerId> find_blocking_worker() const;
 
   void set_downstream_limit(uint64_t limit_bytes) { downstream_limit_bytes_ = limit_bytes; }
   /// Returns the limit if it differs from the previous report.
@@ -50,6 +56,11 @@ class DiskAdmission {
   [[nodiscard]] bool is_within_limit() const;
   /// Whether a fragment of `current_push_` may be on its way to the tail.
   [[nodiscard]] bool is_current_push_in_flight() const;
+  /// Returns null unless `current_push_` has staged fragments.
+  [[nodiscard]] const SessionRecord* find_current_session() const;
+  /// Whether an older push waits, and `current_push_` has had no fragment in flight for `timeout`.
+  [[nodiscard]] bool has_blocked_older_push(Duration timeout) const;
+  void adopt_staged_push();
   void add_waiting_fragment(Buffer fragment);
   Buffer take_fragment(WaitingFragments::iterator position);
   /// Returns the fragment to admit beyond the limit, or the end. May replace `current_push_`.
@@ -67,7 +78,7 @@ class DiskAdmission {
   TimePoint progress_time_;
   PushKey current_push_;         // The last that was admitted beyond the limit.
   Ballot current_ballot_;        // Under a later one, its sequence may name a younger push.
-  TimePoint current_push_time_;  // When it last had a waiting fragment.
+  TimePoint current_push_time_;  // When it last had a fragment waiting or in flight.
   Timer poll_timer_{server_.transport, [this] { admit_waiting_fragments(); }};
 };
 

@@ -27,6 +27,7 @@ class Member final : public Role {
   /// Head only. `request` holds at least a RequestHeader, and names this range's arc.
   void handle_request(Buffer request) { admission_.submit_request(std::move(request), is_synced_); }
   [[nodiscard]] bool are_commits_awaited() const { return admission_.are_commits_awaited(); }
+  [[nodiscard]] const DiskAdmission& get_disk_admission() const { return admission_.get_disk_admission(); }
   /// Call it before the epoch ends.
   void refuse_held_requests() { admission_.refuse_waiting_requests(); }
   /// Call it before the head leaves the chain. Its successor may have dropped these entries, which nobody will resend.

@@ -29,7 +29,8 @@ struct ServerLimits {
   size_t client_queue_bytes = 32 * kMiB;
   /// Per joiner, shared by its streams: row bytes in flight. Log entries wait behind at most this much.
   size_t copy_window_bytes = 3 * kMiB;
-  /// Per thread: once one loop iteration has encoded this much of tables and sessions, further copies start in a later one.
+  /// Per thread: once one loop iteration has encoded this much of tables and sessions, further copies start in a later
+  /// one.
   size_t stream_start_bytes = 512 * kKiB;
   /// How long a joiner waits for memory, which the end of another copy may release, before it abandons its copy.
   Duration copy_memory_timeout = 1s;

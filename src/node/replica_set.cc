@@ -175,13 +175,18 @@ std::vector<WorkerId> ReplicaSet::sweep_fragments() {
 }
 
 std::vector<WorkerId> ReplicaSet::probe_owners() {
+  std::vector<WorkerId> workers;
   std::vector<SessionRecord> sessions;
   for (const auto& [id, replica] : replicas_) {
     const Member* head = replica->get_head();
     if (head == nullptr || !head->are_commits_awaited() || is_bug_seeded("no_owner_probe")) continue;
+    if (const auto worker = head->get_disk_admission().find_blocking_worker()) workers.push_back(*worker);
+    // Paused workers in the queue are found together, and not each once its push is staged.
+    std::ranges::copy(head->get_disk_admission().list_waiting_sessions(), std::back_inserter(sessions));
     std::ranges::copy(head->get_log()->get_state().sessions.list_staging_records(), std::back_inserter(sessions));
   }
-  return owner_prober_.probe_owners(sessions);
+  std::ranges::copy(owner_prober_.probe_owners(sessions), std::back_inserter(workers));
+  return workers;
 }
 
 std::vector<WorkerId> ReplicaSet::sweep_sessions() {

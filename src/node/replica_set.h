@@ -36,7 +36,7 @@ class ReplicaSet {
   void handle_tick();
   /// Returns the workers that have left fragments staged on a range that this thread heads, and are no longer active.
   std::vector<WorkerId> sweep_fragments();
-  /// Returns OwnerProber::probe_owners() for the ranges that this thread heads.
+  /// Returns the workers that hold up others on the ranges that this thread heads: see OwnerProber and DiskAdmission.
   std::vector<WorkerId> probe_owners();
   /// Returns the expired workers of the headed range that has the most session records.
   std::vector<WorkerId> sweep_sessions();

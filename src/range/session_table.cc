@@ -214,10 +214,28 @@ Outcome SessionTable::close_session(const RequestHeader& request) {
   return {};
 }
 
-bool SessionTable::has_staged_push(WorkerId worker, const Ballot& ballot, uint64_t sequence) const {
+const SessionRecord* SessionTable::find_staging_record(WorkerId worker, uint64_t sequence) const {
   const auto found = sessions_.find(worker);
-  return found != sessions_.end() && found->second.record.ballot == ballot &&
-         std::ranges::binary_search(found->second.staged, sequence, {}, &StagedFragment::sequence);
+  const bool is_staged = found != sessions_.end() &&
+                         std::ranges::binary_search(found->second.staged, sequence, {}, &StagedFragment::sequence);
+  return is_staged ? &found->second.record : nullptr;
+}
+
+Buffer SessionTable::find_largest_push() const {
+  Buffer result;
+  size_t max_byte_count = 0;
+  for (const auto& [worker, session] : sessions_) {
+    uint64_t sequence = 0;
+    size_t byte_count = 0;
+    for (const StagedFragment& fragment : session.staged) {
+      if (std::exchange(sequence, fragment.sequence) != fragment.sequence) byte_count = 0;
+      byte_count += fragment.frame.size();
+      if (byte_count <= max_byte_count || !fragment.awaits_commit()) continue;
+      max_byte_count = byte_count;
+      result = fragment.frame;
+    }
+  }
+  return result;
 }
 
 std::vector<SessionRecord> SessionTable::list_staging_records() const {

@@ -66,7 +66,10 @@ class SessionTable {
   /// Starts to load the record of `worker`, and the first ids of its oldest staged fragment.
   void prefetch_session(WorkerId worker) const;
 
-  [[nodiscard]] bool has_staged_push(WorkerId worker, const Ballot& ballot, uint64_t sequence) const;
+  /// Returns the record of `worker` if its push with `sequence` has a staged fragment, and otherwise null.
+  [[nodiscard]] const SessionRecord* find_staging_record(WorkerId worker, uint64_t sequence) const;
+  /// Returns a fragment of the push that has the most staged bytes, or an empty buffer.
+  [[nodiscard]] Buffer find_largest_push() const;
   /// Returns the sessions with a fragment that awaits its commit.
   [[nodiscard]] std::vector<SessionRecord> list_staging_records() const;
   /// Returns kMaxLogIndex if no fragment awaits its commit.

@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -15,12 +16,14 @@ TENSOR_MIB = 16
 DISK_MIB = 5 * TENSOR_MIB + 32
 
 
-def start_on_small_disks(cluster, durability):
-    cluster.configure_nodes("--durability", durability, ranges=1)
+def start_on_small_disks(cluster, durability, range_count=1):
+    cluster.configure_nodes("--durability", durability, ranges=range_count)
     for name in cluster.servers:  # The mounts end with the hosts.
         directory = cluster.get_data_directory(name)
         directory.mkdir(parents=True)
-        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_MIB}M", "none", directory)
+        cluster.hosts[name].run_command(
+            "mount", "-t", "tmpfs", "-o", f"size={range_count * DISK_MIB}M", "none", directory
+        )
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_until_ready()
 
@@ -72,34 +75,54 @@ def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster, du
         cluster.wait_for_status(lambda status: status["healthy"])
 
 
-@pytest.mark.parametrize("member_index", [0, 2])
-def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster, member_index):
-    cluster = namespace_cluster
-    start_on_small_disks(cluster, "memory")
-    gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
+@contextlib.contextmanager
+def run_large_pushes(cluster, size_mib, pending_push_count):
+    """Yields once each worker has completed a push. Then checks that all pushes complete and are applied once."""
+    gradients = np.ones(size_mib * 2**18, np.float32)
     push_counts = [0] * WORKER_COUNT
     stop_event = threading.Event()
 
+    def create_tensor(client):
+        return client.create_tensor("tower", gradients.shape, chainps.SGD(lr=1), chainps.Zeros())
+
     def push_until_stopped(index):
         with chainps.connect(cluster.file, f"w{index}") as client:
-            tensor = client.create_tensor("tower", gradients.shape, chainps.SGD(lr=1), chainps.Zeros())
+            tensor = create_tensor(client)
             while not stop_event.is_set():
-                for result in [client.push_async({tensor: (None, gradients)}) for _ in range(2)]:
-                    result.result(30)
+                for result in [client.push_async({tensor: (None, gradients)}) for _ in range(pending_push_count)]:
+                    result.result(30 * size_mib // TENSOR_MIB)
                     push_counts[index] += 1
 
-    member = cluster.get_chain()[member_index]
     with ThreadPoolExecutor(WORKER_COUNT) as executor:
         results = executor.map(push_until_stopped, range(WORKER_COUNT))
         try:
             wait_until(lambda: min(push_counts))
-            cluster.kill_nodes(member)
+            yield
         finally:
             stop_event.set()
         list(results)
     with chainps.connect(cluster.file) as client:
-        tensor = client.create_tensor("tower", gradients.shape, chainps.SGD(lr=1), chainps.Zeros())
-        assert (tensor.pull() == -sum(push_counts)).all()
+        assert (create_tensor(client).pull() == -sum(push_counts)).all()
+
+
+@pytest.mark.parametrize("member_index", [0, 2])
+def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster, member_index):
+    cluster = namespace_cluster
+    start_on_small_disks(cluster, "memory")
+    member = cluster.get_chain()[member_index]
+    with run_large_pushes(cluster, TENSOR_MIB, pending_push_count=2):
+        cluster.kill_nodes(member)
+
+
+def test_pauses_during_large_pushes_to_two_ranges_do_not_fill_the_disks(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_small_disks(cluster, "disk", range_count=2)
+    with run_large_pushes(cluster, 2 * TENSOR_MIB, pending_push_count=1):
+        for name in cluster.servers:
+            cluster.pause_nodes(name)
+            time.sleep(1)
+            cluster.resume_nodes(name)
+            time.sleep(2)
 
 
 def test_files_shrink_after_a_table_is_dropped(cluster):

@@ -52,6 +52,14 @@ class DiskAdmissionTest : public ScriptedServerTest {
     return workers;
   }
 
+  std::vector<WorkerId> take_reported_workers() {
+    std::vector<WorkerId> workers;
+    for (const auto& sent : transport_.take_frames(FrameType::kServerHeartbeat))
+      std::ranges::copy(decode_message<ServerHeartbeat>(sent.frame).value().abandoned_workers,
+                        std::back_inserter(workers));
+    return workers;
+  }
+
   ConnectionId successor_{};
 };
 
@@ -78,15 +86,29 @@ TEST_F(DiskAdmissionTest, BeyondTheLimitOnlyTheCurrentPushIsAdmitted) {
   EXPECT_THAT(take_admitted_workers(), testing::ElementsAre(7, 8));
 }
 
-TEST_F(DiskAdmissionTest, AnOlderPushPreemptsOnlyAStalledOne) {
+TEST_F(DiskAdmissionTest, AStalledPushIsReportedOnlyForAnOlderOne) {
   start_head_with_staged_push();
   report_limit(4 * kMiB);
   send_fragment(7, 2s);
   ASSERT_THAT(take_admitted_workers(), testing::ElementsAre(7));
   send_fragment(6, 3s);
+  EXPECT_THAT(take_admitted_workers(400ms), testing::IsEmpty());
+  EXPECT_THAT(take_reported_workers(), testing::IsEmpty());
   send_fragment(8, 1s);
-  EXPECT_THAT(take_admitted_workers(50ms), testing::IsEmpty());
-  EXPECT_THAT(take_admitted_workers(100ms), testing::ElementsAre(8));
+  EXPECT_THAT(take_admitted_workers(150ms), testing::IsEmpty());
+  EXPECT_THAT(take_reported_workers(), testing::Contains(WorkerId{7}));
+}
+
+TEST_F(DiskAdmissionTest, AnOlderPushIsStagedBesideAStalledOneOnlyIfNoManagerAbortsThat) {
+  start_head_with_staged_push();
+  report_limit(4 * kMiB);
+  for (int count = 0; count < 9; ++count) {
+    send_fragment(8, 1s);
+    ASSERT_THAT(take_admitted_workers(500ms), testing::IsEmpty());
+  }
+  transport_.advance_time(1s);
+  send_fragment(8, 1s);
+  EXPECT_THAT(take_admitted_workers(), testing::Contains(8));
 }
 
 TEST_F(DiskAdmissionTest, AWaitingFragmentIsRefusedOnceAfterASecond) {
