@@ -33,7 +33,7 @@ def test_servers_that_start_far_apart_stay_within_their_memory(namespace_cluster
 
 @pytest.mark.xfail(reason="a range takes a second participant whatever its memory", strict=False)
 def test_servers_that_have_every_range_stay_within_their_memory_until_the_others_start(namespace_cluster):
-    check_memory_after_partial_start(namespace_cluster, slice(0, None, 2))
+    check_memory_after_partial_start(namespace_cluster, slice(0, None, 3))
 
 
 @pytest.mark.xfail(reason="a new table waits for a server that the managers evict only after 5 s", strict=False)
