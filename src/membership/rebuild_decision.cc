@@ -67,7 +67,7 @@ bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
   return std::ranges::any_of(map.servers, [&](const ServerRecord& successor) {
     // A scheduler may give the address of a stopped server, which is also its default name, to any other.
     const bool has_its_name = successor.info.name == server.name && server.name != server.address;
-    if (server.disk_id == DiskId{} && map.may_have_stopped(server.id) && !has_its_name) return false;
+    if (server.disk_id == DiskId{} && map.is_stopped(server.id) && !has_its_name) return false;
     // Otherwise two servers have merely exchanged their addresses.
     const auto wrote_its_disk = [&](const ServerRecord& other) {
       return successor.info.has_directory_of(other.info) && !is_same_machine(other.info);
@@ -246,6 +246,10 @@ class RebuildPlanner {
     if (!had_disk && map_.may_have_stopped(writer)) {
       const auto needed = map_.is_stopped(writer) ? AssumedReturns::kServers : AssumedReturns::kServersAndDirectories;
       if (returns_ >= needed) return {writer, CopyState::kCurrent, writer};
+      // The remaining directory may be old. Only a manager that heard the server until its stop can check that, in
+      // lacks_applied_entries().
+      if (!map_.is_stopped(writer) || !stored_replicas_.contains({range_.id, writer, writer}))
+        return {writer, CopyState::kAbsent};
     } else if (map_.is_removed(writer) || !has_left_files) {
       return {writer, CopyState::kGone};
     }

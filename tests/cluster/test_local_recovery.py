@@ -217,7 +217,6 @@ def test_no_server_is_added_to_a_recovery_that_may_be_rolled_back(cluster, start
     assert "is recovering" in get_error("local", "add-server", "--data-dir", cluster.data_directory)
 
 
-@pytest.mark.xfail(reason="an old directory beside an empty one cannot be told from a current one")
 def test_old_and_empty_directory_of_a_synced_range_serve_no_old_rows(cluster, start_process, tmp_path):
     servers = cluster.data_directory / "servers"
     cluster.start("--threads", 1, ranges=3)

@@ -6,7 +6,7 @@ import signal
 import numpy as np
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
-from harness import get_error, list_servers, run_chainps
+from harness import get_error, list_servers, run_chainps, wait_until
 
 import chainps
 
@@ -57,6 +57,20 @@ def test_two_directories_suffice_after_two_stops_and_a_crash(namespace_cluster, 
     cluster.start_nodes(*cluster.servers)
     with chainps.connect(cluster.file, timeout=15) as client:
         assert (client.get_table("item").pull(np.arange(100)) == -2).all()
+
+
+def test_restarted_managers_wait_for_a_stopped_server_that_returns_empty(namespace_cluster):
+    cluster = namespace_cluster
+    stop_two_servers_and_kill_the_third(cluster)
+    cluster.wait_for_status(lambda status: list_servers(status, "crashed"))
+    for name in cluster.managers:  # They then cannot tell whether the third directory is old.
+        vote_count = cluster.read_log(name).count("has caught up and votes")
+        cluster.restart_nodes(name)
+        wait_until(lambda name=name, count=vote_count: cluster.read_log(name).count("has caught up and votes") > count)
+    shutil.rmtree(cluster.get_data_directory(cluster.servers[1]))
+    cluster.start_nodes(*cluster.servers)
+    with pytest.raises(chainps.TimeoutError):
+        chainps.connect(cluster.file, timeout=8)
 
 
 def test_rebuild_waits_for_a_stopped_server_whose_address_another_has_taken(namespace_cluster):
