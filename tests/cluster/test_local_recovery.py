@@ -103,6 +103,19 @@ def test_recovery_succeeds_if_no_checkpoint_can_be_written(cluster):
     assert push_row(cluster) == 2
 
 
+@pytest.mark.xfail(reason="the recovered model is only in memory", raises=AssertionError, strict=True)
+def test_model_that_was_recovered_without_a_checkpoint_survives_a_crash_of_all_servers(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    stop_servers(cluster)
+    (cluster.data_directory / "checkpoints").touch()
+    cluster.start()
+    crash_cluster(cluster)
+    (cluster.data_directory / "checkpoints").unlink()
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
 def test_backup_of_an_earlier_recovery_is_not_used(cluster, start_process, tmp_path):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
