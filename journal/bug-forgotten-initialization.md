@@ -11,4 +11,4 @@
 **Cost.** One session record remains per initialized table and job name.
 
 **Test.** `test_relative_initialization_restarts_after_inactive_workers_were_forgotten`. Its earlier version passed without the fix, because the command
-also forgot the only trainer. The trainer now stays connected.
+also forgot the only trainer. Another worker now stays connected.

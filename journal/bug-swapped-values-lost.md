@@ -25,6 +25,7 @@ again. With several ranks, another than rank 0 may write a load's differences fi
 index would drop a different write if the restart omits one.
 
 **Cost.** A write after a copy sends 4/3 of its changed rows more, and a load takes one more pull. The table's creation and drop need a manager. If a restart
-omits a permanent write but repeats the copy before it, later copies at that position have the values from before the write too.
+omits a permanent write but repeats the copy before it, the copy has the values from before the write. The check exported such a copy as its best model, so the end of that position now raises
+once. A script that ends without `close()` only logs it.
 
 **Tests.** `tests/python/test_job_swaps.py`; `test_ranks_that_crash_while_other_values_are_swapped_in_keep_the_trained_ones`.

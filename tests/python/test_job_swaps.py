@@ -130,7 +130,8 @@ def test_restart_keeps_a_write_that_it_does_not_repeat(cluster, name, is_dense, 
 
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
-            model, job = build_counter(client, name, is_dense), resume(client, {})
+            model = build_counter(client, name, is_dense)
+            job = resume(client, {"model": model})
             for epoch in range(2):
                 for _ in job.iterate_batches(range(1), epoch=epoch):
                     increment_counter(model)
@@ -235,13 +236,14 @@ def test_write_succeeds_although_its_log_does_not_fit(name, is_in_loop, caplog):
         model = Embedding(4096, 256, client=client, name=name, initializer=chainps.Zeros())
         model.table.assign(range(4096), torch.ones(4096, 256))
         filler = client.create_table("filler", 256)
-        batches = resume(client, {}).iterate_batches(range(1))
-        for _ in batches:
+        job = resume(client, {})
+        for _ in job.iterate_batches(range(1)):  # Its two saves create the rows that later ones reuse.
+            client.push({})
+        for _ in job.iterate_batches(range(1), epoch=1):
             client.push({})
             if is_in_loop:
                 fill_cluster(cluster, filler.name)
                 model.weight.data.copy_(model.weight.detach().clone() * 2)
-                break  # The job's next save needs new rows, whatever the log holds.
         if not is_in_loop:
             fill_cluster(cluster, filler.name)
             model.weight.data.copy_(model.weight.detach().clone() * 2)
@@ -266,3 +268,26 @@ def test_crash_while_other_values_are_swapped_in_after_break_keeps_the_trained_o
             with swap_values(model):
                 crash_if(not is_restart)
     assert read_counts(cluster, name) == [2, 2]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("has_next_epoch", [False, True])
+def test_copy_of_replaced_values_whose_write_is_not_repeated_raises_once(cluster, name, is_dense, has_next_epoch):
+    def train_and_export(has_write):
+        with open_attempt(cluster, name) as client:
+            model, job = build_counter(client, name, is_dense), resume(client, {})
+            for _ in job.iterate_batches(range(3)):
+                increment_counter(model)
+            (values,) = model.state_dict().values()
+            if has_write:
+                next(model.parameters()).data.fill_(1)
+                raise SimulatedCrashError
+            for _ in job.iterate_batches(range(1), epoch=1) if has_next_epoch else ():
+                client.push({})
+            return values.flatten().tolist()
+        return None
+
+    train_and_export(has_write=True)
+    with pytest.raises(chainps.ConflictError, match="take the copy again"):
+        train_and_export(has_write=False)
+    assert train_and_export(has_write=False) == [1, 1]

@@ -1,5 +1,6 @@
 """Writes and loads keep the optimizer state, and erase no push."""
 
+import contextlib
 import copy
 import subprocess
 
@@ -776,17 +777,22 @@ def test_refused_load_changes_no_table(empty_cluster, is_dense, is_optimizer):
         assert (list_values(model[0](IDS)), table.pull_optimizer_state([0]).tolist()) == expected
 
 
-def test_relative_initialization_restarts_after_inactive_workers_were_forgotten(empty_cluster):
-    with empty_cluster.connect("trainer") as client:
+@pytest.mark.parametrize("is_reconnected", [False, True])
+def test_relative_initialization_restarts_after_inactive_workers_were_forgotten(empty_cluster, is_reconnected):
+    options = {"name": "item", "optimizer": chainps.SGD(1), "initializer": chainps.Constant(4)}
+    command = ["chainps", "forget-workers", "--cluster", empty_cluster.cluster_file, "--inactive"]
+    with empty_cluster.connect("running") as running_client:
+        running_client.push({})  # Without any known trainer, the write would be admitted anyway.
         for _ in range(2):
-            model = Embedding(
-                2, 2, client=client, name="item", optimizer=chainps.SGD(1), initializer=chainps.Constant(4)
-            )
-            model.weight.data.mul_(0.5)
-            take_steps(model)
-            command = ["chainps", "forget-workers", "--cluster", empty_cluster.cluster_file, "--inactive"]
+            with (
+                empty_cluster.connect("trainer") if is_reconnected else contextlib.nullcontext(running_client) as client
+            ):
+                model = Embedding(2, 2, client=client, **options)
+                model.weight.data.mul_(0.5)
+                take_steps(model)
+                values = list_values(model(IDS))
             subprocess.run(command, check=True)
-        assert list_values(model(IDS)) == [4] * 4
+    assert values == [4] * 4
 
 
 @pytest.mark.parametrize("sharing_layer", ["inner", "earlier local", "later local"])

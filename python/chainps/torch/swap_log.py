@@ -17,9 +17,10 @@ from numpy.typing import NDArray
 
 from chainps import _native
 from chainps.client import Client
-from chainps.errors import NotFoundError, ResourceExhaustedError, SupersededError, TimeoutError
+from chainps.errors import ConflictError, NotFoundError, ResourceExhaustedError, SupersededError, TimeoutError
 from chainps.table import Rows, Table
 from chainps.torch.job_store import DIM, JOB_PREFIX, ROW_BYTES, JobStore, make_region_assignment
+from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.sessions import get_auxiliary_client, pull_rows
 
 # The regions of the log's table. Region 0 stays empty, so that the table is not taken for a job's.
@@ -70,6 +71,7 @@ class SwapLog:
         self._write_counts = collections.Counter[int]()  # By table id.
         self._copy_indices: dict[int, int] = {}  # By table id, the write count at the last copy.
         self._logged_table_ids: set[int] = set()
+        self._substituted_names: set[str] = set()  # Of the tables whose copy has replaced values, until the next write.
 
     def load_entries(self) -> None:
         """Call it before any rank of a restarted job writes."""
@@ -119,11 +121,19 @@ class SwapLog:
                     with contextlib.suppress(NotFoundError, TimeoutError):
                         self._client.drop_table(self._table_name, timeout=_CATALOG_TIMEOUT_S)
         self._set_stored_position(None)
+        substituted_names, self._substituted_names = self._substituted_names, set()
         if had_entries:
             self._client.sync()
+        if substituted_names and self._is_writer:
+            raise ConflictError(
+                f"a copy of {min(substituted_names)!r}, such as a state_dict(), has the values from before a write of "
+                "the interrupted process, which this one has not repeated; the servers keep that write, so take the "
+                "copy again, or run the program again"
+            )
 
     def hand_over(self) -> None:
         """Call it when the same client resumes the job again. That repeats a batch, but maybe not what follows it."""
+        self._substituted_names.clear()
         if self._is_outside_loop:
             self.discard_entries()
         self._position = None
@@ -131,10 +141,13 @@ class SwapLog:
 
     def count_copy(self, table: Table) -> None:
         self._copy_indices[table._native.get_id()] = self._write_counts[table._native.get_id()]
+        if self.list_later_entries(table) and not is_keeping_rows():  # The job's own save omits the values.
+            self._substituted_names.add(table.name)
 
     def count_write(self, table: Table) -> None:
         """Call it before each edit or load, whether or not this rank sends anything."""
         self._write_counts[table._native.get_id()] += 1
+        self._substituted_names.discard(table.name)
 
     def has_inherited_entries(self) -> bool:
         return bool(self._inherited_entries)
