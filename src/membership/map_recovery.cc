@@ -47,16 +47,22 @@ void add_witnesses_for_rebuild(const ClusterMap& map, const RangeConfig& range, 
 
 /// Whether the machine of `witness` has returned without its data, so that waiting for it would reveal nothing.
 bool has_returned_without_data(const ServerInfo& witness, const ServerViews& servers) {
-  const ServerView& view = servers.at(witness.id);
-  bool has_returned = false;
+  // A later process with its data may still confirm, unless it has fallen silent before the return, as in a power loss.
+  constexpr Duration kSuccessorSilence = 1s;
+  const TimePoint witness_time = servers.at(witness.id).threads.front().receive_time;
+  TimePoint data_time = witness_time;
+  TimePoint return_time = witness_time;
   for (const auto& [id, server] : servers) {
+    const TimePoint receive_time = server.threads.front().receive_time;
     // The manager also remembers the processes that had this name before the witness.
-    if (!server.has_reported() || server.is_presumed_dead()) continue;
-    if (server.threads.front().receive_time <= view.threads.front().receive_time) continue;
-    if (server.info.has_promises_of(witness)) return false;
-    has_returned = has_returned || server.info.name == witness.name;
+    if (!server.has_reported() || server.is_presumed_dead() || receive_time <= witness_time) continue;
+    if (server.info.has_promises_of(witness)) {
+      data_time = std::max(data_time, receive_time + kSuccessorSilence);
+    } else if (server.info.name == witness.name) {
+      return_time = std::max(return_time, receive_time);
+    }
   }
-  return has_returned;
+  return return_time > data_time;
 }
 
 bool is_one_machine(const ClusterMap& map, const std::vector<ServerId>& servers) {

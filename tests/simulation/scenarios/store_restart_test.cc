@@ -186,6 +186,25 @@ TEST(StoreRestart, NeedsNoOperatorIfTwoServersCrashAtAnyTimeAroundItAndReturnEmp
   }
 }
 
+TEST(StoreRestart, AProcessThatLostPowerBeforeItConfirmedDoesNotHideAnEmptyReturn) {
+  run_scenario(make_store_restart_options(3, Durability::kDisk), [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    SimulatedServer& witness = scenario.get_member(kHead);
+    witness.crash(CrashKind::kPowerLoss);
+    cluster.get_store().restart_members();
+    cluster.restart_managers();
+    const RuleId rule = scenario.hold_frames(match_frames(FrameType::kMapFenceRequest));
+    SimulatedServer& successor = cluster.restart_server(witness);
+    scenario.scheduler.run_for(300ms);
+    successor.crash(CrashKind::kPowerLoss);
+    successor.data_disk.restore_image({});
+    scenario.network.remove_rule(rule);
+    cluster.restart_server(successor);
+    scenario.scheduler.run_for(5s);
+    EXPECT_FALSE(cluster.get_map().recoveries.empty());
+  });
+}
+
 // The lost maps serve nothing, but the former member would refuse a recovered map that needs its replica.
 TEST(StoreRestart, ARangeWithoutAConfirmedMemberWaitsForItsFormerMembers) {
   for (const bool is_member_removed : {false, true}) {
