@@ -21,7 +21,9 @@
 - **Second attempt.** The first version staged the older push beside the stalled one after 100 ms, and forgot its current push in each epoch. An independent,
   model-run check paused a server: four whole pushes were then staged, no snapshot fit, and the disks filled. Now the stalled push is aborted, and a new
   head adopts the largest staged push as its current one. The check's peak of staged bytes fell from 116 MiB to 42 MiB.
-- **Cost.** A healthy cluster of up to four servers queues large pushes if it has less than about 1 GiB of free disk per replica, and each
+- **Cost.** 32 workers with pushes of 4 MiB made 77, 196 and 63 pushes in 14 s on disks of 116 MiB, against 139, 325 and 155 on disks of 3,000 MiB
+  (disk durability, three ranges, alternating runs at a load average of 100 on 32 cores). Within each run the workers were at most one push apart.
+  A healthy cluster of up to four servers queues large pushes if it has less than about 1 GiB of free disk per replica, and each
   server thread calls `statvfs` once a second, on a file thread. A worker whose clock is ahead waits that much longer under contention. A head holds up to
   256 MiB of waiting fragments per range. A large fragment that passes a gateway is not cached there.
 - **Not covered.** Once a snapshot no longer fits, for whatever reason, pushes are still admitted until the disk is full.
