@@ -1,6 +1,6 @@
-# A crash lost the trained values while others were swapped in
+# A crash loses the trained values while others are swapped in
 
-**Found by.** An independent, model-run check of the clients. Another one broke the first fix.
+**Found by.** An independent, model-run check of the clients. Two more broke both fixes, so the bug is **open**.
 
 **Symptom.** `backup = weight.clone(); weight.copy_(average); evaluate(); weight.copy_(backup)`, killed during the evaluation. The restart took the
 average for its backup, and trained on from it.
@@ -16,16 +16,18 @@ repeat. That also made a `mul_` after an epoch exactly-once. The check found thr
 
 The first cannot be repaired. A swap and a permanent write leave the same rows, and differ only in what the dead process would have done next.
 
-**Fix.** A restart changes no parameter. A write that follows a copy stores the replaced values in its push (`SwapLog`). The copy that the repeated code takes at the same
-point, counted in writes to that table, gets those values if the elements are still as written. Only the program's own restoration then changes the rows. A `Dense` is copied
-locally, so its pulls get the values. The log has its own table, which is dropped after use unless it is small or needed in every batch.
+**Second fix, withdrawn (9f7848e).** A restart changed no parameter. A write that followed a copy stored the replaced values in its push, and the copy that the
+repeated code took at the same point got those values, so that the program's own restoration worked. It harmed programs that swap nothing:
 
-**Still open.** A restart that does not repeat the swap, for the reason above, and the other cases in docs/resuming.md. Outside a job no code is known to run
-again. With several ranks, another than rank 0 may write a load's differences first. A write after an epoch still runs again; skipping it by its
+- After "save the last weights, load the best ones" and a kill, `state_dict()` had the last weights while the forward pass had the best. The restart stored the
+  last weights as its best checkpoint, and loaded them (8 instead of 4).
+- Without a manager, each write after a copy waited 10 s for the log's table.
+
+Substituting lookups too would give a restart that omits the load an evaluation of weights that the servers no longer have. Whether the old values or
+the written ones are right depends on what the program does later. Saving the best weights is more common than swapping, and a swap has a safe
+alternative, so the old bug was judged the lesser one.
+
+**Also open.** A write after an epoch runs again if the process dies before the next epoch begins. Only the first fix covered that. Skipping it by its
 index would drop a different write if the restart omits one.
 
-**Cost.** A write after a copy sends 4/3 of its changed rows more, and a load takes one more pull. The table's creation and drop need a manager. If a restart
-omits a permanent write but repeats the copy before it, the copy has the values from before the write. The check exported such a copy as its best model, so the end of that position now raises
-once. A script that ends without `close()` only logs it.
-
-**Tests.** `tests/python/test_job_swaps.py`; `test_ranks_that_crash_while_other_values_are_swapped_in_keep_the_trained_ones`.
+**Tests.** `tests/python/test_job_swaps.py` has the expected failure, and the programs that the two fixes broke.

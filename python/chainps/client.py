@@ -9,7 +9,7 @@ import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, NoReturn, Self, TypeAlias
+from typing import NoReturn, Self, TypeAlias
 
 from numpy.typing import ArrayLike
 
@@ -32,9 +32,6 @@ from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
 from chainps.table import Ids, Rows, Table
-
-if TYPE_CHECKING:
-    from chainps.torch.swap_log import SwapLog
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
@@ -110,7 +107,6 @@ class Client:
         # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
         # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
-        self._swap_logs: dict[str, SwapLog] = {}  # By the name of the job. That of the latest loop is last.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._unfinished_window: PushWindow | None = None  # That of the last batch, unless it has run to its end.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
@@ -293,10 +289,8 @@ class Client:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
         try:
             timeout = self._run_deferred_writes(timeout)
-            if _is_success(sys.exc_info()[1]):  # A `finally` clause may call this method.
-                timeout = self._end_swap_logs(timeout)
-                if self._ignored_write_errors:
-                    raise self._ignored_write_errors.popitem()[1]
+            if self._ignored_write_errors and _is_success(sys.exc_info()[1]):  # A `finally` clause may call close().
+                raise self._ignored_write_errors.popitem()[1]
         finally:
             self._end_deferred_writes()
             self._native.close(convert_timeout(timeout))
@@ -331,7 +325,6 @@ class Client:
         try:
             self._native.sync(_FINALIZER_TIMEOUT_S)  # A cluster that has stopped must not delay the exit for long.
             self._run_deferred_writes()
-            self._end_swap_logs(None)
         except ClosedError:
             pass  # In a forked child, the writes are the parent's.
         except Error as error:
@@ -356,17 +349,7 @@ class Client:
                 self._auxiliary_client.flush()
             return convert_timeout(None)
 
-    def _end_swap_logs(self, timeout: float | None) -> float | None:
-        """A program that has succeeded has restored what it has swapped. Returns what remains of `timeout`."""
-        if not self._swap_logs:
-            return timeout
-        with share_timeout(timeout):
-            for log in list(self._swap_logs.values()):
-                log.discard_entries()
-            return convert_timeout(None)
-
     def _end_deferred_writes(self) -> None:
-        self._swap_logs.clear()
         self._sync_handlers.clear()
         for key, writes in list(self._deferred_writes.items()):
             for owner in list(writes):
@@ -438,12 +421,11 @@ class Client:
                 window.release_refused_push()
             raise
 
-    def _send_write(self, push: "_native.Push", log_push: "_native.Push | None" = None, *, has_job_step: bool) -> None:
-        """Sends a write to a parameter of chainps.torch, with `log_push`. Returns when all workers see it."""
+    def _send_write(self, push: "_native.Push", *, has_job_step: bool) -> None:
+        """Sends a write to a parameter of chainps.torch. Returns when all workers see it."""
         if not has_job_step:
-            self._assign_without_step([push] if log_push is None else [push, log_push])
+            self._assign_without_step([push])
         elif self._admit_push(pushes := [push], None, None, is_write=True):
-            pushes += [] if log_push is None else [log_push]
             last_step = self._native.get_last_step()
             self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
             self._write_step_count += self._native.get_last_step() - last_step

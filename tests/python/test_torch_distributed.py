@@ -1,6 +1,5 @@
 """Compares chainps.torch with torch.nn under DistributedDataParallel. Two processes run every test."""
 
-import contextlib
 import copy
 import datetime
 import functools
@@ -797,38 +796,6 @@ def assign_function_of_weight(client, rank, name, has_worker_id):
 @pytest.mark.parametrize("has_worker_id", [False, True])
 def test_read_of_a_weight_after_a_step_has_the_push_of_a_slower_rank(run_ranks, name, has_worker_id):
     assert run_ranks(assign_function_of_weight, name, has_worker_id) == [[6, 6]] * RANK_COUNT
-
-
-def crash_while_swapped(client, rank, name, is_dense, is_wrapped):
-    for crash_index in (1, None):
-        with contextlib.suppress(KeyError), chainps.connect(client.cluster_file, f"{name} {rank}") as client:
-            layer, tower = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False), nn.Linear(1, 1, bias=False)
-            options = {"client": client, "name": name, "optimizer": chainps.SGD(1)}
-            counter = Dense(layer, **options) if is_dense else build_counters(client, name)
-            nn.init.ones_(tower.weight)
-            model = nn.Sequential(counter, tower if is_wrapped else DistributedDataParallel(tower))
-            model = DistributedDataParallel(model) if is_wrapped else model
-            (weight,), optimizer = counter.parameters(), Optimizer(counter)
-            for batch in resume(client, {}).iterate_batches(range(3 * RANK_COUNT)):
-                model.zero_grad()
-                model(torch.tensor([0])).neg().sum().backward()
-                optimizer.step()
-                backup = weight.detach().clone()
-                weight.data.fill_(100)
-                if batch // RANK_COUNT == crash_index:
-                    distributed.barrier()
-                    raise KeyError
-                weight.data.copy_(backup)
-            return read_rows_of_all_ranks(weight.table, [0])
-    return None
-
-
-@pytest.mark.parametrize("is_dense", [False, True])
-@pytest.mark.parametrize("is_wrapped", [False, True])
-def test_ranks_that_crash_while_other_values_are_swapped_in_keep_the_trained_ones(
-    run_ranks, name, is_dense, is_wrapped
-):
-    assert run_ranks(crash_while_swapped, name, is_dense, is_wrapped) == [[3]] * RANK_COUNT
 
 
 def step_with_expired_timeout(client, rank, name):

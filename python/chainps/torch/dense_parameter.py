@@ -13,7 +13,6 @@ from chainps.table import Ids
 from chainps.torch.gradient import GradientRows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
-from chainps.torch.swap_log import count_copy
 from chainps.torch.writes import EditKind, get_edit_kind
 
 if TYPE_CHECKING:
@@ -22,8 +21,6 @@ if TYPE_CHECKING:
 _METADATA = frozenset(
     ["grad", "requires_grad", "requires_grad_", "is_leaf", "shape", "size", "dim", "numel", "dtype", "device"]
 )
-# The program may keep the old values of an argument of these. An assignment to `data` leaves them to its aliases.
-_COPYING_FUNCTIONS = frozenset(["clone", "detach", "to", "cpu", "copy_", "__set__"])
 _OPERATOR_METHODS = {"__iadd__": "add_", "__isub__": "sub_", "__imul__": "mul_", "__idiv__": "div_"}
 _OPERATOR_METHODS |= {"__itruediv__": "div_", "__setitem__": "copy_", "__set__": "copy_"}
 
@@ -163,10 +160,6 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
                 leaf.store.pull_parameters()
     target = args[0] if args else kwargs.get("tensor")  # The functions of nn.init pass it by keyword.
     kind = _find_edit_kind(function.__name__)
-    if function.__name__ in _COPYING_FUNCTIONS:
-        for source in map(_find_parameter, args[1:2] if function.__name__ == "copy_" else args[:1]):
-            if source is not None:
-                count_copy(source.table)
     parameters = [] if kind is None else [p for p in map(_find_parameter, tree_leaves(target)) if p is not None]
     with contextlib.ExitStack() as stack:
         for parameter in parameters:

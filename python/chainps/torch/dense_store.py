@@ -33,7 +33,6 @@ from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, excuse_ambiguous_write, make_ambiguous_write_error
 from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
-from chainps.torch.swap_log import count_copy, count_write, has_replaced_rows, insert_replaced_rows
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
 from chainps.torch.writes import (
@@ -216,7 +215,7 @@ class DenseStore:
     def refresh_buffers(self) -> None:
         """Like `pull_buffers`, but keeps unpublished changes."""
         with self._lock:
-            values = self._pull_buffer_values()
+            values = self._pull_exact_values(self._buffer_keys)
             changed_keys = [key for key in values if not np.array_equal(values[key], self._known_values[key])]
             # A forward pass in another thread may have modified a buffer, and is going to publish it.
             self._set_buffers({key: values[key] for key in changed_keys if not self._is_modified(key)})
@@ -234,7 +233,7 @@ class DenseStore:
 
     def _set_parameter(self, key: str, values: Rows) -> None:
         """Invariant: an interrupted update is never taken for a write, which would assign the outdated values."""
-        parameter, values = self.parameters[key], self._insert_replaced_values(key, values)
+        parameter = self.parameters[key]
         parameter.__class__ = StaleParameter
         self._updating_keys.add(key)
         self._known_values[key] = values
@@ -249,14 +248,6 @@ class DenseStore:
         self._known_values[key] = values  # A signal handler may have pulled meanwhile.
         self._stepped_keys.discard(key)
         self._updating_keys.discard(key)
-
-    def _insert_replaced_values(self, key: str, values: Rows) -> Rows:
-        """The program copies local tensors, so they need the values that a repeated batch had the first time."""
-        if not has_replaced_rows(self.tables[key]):
-            return values
-        ids, rows = self._split_blocks(key, values)
-        insert_replaced_rows(self.tables[key], ids, rows)
-        return rows.ravel()[: values.size].reshape(values.shape)
 
     def _keeps_replica(self, key: str) -> bool:
         """The first rank may be ahead or behind with its writes, so the others pull only after a step or on request."""
@@ -288,12 +279,9 @@ class DenseStore:
         self._saved_keys = set(self.parameters)
         for key in self.tables:
             add_saved_values(worker_steps, self.tables[key], self._read_local(key))
-            count_copy(self.tables[key])
         for key in self.parameters:
             table, values = self.tables[key], self._known_values[key]
             record_saved_rows(table, None if table.shape else range(len(values)), np.ascontiguousarray(values))
-            if has_replaced_rows(table):
-                forget_saved_rows(table)
 
     @torch.inference_mode(False)  # An inference tensor has no version counter.
     def watch_entry(self, key: str, entry: torch.Tensor) -> torch.Tensor:
@@ -330,11 +318,7 @@ class DenseStore:
 
     def pull_buffers(self) -> None:
         with self._lock:
-            self._set_buffers(self._pull_buffer_values())
-
-    def _pull_buffer_values(self) -> dict[str, Rows]:
-        values = self._pull_exact_values(self._buffer_keys)
-        return {key: self._insert_replaced_values(key, array) for key, array in values.items()}
+            self._set_buffers(self._pull_exact_values(self._buffer_keys))
 
     @torch.inference_mode(False)
     def _set_buffers(self, values_by_key: Mapping[str, Rows]) -> None:
@@ -423,10 +407,7 @@ class DenseStore:
         with self._lock:
             self.enter_phase(Phase.READING)
             values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
-            first_table, *other_tables = (self.tables[key] for key in values)
-            for table in other_tables:
-                count_write(table)
-            load_once(first_table, lambda: self._write_differences(values, saved_steps))
+            load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, saved_steps))
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
             self._record_writes(values)
@@ -511,7 +492,6 @@ class DenseStore:
         for key, new_values in values.items():
             ids, rows = self._split_blocks(key, new_values)
             window, is_skipped = self._client._get_push_window(), is_next_write_skipped(self.tables[key])
-            is_outdated = is_skipped or has_replaced_rows(self.tables[key])
             if key in self._buffer_keys:  # The words of an integer change together.
                 overwrite_rows(self.tables[key], ids, rows, is_load=False)
                 if is_skipped:  # The known values already include the first run of this write.
@@ -527,7 +507,7 @@ class DenseStore:
                 edit_rows(
                     self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind or EditKind.ASSIGNMENT
                 )
-                if is_outdated:  # The operation has started from other values than the servers'.
+                if is_skipped:  # The operation has started from other values than the servers'.
                     values[key] = self._pull(self._auxiliary_tables, [key])[key]
                     self._copy_in_place(key, values[key])
             except BaseException as error:

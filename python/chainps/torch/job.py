@@ -23,7 +23,6 @@ from chainps.torch.load_policy import keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import find_wrapper_group, mask_gradients
 from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters
-from chainps.torch.swap_log import Position, SwapLog
 
 _Value = TypeVar("_Value")
 
@@ -91,8 +90,6 @@ class Job:
         self._end_abandoned_batches()
 
         client._complete_jobs.pop(self.name, None)
-        if (previous_log := client._swap_logs.pop(self.name, None)) is not None:
-            previous_log.hand_over()
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         self._confirm_worker_ids()
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
@@ -102,7 +99,6 @@ class Job:
         table = client.get_table(JOB_PREFIX + self.name)
         make_assignment = functools.partial(make_progress_assignment, table, self._ranks.rank)
         self._recorder = ProgressRecorder(client._native, make_assignment)
-        self._swap_log = SwapLog(table, self._ranks.rank == 0)
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self.is_new = record is None
         self.epoch = self._first_epoch = self._record.epoch
@@ -203,17 +199,14 @@ class Job:
         is_complete, is_repeated = self._record.next_batch_index >= batches.batch_count, bool(self._record.schedules)
         has_later_stage = is_repeated and self._ranks.broadcast_result(lambda: self._has_later_stage(is_complete))
         self._client._skipped_tables = self._list_table_names() if has_later_stage else set()
-        self._open_swap_log(has_later_stage)
         if is_complete:
             # The program may have been interrupted before a write that follows the epoch.
             if is_repeated and not has_later_stage:
                 self._watch_for_later_stage()
                 self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
-                self._swap_log.begin_position(Position(epoch, batches.batch_count, is_batch=False))
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
-        self._swap_log.end_position()
         self._begin_training(self._list_parameters())
         base_step, is_save_due = schedule.base_step, False
         loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
@@ -237,13 +230,11 @@ class Job:
                 find_applied_offsets(self._earlier_schedules, group.start),
                 group.start < self._record.load_end_index,
             )
-            self._swap_log.begin_position(Position(epoch, group.start, is_batch=True))
             with self._open_window(window):
                 yield batch
                 self._check_current_epoch(epoch)
                 window.is_in_loop = None
                 self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
-            self._swap_log.end_position()
             if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self._is_untrained()):
                 _check_first_batch(window)
             self._has_finished_batch = True
@@ -253,7 +244,6 @@ class Job:
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
         self._client._skipped_tables = set()
-        self._swap_log.begin_position(Position(epoch, batches.batch_count, is_batch=False))
 
     def _resolve_ignored_writes(self, epoch: int) -> None:
         """A write before the saved epoch, or an earlier one, is a repetition. One before a later epoch is new."""
@@ -267,7 +257,7 @@ class Job:
 
     def _watch_for_later_stage(self) -> None:
         if self._store is not None:
-            write_record = functools.partial(self._record_later_stage, self._next_base_step)
+            write_record = functools.partial(self._store.record_later_stage, self._next_base_step)
             self._client._complete_jobs[self.name] = (set(self._record.table_names), write_record)
 
     def _list_table_names(self) -> set[str]:
@@ -275,19 +265,6 @@ class Job:
         names = set(self._record.table_names)
         stores = {p.store for p in self._list_parameters() if isinstance(p, DenseParameter) and p.table.name in names}
         return names | {table.name for store in stores for table in store.tables.values()}
-
-    def _record_later_stage(self, end_step: int) -> None:
-        assert self._store is not None
-        self._store.record_later_stage(end_step)
-        self._swap_log.discard_entries()
-
-    def _open_swap_log(self, has_later_stage: bool) -> None:
-        if self._client._swap_logs.pop(self.name, None) is not self._swap_log and not self.is_new:
-            self._swap_log.load_entries()
-            self._ranks.gather_values(None)
-        self._client._swap_logs[self.name] = self._swap_log
-        if has_later_stage:
-            self._swap_log.discard_entries()
 
     def _has_later_stage(self, is_complete: bool) -> bool:
         """Returns whether the program has trained since it left the loop, and so has made the writes that follow it."""

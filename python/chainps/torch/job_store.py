@@ -17,9 +17,9 @@ from chainps.torch.sessions import pull_rows, split_requests
 JOB_PREFIX = "chainps.job/"
 
 _FORMAT_VERSION = 3
-DIM = 1024
+_DIM = 1024
 _BYTES_PER_VALUE = 3  # Rows hold only finite values, and float32 represents every 24-bit integer.
-ROW_BYTES = DIM * _BYTES_PER_VALUE
+_ROW_BYTES = _DIM * _BYTES_PER_VALUE
 
 # The table holds byte strings, each in consecutive rows from the id `region << 32`. Region 0 is the header: the format
 # version, the slot of the latest save, and the sizes of its record and state. Slot s has the regions 2s+1 and 2s+2.
@@ -34,7 +34,7 @@ _STEP_BYTES = 24
 class JobStore:
     def __init__(self, table: Table) -> None:
         self.table = table
-        header = _HEADER.unpack(self.read_region(0, _HEADER.size))
+        header = _HEADER.unpack(self._read_region(0, _HEADER.size))
         self.version, self._slot, self._record_size, self._state_size = header
         if self.version > _FORMAT_VERSION:
             raise ConflictError(f"table {table.name!r} has format version {self.version}, expected {_FORMAT_VERSION}")
@@ -46,24 +46,24 @@ class JobStore:
         if previous_session := client._job_sessions.pop(name, None):
             previous_session.close()
         session = client._job_sessions[name] = client._open_session(name)
-        table = session.create_table(name, DIM)
+        table = session.create_table(name, _DIM)
         session.sync()
         return cls(table)
 
     def read_record(self) -> JobRecord | None:
         """Returns None before the first save."""
-        return JobRecord.decode(self.read_region(2 * self._slot + 1, self._record_size)) if self._record_size else None
+        return JobRecord.decode(self._read_region(2 * self._slot + 1, self._record_size)) if self._record_size else None
 
     def read_state(self) -> bytes:
-        return self.read_region(2 * self._slot + 2, self._state_size)
+        return self._read_region(2 * self._slot + 2, self._state_size)
 
     def read_last_steps(self, rank_count: int) -> tuple[list[int], list[int]]:
         """Returns each rank's job step, and that of its last load, with all pushes acknowledged before the call."""
         self.table.client.sync()
-        content = self.read_region(_PROGRESS_REGION, rank_count * ROW_BYTES)
+        content = self._read_region(_PROGRESS_REGION, rank_count * _ROW_BYTES)
 
         def decode_steps(offset: int) -> list[int]:
-            starts = range(offset, len(content), ROW_BYTES)
+            starts = range(offset, len(content), _ROW_BYTES)
             return [int.from_bytes(content[start : start + _STEP_BYTES], "little") for start in starts]
 
         return decode_steps(0), decode_steps(_STEP_BYTES)
@@ -86,42 +86,38 @@ class JobStore:
 
     def read_later_stage(self) -> int:
         """Returns the last argument of `record_later_stage`, or 0."""
-        return int.from_bytes(self.read_region(_LATER_STAGE_REGION, _STEP_BYTES), "little")
+        return int.from_bytes(self._read_region(_LATER_STAGE_REGION, _STEP_BYTES), "little")
 
-    def read_region(self, region: int, byte_count: int) -> bytes:
+    def _read_region(self, region: int, byte_count: int) -> bytes:
         words = pull_rows(self.table, _make_ids(region, byte_count)).astype("<u4")
         return words.view(np.uint8).reshape(-1, 4)[:, :_BYTES_PER_VALUE].tobytes()[:byte_count]
 
     def _write_region(self, region: int, content: bytes) -> None:
         ids = _make_ids(region, len(content))
-        for part in split_requests(len(ids), DIM):
-            self.table.assign(ids[part], _encode_rows(content[part.start * ROW_BYTES : part.stop * ROW_BYTES]))
+        for part in split_requests(len(ids), _DIM):
+            self.table.assign(ids[part], _encode_rows(content[part.start * _ROW_BYTES : part.stop * _ROW_BYTES]))
 
 
 def make_progress_assignment(table: Table, rank: int, job_step: int, load_job_step: int) -> "_native.Push":
     """Returns the part of a push that stores its `job_step` in the job's `table`."""
+    ids = np.array([(_PROGRESS_REGION << 32) + rank], np.uint64)
     content = b"".join(step.to_bytes(_STEP_BYTES, "little") for step in (job_step, load_job_step))
-    return make_region_assignment(table, _PROGRESS_REGION, content, rank)
-
-
-def make_region_assignment(table: Table, region: int, content: bytes, first_row: int = 0) -> "_native.Push":
-    ids = _make_ids(region, len(content)) + first_row
-    return table._native, ids.view(np.uint64), _encode_rows(content), _native.WriteKind.ASSIGN
+    return table._native, ids, _encode_rows(content), _native.WriteKind.ASSIGN
 
 
 def list_training_jobs(client: Client, *table_names: str) -> dict[str, JobRecord]:
     """Returns the records of the jobs that train any of `table_names`, by the names of their own tables."""
-    tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == DIM]
+    tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == _DIM]
     records = {table.name: JobStore(table).read_record() for table in tables}
     return {name: record for name, record in records.items() if record and set(table_names) & set(record.table_names)}
 
 
 def _encode_rows(content: bytes) -> Rows:
-    triples = np.frombuffer(content + bytes(-len(content) % ROW_BYTES), np.uint8).reshape(-1, _BYTES_PER_VALUE)
+    triples = np.frombuffer(content + bytes(-len(content) % _ROW_BYTES), np.uint8).reshape(-1, _BYTES_PER_VALUE)
     words = np.zeros((len(triples), 4), np.uint8)
     words[:, :_BYTES_PER_VALUE] = triples
-    return words.view("<u4").astype(np.float32).reshape(-1, DIM)
+    return words.view("<u4").astype(np.float32).reshape(-1, _DIM)
 
 
 def _make_ids(region: int, byte_count: int) -> NDArray[np.int64]:
-    return (region << 32) + np.arange(-(-byte_count // ROW_BYTES))
+    return (region << 32) + np.arange(-(-byte_count // _ROW_BYTES))

@@ -37,7 +37,6 @@ from chainps.torch.sessions import (
     rebind_table,
     split_requests,
 )
-from chainps.torch.swap_log import count_copy, has_replaced_rows, insert_replaced_rows
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
 from chainps.torch.writes import EditKind, edit_rows, is_next_write_skipped, load_once, overwrite_rows
 
@@ -126,17 +125,6 @@ class TableMatrix:
         if (loaded_rows := self._get_loaded_rows()) is not None:
             return loaded_rows[ids.start : ids.stop].copy()
         return pull_rows(table, np.arange(ids.start, ids.stop))
-
-    def copy_rows(self, ids: range) -> Rows:
-        """Like `read_rows`, for a copy that the program may restore later."""
-        rows = self.read_rows(ids)
-        self.finish_copy(np.arange(ids.start, ids.stop), rows)
-        return rows
-
-    def finish_copy(self, ids: NDArray[np.int64], rows: Rows) -> None:
-        count_copy(self.table)
-        if has_replaced_rows(self.table):
-            insert_replaced_rows(self.table, ids, rows)
 
     @contextlib.contextmanager
     def edit_rows(self, ids: range, kind: EditKind) -> Iterator[Rows]:
@@ -322,13 +310,10 @@ class ReplacedMatrix(TableMatrix):
 
     def __init__(self, matrix: TableMatrix) -> None:
         super().__init__(matrix.table, matrix.row_count)
-        self._rows = matrix.copy_rows(range(matrix.shape[0]))
+        self._rows = matrix.read_rows(range(matrix.shape[0]))
 
     def read_rows(self, ids: range) -> Rows:
         return self._rows[ids.start : ids.stop]
-
-    def copy_rows(self, ids: range) -> Rows:
-        return self.read_rows(ids)
 
     @contextlib.contextmanager
     def edit_rows(self, ids: range, kind: EditKind) -> Iterator[Rows]:

@@ -273,8 +273,7 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
             if matrix in written_matrices:
                 rows = stack.enter_context(_edit_rows(matrix_views[0], ids, operator, args, kwargs))
             else:
-                read_rows = matrix.copy_rows if operator.name() in (*_COPIES, "aten::copy_") else matrix.read_rows
-                rows = _convert_rows(read_rows(ids), matrix_views[0])
+                rows = _convert_rows(matrix.read_rows(ids), matrix_views[0])
             for view in matrix_views:
                 offset = view.storage_offset() - ids.start * matrix.table.dim
                 tensors_by_view_id[id(view)] = rows.as_strided(view.shape, view.stride(), offset)

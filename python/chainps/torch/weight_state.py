@@ -91,11 +91,9 @@ class WeightState:
                 destination[key] = torch.from_numpy(rows := matrix.read_rows(range(matrix.shape[0])))
             matrix.saved_entry = (key, weakref.ref(destination[key]))
             record_saved_rows(matrix.table, range(len(rows)), rows)
-            matrix.finish_copy(np.arange(len(rows)), rows)
         else:
             saved = destination[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
             record_saved_rows(matrix.table, saved.ids.numpy(), rows := saved.values.numpy())
-            matrix.finish_copy(saved.ids.numpy(), rows)
         add_saved_values(worker_steps, table, rows)
         if isinstance(destination, collections.OrderedDict):  # As by default. A plain one has no weak references.
             self._saved_entries.append(_SavedEntry(destination, key, worker_steps, self._client._get_push_position()))

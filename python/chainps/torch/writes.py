@@ -1,7 +1,6 @@
 """Overwrites and edits of parameters. Each request is one atomic push, which keeps the rows' optimizer state."""
 
 import enum
-import functools
 import weakref
 from collections.abc import Callable
 
@@ -14,8 +13,7 @@ from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
 from chainps.torch.saved_checksums import forget_saved_rows
-from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_requests
-from chainps.torch.swap_log import count_write, find_swap_log
+from chainps.torch.sessions import split_requests
 
 
 class EditKind(enum.Enum):
@@ -54,7 +52,6 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     Invariant: a load takes one job step, after its writes. Their number depends on the rows, so with a step for each
     a repeated batch would number its later writes differently. An interrupted load is safe to repeat.
     """
-    count_write(table)
     if (window := table.client._get_push_window()) is None:
         load()
         return
@@ -74,8 +71,6 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
 
 def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load: bool = True) -> None:
     """With `is_load`, call it inside `load_once`."""
-    if not is_load:
-        count_write(table)
     for part in split_requests(len(ids), table.dim):
         _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part], is_load=is_load)
     if restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id()):
@@ -84,18 +79,14 @@ def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load:
 
 def edit_rows(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind) -> None:
     """Changes `old_rows` to `rows`. An element that is equal in both keeps the value that the servers have by now."""
-    count_write(table)
     # The requests do not depend on the values, so that a job that repeats the edit gives them the same steps.
     for part in split_requests(len(ids), table.dim):
         (indices,) = (rows[part] != old_rows[part]).any(1).nonzero()
-        changed_rows = old_rows[part][indices]
-        coefficients = _fit_transform(changed_rows, rows[part][indices], kind)
-        _send_transform(table, ids[part][indices], *coefficients, kind=kind, old_rows=changed_rows)
+        _send_transform(table, ids[part][indices], *_fit_transform(old_rows[part][indices], rows[part][indices], kind))
 
 
 def follow_edit(table: Table, row_count: int) -> bool:
     """Call it instead of `edit_rows` if rank 0 sends the edit. Returns whether a job has already applied it."""
-    count_write(table)
     if (window := table.client._get_push_window()) is None:
         return is_next_write_skipped(table)
     return window.follow_writes(table.name, len(list(split_requests(row_count, table.dim))))
@@ -137,30 +128,12 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
 
 
 def _send_transform(
-    table: Table,
-    ids: NDArray[np.int64],
-    scales: Rows,
-    offsets: Rows,
-    *,
-    kind: EditKind = EditKind.ASSIGNMENT,
-    old_rows: Rows | None = None,
-    is_load: bool = False,
+    table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows, *, is_load: bool = False
 ) -> None:
     """A job numbers the edits of a batch with its pushes. Other writes must not advance `last_step`."""
-    client, window = table.client, table.client._get_push_window()
-    has_job_step = not is_load and window is not None
-    is_skipped = is_next_write_skipped(table)
-    if not has_job_step and (len(ids) == 0 or (is_skipped and not is_load)):
-        return None
-    forget_saved_rows(table)
-    push = (table._native, ids.view(np.uint64), np.concatenate([scales, offsets], axis=1), _native.WriteKind.TRANSFORM)
-    send = functools.partial(client._send_write, push, has_job_step=has_job_step)
-    log = find_swap_log(client)
-    if log is None or len(ids) == 0 or is_skipped or not log.is_write_logged(table, kind is EditKind.ASSIGNMENT):
-        return send()
-    if old_rows is None or log.has_inherited_entries():  # With those, a Dense holds other values than the servers.
-        client._native.flush(convert_timeout(None))
-        old_rows = rebind_table(table, get_auxiliary_client(client)).pull(ids)
-    with np.errstate(all="ignore"):
-        rows = scales * old_rows + offsets
-    return log.send_write(table, ids, old_rows, rows, send)
+    has_job_step = not is_load and table.client._get_push_window() is not None
+    if has_job_step or (len(ids) > 0 and (is_load or not is_next_write_skipped(table))):
+        forget_saved_rows(table)
+        coefficients = np.concatenate([scales, offsets], axis=1)
+        push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
+        table.client._send_write(push, has_job_step=has_job_step)
