@@ -1,5 +1,8 @@
 """Open bugs that belong to no other file. The README lists them."""
 
+import os
+import signal
+import sys
 import time
 
 import numpy as np
@@ -43,6 +46,31 @@ def test_table_creation_is_prompt_while_a_server_is_cut_from_the_managers(namesp
     with chainps.connect(cluster.file, timeout=2) as client:
         cluster.network.cut_links(cluster.get_chain()[:1], cluster.managers)
         client.create_table("item", DIM)
+
+
+PAUSING_WORKER = """
+import os, signal, sys, threading
+import chainps
+
+client = chainps.connect(sys.argv[1], "writer")
+table = client.create_table("item", 1)
+table.push(range(1000), [[1]] * 1000)
+threading.Timer(1, os.kill, (os.getpid(), signal.SIGSTOP)).start()
+while True:
+    table.push_async(range(1000), [[1]] * 1000)
+"""
+
+
+@pytest.mark.xfail(reason="a head cannot probe a worker behind a gateway", raises=chainps.TimeoutError, strict=False)
+def test_paused_worker_behind_a_gateway_does_not_delay_sync(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=1)  # The head of any other range would probe the worker.
+    host = cluster.network.add_host("worker")
+    cluster.network.cut_links(["worker"], cluster.get_chain()[:1])
+    with chainps.connect(cluster.file, "reader") as client:
+        worker = host.start_process(sys.executable, "-c", PAUSING_WORKER, cluster.file, log_name="worker")
+        assert os.WSTOPSIG(os.waitpid(worker.pid, os.WUNTRACED)[1]) == signal.SIGSTOP
+        client.sync(timeout=2)
 
 
 def test_connect_is_prompt_while_a_disk_server_is_cut_from_the_managers(namespace_cluster):

@@ -114,6 +114,42 @@ def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster, me
         cluster.kill_nodes(member)
 
 
+@pytest.mark.xfail(reason="large pushes queue on small disks", raises=chainps.TimeoutError, strict=False)
+def test_large_pushes_complete_within_ten_seconds_of_a_crash(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_small_disks(cluster, "memory")
+    gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
+    barrier = threading.Barrier(WORKER_COUNT + 1, timeout=30)
+
+    def run_pushes(index):
+        with chainps.connect(cluster.file, f"w{index}", timeout=10) as client:
+            tensor = client.create_tensor("tower", gradients.shape)
+            client.push_async({tensor: (None, gradients)})
+            barrier.wait()
+            result = client.push_async({tensor: (None, gradients)})
+            barrier.wait()
+            result.result(10)
+
+    tail = cluster.get_chain()[-1]
+    with ThreadPoolExecutor(WORKER_COUNT) as executor:
+        results = executor.map(run_pushes, range(WORKER_COUNT))
+        barrier.wait()
+        barrier.wait()
+        cluster.kill_nodes(tail)
+        list(results)
+
+
+@pytest.mark.xfail(reason="pushes are admitted although no compaction can free their space", strict=False)
+def test_training_continues_on_disks_that_hold_no_second_snapshot(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_small_disks(cluster, "disk")
+    gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
+    with chainps.connect(cluster.file, timeout=10) as client:
+        tensors = [client.create_tensor(f"tower-{index}", gradients.shape) for index in range(4)]
+        for tensor in 4 * tensors:
+            client.push({tensor: (None, gradients)})
+
+
 def test_pauses_during_large_pushes_to_two_ranges_do_not_fill_the_disks(namespace_cluster):
     cluster = namespace_cluster
     start_on_small_disks(cluster, "disk", range_count=2)

@@ -59,8 +59,7 @@ def test_two_directories_suffice_after_two_stops_and_a_crash(namespace_cluster, 
         assert (client.get_table("item").pull(np.arange(100)) == -2).all()
 
 
-def test_restarted_managers_wait_for_a_stopped_server_that_returns_empty(namespace_cluster):
-    cluster = namespace_cluster
+def empty_stopped_server_after_manager_restarts(cluster):
     stop_two_servers_and_kill_the_third(cluster)
     cluster.wait_for_status(lambda status: list_servers(status, "crashed"))
     for name in cluster.managers:  # They then cannot tell whether the third directory is old.
@@ -69,8 +68,19 @@ def test_restarted_managers_wait_for_a_stopped_server_that_returns_empty(namespa
         wait_until(lambda name=name, count=vote_count: cluster.read_log(name).count("has caught up and votes") > count)
     shutil.rmtree(cluster.get_data_directory(cluster.servers[1]))
     cluster.start_nodes(*cluster.servers)
+
+
+def test_restarted_managers_wait_for_a_stopped_server_that_returns_empty(namespace_cluster):
+    empty_stopped_server_after_manager_restarts(namespace_cluster)
     with pytest.raises(chainps.TimeoutError):
-        chainps.connect(cluster.file, timeout=8)
+        chainps.connect(namespace_cluster.file, timeout=8)
+
+
+@pytest.mark.xfail(reason="nothing proves that the third directory is current", raises=chainps.TimeoutError)
+def test_two_directories_suffice_after_the_managers_have_restarted(namespace_cluster):
+    empty_stopped_server_after_manager_restarts(namespace_cluster)
+    with chainps.connect(namespace_cluster.file, timeout=8) as client:
+        assert (client.get_table("item").pull(np.arange(100)) == -2).all()
 
 
 def test_rebuild_waits_for_a_stopped_server_whose_address_another_has_taken(namespace_cluster):
