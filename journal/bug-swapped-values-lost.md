@@ -27,7 +27,6 @@ Substituting lookups too would give a restart that omits the load an evaluation 
 the written ones are right depends on what the program does later. Saving the best weights is more common than swapping, and a swap has a safe
 alternative, so the old bug was judged the lesser one.
 
-**Also open.** A write after an epoch runs again if the process dies before the next epoch begins. Only the first fix covered that. Skipping it by its
-index would drop a different write if the restart omits one.
+For the write after an epoch, which only the first fix covered, see bug-write-after-epoch-repeated.md.
 
 **Tests.** `tests/python/test_job_swaps.py` has the expected failure, and the programs that the two fixes broke.

@@ -9,7 +9,7 @@ import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NoReturn, Self, TypeAlias
+from typing import TYPE_CHECKING, NoReturn, Self, TypeAlias
 
 from numpy.typing import ArrayLike
 
@@ -32,6 +32,9 @@ from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
 from chainps.table import Ids, Rows, Table
+
+if TYPE_CHECKING:
+    from chainps.torch.write_log import WriteLog
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
@@ -107,6 +110,7 @@ class Client:
         # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
         # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
+        self._write_log: WriteLog | None = None  # Of the job whose loop has run last, until a later stage trains.
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._unfinished_window: PushWindow | None = None  # That of the last batch, unless it has run to its end.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
@@ -411,6 +415,11 @@ class Client:
             if name not in running_jobs and (table_names is None or table_names & trained_names):
                 write_record()
                 self._complete_jobs.pop(name, None)
+                self._end_write_log(name)
+
+    def _end_write_log(self, job_name: str) -> None:
+        if self._write_log is not None and self._write_log.job_name == job_name:
+            self._write_log = None
 
     def _run_push(self, send: Callable[[_native.PushReceipt], Value]) -> Value:
         """Sends a push that `_admit_push` has admitted."""
@@ -421,11 +430,11 @@ class Client:
                 window.release_refused_push()
             raise
 
-    def _send_write(self, push: "_native.Push", *, has_job_step: bool) -> None:
+    def _send_write(self, pushes: list["_native.Push"], *, has_job_step: bool) -> None:
         """Sends a write to a parameter of chainps.torch. Returns when all workers see it."""
         if not has_job_step:
-            self._assign_without_step([push])
-        elif self._admit_push(pushes := [push], None, None, is_write=True):
+            self._assign_without_step(pushes)
+        elif self._admit_push(pushes, None, None, is_write=True):
             last_step = self._native.get_last_step()
             self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
             self._write_step_count += self._native.get_last_step() - last_step

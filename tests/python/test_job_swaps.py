@@ -127,6 +127,7 @@ def test_state_of_a_restarted_job_has_the_values_that_were_loaded_before_the_cra
             ((key, values),) = state.items()
             if not is_restart:
                 state[key] = torch.ones(2, 1)
-                model.load_state_dict(state)
+                with chainps.torch.overwrite_server_rows():
+                    model.load_state_dict(state)
                 raise SimulatedCrashError
             assert values.flatten().tolist() == model(IDS).flatten().tolist() == [1, 1]

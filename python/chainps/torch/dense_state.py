@@ -42,6 +42,8 @@ def _load_from_state_dict(
     if not _is_inside_dense(self):
         _load_layer(self, state_dict, prefix, local_metadata)
     _load_local_entries(self, state_dict, prefix, local_metadata, *args, **kwargs)
+    for store in {parameter.store for parameter in self._parameters.values() if type(parameter) is DenseParameter}:
+        store.watch_parameters()  # `load_tensors` has suspended that for PyTorch's copy.
     check_whole_load()  # The outermost module comes first, so a refusal precedes the load of its local layers too.
 
 

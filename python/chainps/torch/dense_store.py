@@ -35,10 +35,12 @@ from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
+from chainps.torch.write_log import Operation, compute_checksum, describe_operation, get_write_log
 from chainps.torch.writes import (
     EditKind,
     edit_rows,
     follow_edit,
+    follow_logged_edit,
     is_interruption,
     is_next_write_skipped,
     load_once,
@@ -192,6 +194,8 @@ class DenseStore:
 
     def finish_push(self, key: str) -> None:
         self._stepped_keys.add(key)
+        if get_write_log(self.tables[key]) is not None:  # A later stage has begun, which only the first rank records.
+            self._client._write_log = None
         _stepping_stores[id(self._client), self._name] = self
         self._shared_write_keys.discard(key)
         if self._write_flags is not None:
@@ -339,7 +343,9 @@ class DenseStore:
                     self._client._assign_without_step(pushes)
                 self._known_values |= values
 
-    def publish_writes(self, keys: Iterable[str] | None = None, kind: EditKind | None = None) -> None:
+    def publish_writes(
+        self, keys: Iterable[str] | None = None, kind: EditKind | None = None, operation: Operation | None = None
+    ) -> None:
         """Sends the program's writes to the tensors `keys`, by default all, to the servers.
 
         With the `kind` of an operation, it is sent even if it has changed nothing, so that it always takes a job step.
@@ -350,13 +356,13 @@ class DenseStore:
                 self._publish_batch_writes(keys, window)
             for key in keys:
                 if key in self.parameters and self._is_written_by_other_rank(key):
-                    self._follow_write(key, kind)
+                    self._follow_write(key, kind, operation)
             keys = [key for key in keys if not self._is_written_by_other_rank(key)]
             if values := {key: self._read_local(key) for key in keys if kind or self._is_modified(key)}:
                 if self.phase == Phase.TRAINING:
                     if kind is None:
                         self._authorize_state_writes(values)
-                    self._edit_tensors(values, kind)
+                    self._edit_tensors(values, kind, operation)
                 else:
                     initialize_once(
                         self._client,
@@ -391,16 +397,35 @@ class DenseStore:
             self.pull_buffers()
             raise
 
-    def _follow_write(self, key: str, kind: EditKind | None) -> None:
+    def _follow_write(self, key: str, kind: EditKind | None, operation: Operation | None) -> None:
         """Keeps this rank's copy equal to that of the first rank, which sends the same write unless a job skips it."""
         if not (is_modified := self._is_modified(key)) and kind is None:
             return
         table, known_values = self.tables[key], self._known_values[key]
         if follow_edit(table, -(-known_values.size // table.dim)):
             self._copy_in_place(key, known_values)  # They include the write's first run.
-        elif is_modified:
+            return
+        if get_write_log(table) is not None:
+            self._follow_logged_write(key, kind or EditKind.ASSIGNMENT, operation)
+        if is_modified:
             self._shared_write_keys.add(key)
             self._known_values[key] = self._read_local(key)
+
+    def _follow_logged_write(self, key: str, kind: EditKind, operation: Operation | None) -> None:
+        known_values, values = self._known_values[key], self._read_local(key)
+        operation = operation or self._describe_assignment(key, values)
+        old_values = np.where(values == self._round_known_values(key), values, known_values)
+        ids, rows = self._split_blocks(key, values)
+        try:
+            if follow_logged_edit(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind, operation):
+                self._copy_in_place(key, rows.ravel()[: values.size].reshape(values.shape))
+        except ConflictError:
+            self._copy_in_place(key, known_values)
+            raise
+
+    def _describe_assignment(self, key: str, values: Rows) -> Operation:
+        """Describes a write that was found by comparison."""
+        return describe_operation(self.tables[key], "assignment", lambda: compute_checksum(values))
 
     def load_tensors(self, tensors: Mapping[str, torch.Tensor], saved_steps: WorkerSteps) -> None:
         """Overwrites the servers' tensors, in any phase. The caller then copies the same values to the module."""
@@ -486,7 +511,7 @@ class DenseStore:
         for key in self._buffer_keys:
             values.pop(key, None)
 
-    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None) -> None:
+    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None, operation: Operation | None) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
         self._client._native.flush(convert_timeout(None))
         for key, new_values in values.items():
@@ -504,8 +529,13 @@ class DenseStore:
             if self._write_flags is not None:
                 self._write_flags.set_flag(key, True)
             try:
-                edit_rows(
-                    self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind or EditKind.ASSIGNMENT
+                is_skipped |= edit_rows(
+                    self.tables[key],
+                    ids,
+                    self._split_blocks(key, old_values)[1],
+                    rows,
+                    kind or EditKind.ASSIGNMENT,
+                    operation or self._describe_assignment(key, new_values),
                 )
                 if is_skipped:  # The operation has started from other values than the servers'.
                     values[key] = self._pull(self._auxiliary_tables, [key])[key]

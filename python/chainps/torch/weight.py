@@ -1,7 +1,6 @@
 """The `weight` of an embedding: a tensor without storage, whose operators read and write rows on the servers."""
 
 import contextlib
-import zlib
 from collections.abc import Iterator
 from typing import Any, Self, cast
 
@@ -20,6 +19,7 @@ from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors
+from chainps.torch.write_log import describe_operand, describe_operation
 from chainps.torch.writes import EditKind, follow_edit, get_edit_kind, load_once
 
 aten = torch.ops.aten
@@ -315,11 +315,7 @@ def _check_equal_writes(
 def _describe_argument(value: object) -> object:
     if isinstance(value, WeightView):
         return value.matrix.table.name, tuple(value.shape), value.stride(), value.storage_offset()
-    if isinstance(value, torch.Tensor):
-        values = value.materialize() if isinstance(value, VirtualTensor) else value.detach().to_dense()
-        values = values.flatten().to("cpu", memory_format=torch.contiguous_format, copy=True)
-        return tuple(value.shape), zlib.crc32(values.view(torch.uint8).numpy().data)
-    return repr(value) if isinstance(value, int | float | str) else None  # The repr of NaN equals itself.
+    return describe_operand(value)
 
 
 @contextlib.contextmanager
@@ -341,7 +337,10 @@ def _edit_rows(
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
     else:
-        with view.matrix.edit_rows(ids, _get_edit_kind(operator, args)) as rows:
+        operation = describe_operation(
+            view.matrix.table, operator.name(), lambda: list(map(_describe_argument, tree_leaves((args, kwargs))))
+        )
+        with view.matrix.edit_rows(ids, _get_edit_kind(operator, args), operation) as rows:
             stored, converted = torch.from_numpy(rows), _convert_rows(rows, view)
             yield converted
             if converted.data_ptr() != stored.data_ptr():  # Elements that did not change keep their precision.

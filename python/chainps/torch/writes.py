@@ -10,10 +10,11 @@ from numpy.typing import NDArray
 from chainps import _native
 from chainps._arguments import convert_timeout
 from chainps.client import Client
-from chainps.errors import ConflictError
+from chainps.errors import ConflictError, Error, NotFoundError
 from chainps.table import Rows, Table
 from chainps.torch.saved_checksums import forget_saved_rows
 from chainps.torch.sessions import split_requests
+from chainps.torch.write_log import Operation, WriteLog, get_write_log
 
 
 class EditKind(enum.Enum):
@@ -71,18 +72,52 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
 
 def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load: bool = True) -> None:
     """With `is_load`, call it inside `load_once`."""
+    if is_load and len(ids) > 0 and (log := get_write_log(table)) is not None:
+        log.record_load(table)
     for part in split_requests(len(ids), table.dim):
         _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part], is_load=is_load)
     if restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id()):
         restore_state(table)
 
 
-def edit_rows(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind) -> None:
-    """Changes `old_rows` to `rows`. An element that is equal in both keeps the value that the servers have by now."""
+def edit_rows(
+    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, operation: Operation
+) -> bool:
+    """Changes `old_rows` to `rows`. An element that is equal in both keeps the value that the servers have by now.
+
+    Returns whether the `WriteLog` has skipped any rows.
+    """
+    is_skipped = False
     # The requests do not depend on the values, so that a job that repeats the edit gives them the same steps.
     for part in split_requests(len(ids), table.dim):
-        (indices,) = (rows[part] != old_rows[part]).any(1).nonzero()
-        _send_transform(table, ids[part][indices], *_fit_transform(old_rows[part][indices], rows[part][indices], kind))
+        if (log := get_write_log(table)) is None:
+            _send_edit(table, ids[part], old_rows[part], rows[part], kind, None)
+            continue
+        with table.client._deferred_write_lock:  # The pushes of several threads must store the log in order.
+            entries, is_linear = log.copy_entries(), kind is not EditKind.ASSIGNMENT
+            if not log.admit_write(table, ids[part], old_rows[part], rows[part], operation, is_linear):
+                is_skipped = True
+                continue
+            try:
+                _send_edit(table, ids[part], old_rows[part], rows[part], kind, log)
+            except Error as error:
+                if not is_interruption(error):
+                    log.restore_entries(entries)
+                raise
+    return is_skipped
+
+
+def follow_logged_edit(
+    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, operation: Operation
+) -> bool:
+    """Returns what `edit_rows` returns on rank 0, which sends the edit. Resets the skipped `rows` to `old_rows`."""
+    if (log := get_write_log(table)) is None:
+        return False
+    is_skipped, is_linear = False, kind is not EditKind.ASSIGNMENT
+    for part in split_requests(len(ids), table.dim):
+        if not log.admit_write(table, ids[part], old_rows[part], rows[part], operation, is_linear):
+            is_skipped, rows[part] = True, old_rows[part]
+    return is_skipped
 
 
 def follow_edit(table: Table, row_count: int) -> bool:
@@ -101,7 +136,7 @@ def is_next_write_skipped(table: Table) -> bool:
 def assign_states(table: Table, ids: NDArray[np.int64], states: Rows) -> None:
     """Call it inside `load_once`."""
     push = (table._native, ids.view(np.uint64), np.ascontiguousarray(states), _native.WriteKind.ASSIGN_STATE)
-    table.client._send_write(push, has_job_step=False)
+    table.client._send_write([push], has_job_step=False)
 
 
 def keep_state_after_overwrite(table: Table, restore_state: Callable[[Table], None]) -> None:
@@ -127,8 +162,28 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
     return np.where(is_finite, scales, np.float32(0)), np.where(is_finite, offsets, rows)
 
 
+def _send_edit(
+    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, log: WriteLog | None
+) -> None:
+    (indices,) = (rows != old_rows).any(1).nonzero()
+    ids, (scales, offsets) = ids[indices], _fit_transform(old_rows[indices], rows[indices], kind)
+    try:
+        _send_transform(table, ids, scales, offsets, log=log)
+    except NotFoundError:
+        if log is None:
+            raise
+        _send_transform(table, ids, scales, offsets)  # The program may have deleted the job.
+        table.client._write_log = None
+
+
 def _send_transform(
-    table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows, *, is_load: bool = False
+    table: Table,
+    ids: NDArray[np.int64],
+    scales: Rows,
+    offsets: Rows,
+    *,
+    is_load: bool = False,
+    log: WriteLog | None = None,
 ) -> None:
     """A job numbers the edits of a batch with its pushes. Other writes must not advance `last_step`."""
     has_job_step = not is_load and table.client._get_push_window() is not None
@@ -136,4 +191,4 @@ def _send_transform(
         forget_saved_rows(table)
         coefficients = np.concatenate([scales, offsets], axis=1)
         push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
-        table.client._send_write(push, has_job_step=has_job_step)
+        table.client._send_write([push] if log is None else [push, log.make_assignment()], has_job_step=has_job_step)
