@@ -11,7 +11,7 @@
 - **Also fixed:** The nodes of a recovery used to outlive `up`, as a partial remedy. They outlived a `LocalCluster` too, and the next `up`
   stopped them while workers used them. They have their normal lifetime again.
 - **Cost:** A recovery also writes one checkpoint, and workers wait for all of it instead of for their ranges. The old files take
-  their space until then. If the checkpoint fails on a serving cluster, `up` warns and removes the backup.
+  their space until then. If the checkpoint fails, [so does `up`](bug-recovery-without-checkpoint.md).
 - **What remains:** Servers that `chainps server` starts have no launcher, so three crashes after their start lose the range as at any other time.
 - **Test:** tests/cluster/test_local_recovery.py; tests/cluster/test_interrupted_commands.py:
   `test_cluster_that_is_killed_with_up_keeps_the_model_of_its_stop`
@@ -24,7 +24,7 @@ Independent, model-run checks of the fix and of the tools found these. The tests
 |---|---|---|
 | With a server from `chainps server`, no `up` succeeded after a killed one. | The rollback did not include that server, which kept a newer map. | If a stored map lists such a server, there is no backup, and the nodes outlive `up` as before. A crash of three servers then still loses the model. |
 | A rollback deleted files that an operator had moved back meanwhile. | It removed all that the backup lacked. | It keeps files that are older than the backup. |
-| On a nearly full disk, SIGKILL to `up` lost the model before any warning. | A second checkpoint followed the removal of the backup. | `up` warns and serves; the managers retry the checkpoint. |
+| On a nearly full disk, SIGKILL to `up` lost the model before any warning. | A second checkpoint followed the removal of the backup. | `up` takes only one. |
 | After a move of its directory, a recovered cluster refused workers. | A missing parent counted as a backup. | The listeners hold the parent open. |
 | A recovery that stalled ignored Ctrl-C for 240 s, as it had before the fix. | Signals were blocked from its start. | They are blocked only once the nodes may have the only copy. |
 | A server from `local add-server` during a recovery blocked the next one. | It had no backup, and saved a newer map. | The command refuses while there is a backup. |

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "chainps/client.h"
 #include "checkpoint_tools/remote_files.h"
+#include "checkpoint_tools/save.h"
 #include "cli/commands.h"
 #include "cli/drain.h"
 #include "cli/options.h"
@@ -83,7 +84,7 @@ bool is_checkpoint_retained(const ClusterFile& cluster, Duration timeout) try {
 void replace_retired_checkpoint(const ClusterFile& cluster, Duration timeout) {
   if (is_checkpoint_retained(cluster, timeout)) return;
   try {
-    take_periodic_checkpoint(cluster, {});
+    take_periodic_checkpoint(cluster, make_automatic_checkpoint_path(cluster), {});
   } catch (const Error& error) {
     throw_error(error.get_code(),
                 "the servers hold no replica, but the last copy of the latest periodic checkpoint, and this command "

@@ -177,6 +177,8 @@ void add_up_commands(CLI::App& app) {
   add_count_option(up, "--checkpoint-interval", options.checkpoint_interval_s, 0, UINT32_MAX,
                    "Seconds between periodic checkpoints; 0 disables them");
   up.add_flag("--temporary", options.is_temporary, "Take no periodic or final checkpoint, and continue from none");
+  up.add_flag("--allow-unsaved-model", options.allows_unsaved_model,
+              "Serve a model from the servers' files even if no checkpoint of it can be written");
   up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");
   up.add_flag_callback(
         "--stop-with-parent", [] { prctl(PR_SET_PDEATHSIG, SIGTERM); },

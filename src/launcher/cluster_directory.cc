@@ -1,6 +1,7 @@
 #include "launcher/cluster_directory.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "base/containers.h"
 #include "base/error.h"
@@ -46,12 +47,28 @@ bool has_current_stop_marker(const DataDirectoryOptions& directory) {
          });
 }
 
+/// Like remove_all(), but leaves mount points, their lost+found and their parent directories.
+void remove_node_files(const fs::path& path) {
+  if (path.filename() == kLostAndFoundName) return;
+  if (is_directory(symlink_status(path))) {
+    for (const fs::path& child : std::vector<fs::path>(fs::directory_iterator(path), {})) remove_node_files(child);
+    if (rmdir(path.c_str()) == 0 || errno == ENOTEMPTY || errno == EBUSY) return;
+  }
+  remove(path);
+}
+
+bool has_node_files(const fs::path& path) {
+  return path.filename() != kLostAndFoundName &&
+         (!is_directory(symlink_status(path)) || std::ranges::any_of(fs::directory_iterator(path), has_node_files));
+}
+
 }  // namespace
 
 void check_directory_unused(const fs::path& data_directory, const std::optional<ClusterRecord>& record) {
   if (record && record->phase != ClusterPhase::kStopped) return;
   // A stopped cluster leaves its cluster file. The credentials that belong to that file are replaced with it.
   const auto is_replaceable = [&](std::string_view name) {
+    if (!has_node_files(data_directory / name)) return true;
     if (name != kEtcdDirectoryName) return name == kClusterFileName;
     return std::ranges::none_of(fs::directory_iterator(data_directory / name),
                                 [](const fs::directory_entry& entry) { return entry.is_directory(); });
@@ -98,8 +115,8 @@ void release_space(const fs::path& data_directory) { fs::remove(data_directory /
 
 void remove_node_data(const fs::path& data_directory) {
   release_space(data_directory);
-  fs::remove_all(data_directory / kEtcdDirectoryName);
-  fs::remove_all(data_directory / kServersDirectoryName);
+  remove_node_files(data_directory / kEtcdDirectoryName);
+  remove_node_files(data_directory / kServersDirectoryName);
 }
 
 }  // namespace chainps

@@ -7,6 +7,9 @@
 // What an earlier local cluster has left in its data directory.
 namespace chainps {
 
+/// A node's directory has this entry if it is the root of a file system. Only the superuser can read it.
+inline constexpr const char* kLostAndFoundName = "lost+found";
+
 /// Refuses a directory without node data of a local cluster, in which a new cluster would overwrite the user's files.
 void check_directory_unused(const std::filesystem::path& data_directory, const std::optional<ClusterRecord>& record);
 /// Counts the servers that were asked to stop, and have saved their replicas.

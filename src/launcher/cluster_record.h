@@ -36,6 +36,8 @@ struct LocalClusterOptions {
   bool is_temporary = true;
   uint32_t checkpoint_interval_s = ClusterFile{}.checkpoint_interval_s;
   std::filesystem::path restore_directory;  // Of the checkpoint to start from.
+  /// A recovery with memory durability serves even if it cannot take its checkpoint. Not stored.
+  bool allows_unsaved_model = false;
   bool is_detached = false;
   /// The launcher exists only for this cluster, so stop() in another process sends it SIGTERM too.
   bool is_launcher_dedicated = false;

@@ -115,15 +115,31 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord
                                 output_directory.native(), location)};
 }
 
-/// Takes the checkpoint that replaces the recovery backup. Throws unless the cluster still has the model.
-void save_recovered_model(const ClusterFile& cluster, const std::vector<LocalNode>& nodes) try {
+/// Takes the checkpoint that replaces the recovery backup. Throws if that fails and `is_required`, or if the cluster no
+/// longer has the model.
+void save_recovered_model(const fs::path& data_directory, const ClusterFile& cluster,
+                          const std::vector<LocalNode>& nodes, bool is_required) try {
+  const fs::path checkpoint = make_automatic_checkpoint_path(cluster);
+  {
+    // A rollback of the recovery removes the checkpoint from etcd's history.
+    const FileDescriptor lock = ClusterRecord::lock(data_directory);
+    LocalModel(data_directory).add_automatic_checkpoint(checkpoint);
+  }
   std::stop_source cancellation;
   const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
     if (!std::ranges::all_of(nodes, is_running, &LocalNode::process)) cancellation.request_stop();
   });
-  take_periodic_checkpoint(cluster, cancellation.get_token());
+  take_periodic_checkpoint(cluster, checkpoint, cancellation.get_token());
 } catch (const Error& error) {
   wait_until_serving(cluster, nodes);
+  if (is_required) {
+    throw_error(
+        error.get_code(),
+        "cannot take a checkpoint of the recovered model: {}\nThe servers' files are kept. Fix the cause, or "
+        "make {} a symbolic link to another disk, and repeat 'up'.\nTo serve without a checkpoint, so that a crash of "
+        "all servers loses the model: chainps up --data-dir {} --allow-unsaved-model",
+        error.what(), quote_shell_word(cluster.checkpoint_directory), quote_shell_word(data_directory));
+  }
   // The backup may have taken the space. The model is now as safe as before its servers stopped.
   write_warning("the recovered model is in no checkpoint, so a crash of all servers would lose it: {}", error.what());
 }
@@ -215,7 +231,10 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
   if (is_resumed && previous->options.durability == Durability::kMemory) {
     if (previous->phase == ClusterPhase::kOpening) finish_restore(cluster_file, kCheckpointTimeout);
-    save_recovered_model(cluster_file, cluster.list_nodes());
+    // Without a backup, the servers have already outdated their files and admitted workers.
+    const ClusterRecord record = read_own_record(directory);
+    save_recovered_model(directory, cluster_file, record.nodes,
+                         /*is_required=*/!options.allows_unsaved_model && has_recovery_backup(directory, record));
   }
   before_serving();
   // After `before_serving`, so that the thread inherits the signal mask.
@@ -234,6 +253,7 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
   record.options.executable = find_executable(options);
   if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
   for (const uint16_t port : record.ports) planner_->reserve_port(port);
+  LocalModel(data_directory_).remove_incomplete_checkpoints();
   record.is_recovering = true;
   for (LocalNode& node : record.nodes) node.process = {};  // See stop_interrupted_recovery().
   record.write(data_directory_);

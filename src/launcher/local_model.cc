@@ -174,6 +174,26 @@ std::filesystem::path LocalModel::save_model(const std::filesystem::path& output
   return get_final_checkpoint();
 }
 
+void LocalModel::add_automatic_checkpoint(const std::filesystem::path& directory) {
+  if (record_.state != ModelState::kServing) return;
+  record_.automatic_checkpoints.insert(directory.filename());
+  write_record(record_);
+}
+
+void LocalModel::remove_incomplete_checkpoints() try {
+  if (!is_directory(get_checkpoint_directory())) return;
+  ModelRecord record = record_;
+  for (const std::string& name : record_.automatic_checkpoints) {
+    const std::filesystem::path directory = get_checkpoint_directory() / name;
+    if (exists(directory / kManifestName)) continue;
+    remove_checkpoint_files(directory);
+    record.automatic_checkpoints.erase(name);
+  }
+  if (record.automatic_checkpoints != record_.automatic_checkpoints) write_record(std::move(record));
+} catch (const std::exception& error) {
+  write_warning("cannot remove the incomplete checkpoints: {}", error.what());
+}
+
 void LocalModel::remove_old_checkpoints() {
   if (record_.state != ModelState::kSaved) return;
   ModelRecord record = record_;

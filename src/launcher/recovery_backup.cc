@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "etcd/configuration.h"
 #include "etcd/directory.h"
+#include "launcher/cluster_directory.h"
 #include "launcher/node_processes.h"
 
 namespace chainps {
@@ -41,8 +42,12 @@ void copy_sparse_file(const fs::path& source, const fs::path& target) {
     throw_errno("cannot write {}", target.native());
 }
 
+bool is_excluded_from_backup(const fs::path& path) {
+  return path.filename() == kRecoveryBackupDirectoryName || path.filename() == kLostAndFoundName;
+}
+
 /// Durably gives `target` the files of `source`, and removes its others unless they were written before `start_time`.
-/// A nested backup directory is ignored in both.
+/// Excluded entries are ignored in both.
 void mirror_directory(const fs::path& source, const fs::path& target, FileTransfer transfer,
                       fs::file_time_type start_time = fs::file_time_type::min()) {
   create_directory(target, source);
@@ -51,11 +56,11 @@ void mirror_directory(const fs::path& source, const fs::path& target, FileTransf
     std::error_code error;
     if (!exists(original) && last_write_time(path, error) < start_time) continue;
     const bool is_kept = is_directory(path) ? is_directory(original) : equivalent(original, path, error);
-    if (!is_kept && path.filename() != kRecoveryBackupDirectoryName) remove_all(path);
+    if (!is_kept && !is_excluded_from_backup(path)) remove_all(path);
   }
   for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
     const fs::path path = target / entry.path().filename();
-    if (path.filename() == kRecoveryBackupDirectoryName) continue;
+    if (is_excluded_from_backup(path)) continue;
     if (entry.is_directory()) {
       mirror_directory(entry, path, transfer);
     } else if (entry.is_regular_file() && !exists(path)) {

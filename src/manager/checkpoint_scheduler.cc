@@ -51,14 +51,18 @@ void finish_checkpoint(const ClusterFile& cluster, EtcdClient& etcd, const std::
     if ((checkpoint.state == kExpired || checkpoint.state == kFailed) && !is_latest)
       obsolete_directories.push_back(checkpoint.directory);
   }
-  if (!stop_token.stop_requested()) remove_checkpoints(cluster, obsolete_directories);
+  try {
+    if (!stop_token.stop_requested()) remove_checkpoints(cluster, obsolete_directories);
+  } catch (const Error& error) {  // The next checkpoint repeats the removal.
+    write_warning("cannot remove the failed or expired checkpoints: {}", error.what());
+  }
 }
 
 }  // namespace
 
-void take_periodic_checkpoint(const ClusterFile& cluster, const std::stop_token& stop_token) {
+void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
+                              const std::stop_token& stop_token) {
   EtcdClient etcd(cluster, kCheckpointTimeout);
-  const std::string directory = make_automatic_checkpoint_path(cluster);
   update_record<CheckpointHistory>(etcd, CheckpointHistory::kKey, [&](CheckpointHistory& history) {
     if (find_element(history.checkpoints, directory, &PeriodicCheckpoint::directory) == nullptr)
       record_start(history, directory);

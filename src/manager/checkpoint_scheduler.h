@@ -10,7 +10,8 @@
 namespace chainps {
 
 /// Takes the next periodic checkpoint at once, in the calling thread. Throws Error.
-void take_periodic_checkpoint(const ClusterFile& cluster, const std::stop_token& stop_token);
+void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
+                              const std::stop_token& stop_token);
 
 /// Takes the periodic checkpoints, on its own thread. Every manager has one, and there is no leader: once the history
 /// in etcd has been unchanged for the interval, whichever first appends to it takes the next checkpoint.

@@ -1,10 +1,12 @@
 """A recovery from the servers' files loses no saved model, whichever processes are killed."""
 
 import contextlib
+import os
 import re
 import shlex
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -94,26 +96,68 @@ def test_recovered_model_is_in_a_checkpoint_before_its_files_are_deleted(cluster
     assert push_row(cluster) == 4
 
 
-def test_recovery_succeeds_if_no_checkpoint_can_be_written(cluster):
+def test_recovery_without_a_checkpoint_serves_with_the_printed_command(cluster, tmp_path):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
     stop_servers(cluster)
     (cluster.data_directory / "checkpoints").touch()
-    assert "in no checkpoint" in run_chainps("up", "--detach", "--data-dir", cluster.data_directory).stderr
+    error = run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False).stderr
+    assert "in no checkpoint" in run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach").stderr
     assert push_row(cluster) == 2
+    run_chainps("down", "--data-dir", cluster.data_directory, "--output", tmp_path / "output")
+    cluster.start()
+    assert push_row(cluster) == 3
 
 
-@pytest.mark.xfail(reason="the recovered model is only in memory", raises=AssertionError, strict=True)
 def test_model_that_was_recovered_without_a_checkpoint_survives_a_crash_of_all_servers(cluster):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
     stop_servers(cluster)
     (cluster.data_directory / "checkpoints").touch()
-    cluster.start()
-    crash_cluster(cluster)
+    run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False)
+    with pytest.raises(chainps.Error, match="files are kept"):
+        chainps.LocalCluster(cluster.data_directory)
+    assert not list_pids(cluster.data_directory)  # Both failures have killed all servers.
+    cluster.stop()  # It reports no loss.
     (cluster.data_directory / "checkpoints").unlink()
     cluster.start()
     assert push_row(cluster) == 2
+
+
+def test_checkpoints_of_killed_recoveries_are_removed(cluster, start_process):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("large", 64).assign(range(100_000), np.ones((100_000, 64), np.float32))
+    stop_servers(cluster)
+    for _ in range(2):
+        directories = set(cluster.data_directory.glob("checkpoints/*"))
+        up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+        while set(cluster.data_directory.glob("checkpoints/*")) <= directories:
+            assert up.poll() is None
+        up.kill()
+        crash_cluster(cluster)
+        if list(cluster.data_directory.glob("checkpoints/*/manifest.chainps")):
+            pytest.skip("the checkpoint was faster than this test")
+    cluster.start()
+    assert len(list(cluster.data_directory.glob("checkpoints/*"))) == 1
+    assert push_row(cluster) == 2
+
+
+@pytest.mark.parametrize("node_directory", ["servers/server-0", "etcd/etcd-0"])
+def test_up_and_down_ignore_an_unreadable_lost_and_found(cluster, node_directory):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    stop_servers(cluster)
+    directory = cluster.data_directory / node_directory / "lost+found"
+    directory.mkdir(mode=0)
+    # Without these capabilities, file modes apply to root too.
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    for command in (["up", "--detach"], ["down"], ["up", "--detach"]):
+        arguments = [*prefix, "chainps", *command, "--data-dir", cluster.data_directory]
+        subprocess.run(arguments, check=True, timeout=2 * TIMEOUT_S)
+    assert push_row(cluster) == 2
+    directory.rmdir()
 
 
 def test_backup_of_an_earlier_recovery_is_not_used(cluster, start_process, tmp_path):
@@ -173,23 +217,37 @@ def test_recovery_without_enough_memory_ends_on_a_signal(cluster, start_process,
         assert (client.get_table("item").pull(ids) == 1).all()
 
 
-def test_killed_recovery_of_a_cluster_with_an_external_server_loses_nothing(cluster, start_process):
-    def start_server():
-        options = ["--name", "external", "--threads", 1, "--listen", "127.0.0.1:0"]
-        return start_process("chainps", "server", "--cluster", cluster.file, *options)
+def start_external_server(cluster, start_process):
+    options = ["--name", "external", "--threads", 1, "--listen", "127.0.0.1:0"]
+    return start_process("chainps", "server", "--cluster", cluster.file, *options)
 
+
+def pause_recovery_with_external_server(cluster, start_process):
     cluster.start("--threads", 1, ranges=4)
-    server = start_server()
+    server = start_external_server(cluster, start_process)
     cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
     push_row(cluster)
     stop_servers(cluster)
     server.wait(TIMEOUT_S)
-    start_server()
-    up = pause_recovery(cluster, start_process)
+    start_external_server(cluster, start_process)
+    return pause_recovery(cluster, start_process)
+
+
+def test_killed_recovery_of_a_cluster_with_an_external_server_loses_nothing(cluster, start_process):
+    up = pause_recovery_with_external_server(cluster, start_process)
     up.kill()
     up.wait()
     assert "already running" in get_error("up", "--detach", "--data-dir", cluster.data_directory, timeout=TIMEOUT_S)
     cluster.stop()
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+@pytest.mark.xfail(reason="no recovery backup includes the external server", raises=AssertionError)
+def test_crash_during_a_recovery_with_an_external_server_keeps_the_model_of_the_stop(cluster, start_process):
+    pause_recovery_with_external_server(cluster, start_process)
+    crash_cluster(cluster)
+    start_external_server(cluster, start_process)
     cluster.start()
     assert push_row(cluster) == 2
 
