@@ -31,6 +31,12 @@ class FileClient final : private ConnectionHandler {
       response = call_server(encode_message(request));
   }
 
+  bool can_read_file(const ReadFileRequest& request) try {
+    return !call_server(encode_message(request)).bytes.empty();
+  } catch (const Error&) {
+    return false;
+  }
+
   void remove_checkpoint(const std::string& directory) {
     const auto try_remove = [&] { return call_server(encode_message(RemoveCheckpointRequest{directory})).is_done; };
     if (poll_until(try_remove, timeout_, 10ms)) return;
@@ -200,10 +206,18 @@ Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::pa
   }
 }
 
-Manifest download_manifest(const ClusterFile& cluster, const std::string& directory, Duration timeout) {
+bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& directory,
+                            const std::vector<ServerInfo>& servers, Duration timeout) {
   Downloader downloader{EventLoop(cluster.read_credentials()), list_reachable_servers(cluster, timeout), directory,
                         timeout};
-  return downloader.download_newest_manifests().front();
+  const CheckpointDirectory checkpoint(directory, downloader.download_newest_manifests().front());
+  const auto is_readable = [&](const RangeFile& file) {
+    const ServerInfo* server = find_element(servers, file.server_name, &ServerInfo::name);
+    return server != nullptr && FileClient(downloader.loop, *server, timeout)
+                                    .can_read_file({directory, checkpoint.get_file_path(file).filename()});
+  };
+  return std::ranges::all_of(checkpoint.get_manifest().ranges,
+                             [&](const auto& copies) { return std::ranges::any_of(copies, is_readable); });
 }
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {

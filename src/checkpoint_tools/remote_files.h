@@ -9,8 +9,10 @@ namespace chainps {
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                            const std::filesystem::path& output_directory, Duration timeout);
 
-/// Returns the manifest of the checkpoint in `directory`. Throws kNotFound if no server has one.
-Manifest download_manifest(const ClusterFile& cluster, const std::string& directory, Duration timeout);
+/// Whether, for each range of the checkpoint in `directory`, one of `servers` can open the copy that was written under
+/// its name. Throws kNotFound if no server has a manifest.
+bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& directory,
+                            const std::vector<ServerInfo>& servers, Duration timeout);
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories);
 

@@ -68,13 +68,11 @@ void check_same_processes(const ClusterMap& map, const std::vector<std::string>&
 bool is_checkpoint_retained(const ClusterFile& cluster, Duration timeout) try {
   const StatusResponse status = fetch_status(cluster, timeout);
   if (cluster.checkpoint_storage == CheckpointStorage::kShared || !status.checkpoint) return true;
-  const auto is_retained = [&](const RangeFile& file) {
-    return std::ranges::any_of(status.map.servers, [&](const ServerRecord& record) {
-      return record.info.name == file.server_name && record.is_available() && !record.is_drain_requested;
-    });
-  };
-  return std::ranges::all_of(download_manifest(cluster, status.checkpoint->directory, timeout).ranges,
-                             [&](const auto& copies) { return std::ranges::any_of(copies, is_retained); });
+  std::vector<ServerInfo> retained_servers;
+  for (const ServerRecord& record : status.map.servers) {
+    if (record.is_available() && !record.is_drain_requested) retained_servers.push_back(record.info);
+  }
+  return has_copy_of_each_range(cluster, status.checkpoint->directory, retained_servers, timeout);
 } catch (const Error& error) {
   if (error.get_code() != StatusCode::kNotFound) throw;
   return true;  // It was restored from another machine, or no reachable server has any of it.

@@ -3,6 +3,7 @@
 import re
 import subprocess
 
+import pytest
 from harness import TIMEOUT_S, call_etcd, get_error, list_servers, run_chainps, wait_until
 from test_command_outcomes import OWN_DISK
 from test_etcd_members import run_trainer
@@ -12,7 +13,8 @@ def set_key(path, key, value):
     path.write_text(re.sub(rf"(?m)^{key} = .*$", f"{key} = {value!r}", path.read_text()))
 
 
-def test_drain_replaces_a_checkpoint_whose_last_copy_it_retires(namespace_cluster, tmp_path):
+@pytest.mark.parametrize("reuses_names", [False, True])
+def test_drain_replaces_a_checkpoint_whose_last_copy_it_retires(namespace_cluster, tmp_path, reuses_names):
     cluster = namespace_cluster
     cluster.configure_nodes(ranges=3, thread_count=1)
     manager_files = [cluster.hosts[name].directory / "cluster.toml" for name in cluster.managers]
@@ -28,8 +30,12 @@ def test_drain_replaces_a_checkpoint_whose_last_copy_it_retires(namespace_cluste
     cluster.restart_nodes(*cluster.managers)
     cluster.wait_until_ready()
 
-    for name in list(cluster.servers):
-        cluster.start_nodes(cluster.add_server(thread_count=1))
+    for index, name in enumerate(list(cluster.servers)):
+        host = cluster.add_server(thread_count=1)
+        if reuses_names and index > 0:
+            command = cluster.node_commands[host]
+            command[command.index(f"--name={host}")] = f"--name=server-{index - 1}"
+        cluster.start_nodes(host)
         cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4)
         run_chainps("drain", name, "--cluster", cluster.source_file)
         cluster.kill_nodes(name)
