@@ -1,6 +1,7 @@
 #include "launcher/cluster_directory.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "base/containers.h"
@@ -21,19 +22,35 @@ namespace {
 constexpr const char* kReservedSpaceFileName = "space.reserved";
 constexpr off_t kReservedSpaceBytes = 8 * kMiB;
 
+DataDirectoryOptions list_server_directory(const fs::path& path) {
+  DataDirectoryOptions directory{.path = path};
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(path, error)) directory.file_names.push_back(entry.path().filename());
+  if (error && error != std::errc::no_such_file_or_directory)
+    throw_error(StatusCode::kIoError, "cannot list {:?}: {}", path.native(), error.message());
+  std::ranges::sort(directory.file_names);
+  return directory;
+}
+
 size_t count_server_directories(const fs::path& data_directory, const ClusterRecord& record,
                                 const std::function<bool(const DataDirectoryOptions&)>& is_counted) {
   return std::ranges::count_if(record.nodes, [&](const LocalNode& node) {
-    const fs::path path = data_directory / kServersDirectoryName / node.name;
-    DataDirectoryOptions directory{.path = path};
-    std::error_code error;
-    for (const auto& entry : fs::directory_iterator(path, error))
-      directory.file_names.push_back(entry.path().filename());
-    if (error && error != std::errc::no_such_file_or_directory)
-      throw_error(StatusCode::kIoError, "cannot list {:?}: {}", path.native(), error.message());
-    std::ranges::sort(directory.file_names);
-    return is_counted(directory);
+    return is_counted(list_server_directory(data_directory / kServersDirectoryName / node.name));
   });
+}
+
+/// Whether a server from `chainps server` runs, or has left files of a cluster, in its default directory.
+bool has_external_server_state(const fs::path& data_directory, const ClusterRecord& record) {
+  std::error_code error;
+  return std::ranges::any_of(
+      fs::directory_iterator(data_directory / kServersDirectoryName, error), [&](const fs::path& path) {
+        const fs::path lock_path = path / "lock";  // Of DataDirectoryLock.
+        if (find_element(record.nodes, path.filename().native(), &LocalNode::name) != nullptr ||
+            !exists(lock_path, error))
+          return false;
+        const FileDescriptor lock(open(lock_path.c_str(), O_RDONLY | O_CLOEXEC));
+        return !lock || flock(lock.get(), LOCK_SH | LOCK_NB) != 0 || list_server_directory(path).has_cluster_files();
+      });
 }
 
 /// The stop markers of a cluster that a restore has replaced stay in the directory, whose map is then a newer
@@ -86,6 +103,8 @@ size_t count_stop_markers(const fs::path& data_directory, const ClusterRecord& r
 }
 
 bool has_external_server(const fs::path& data_directory, const ClusterRecord& record) {
+  if (count_server_directories(data_directory, record, &DataDirectoryOptions::has_cluster_files) == 0)
+    return has_external_server_state(data_directory, record);
   const auto is_external = [&](const ServerRecord& server) {
     return server.state != ServerState::kRemoved &&
            find_element(record.nodes, server.info.name, &LocalNode::name) == nullptr;
@@ -103,7 +122,8 @@ bool has_unsaved_model(const fs::path& data_directory, const ClusterRecord& reco
 bool is_resumable(const fs::path& data_directory, const ClusterRecord& record) {
   return has_unsaved_model(data_directory, record) &&
          (record.options.durability == Durability::kDisk ||
-          count_server_directories(data_directory, record, &DataDirectoryOptions::has_cluster_files) > 0);
+          count_server_directories(data_directory, record, &DataDirectoryOptions::has_cluster_files) > 0 ||
+          has_external_server_state(data_directory, record));
 }
 
 void reserve_space(const fs::path& data_directory) {

@@ -24,7 +24,7 @@ void reserve_space(const std::filesystem::path& data_directory);
 void release_space(const std::filesystem::path& data_directory);
 void remove_node_data(const std::filesystem::path& data_directory);
 
-/// Whether a stored map lists a server that is no node of `record`, as one that `chainps server` has added.
+/// Whether the cluster has a server that is no node of `record`, as one that `chainps server` has added.
 bool has_external_server(const std::filesystem::path& data_directory, const ClusterRecord& record);
 
 }  // namespace chainps

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/containers.h"
 #include "checkpoint_tools/save.h"
 #include "client/blocking_calls.h"
 #include "launcher/cluster_directory.h"
@@ -60,12 +61,31 @@ bool has_running_role(const ClusterRecord& record, NodeRole role) {
                              [&](const LocalNode& node) { return node.role == role && is_running(node.process); });
 }
 
+/// Whether the managers list a live server from `chainps server` that is not stopping. Returns nothing if none answers.
+std::optional<bool> has_running_external_server(const std::filesystem::path& data_directory,
+                                                const ClusterRecord& record) try {
+  if (!has_running_role(record, NodeRole::kManager)) return std::nullopt;
+  const StatusResponse status = fetch_status(ClusterFile::read(data_directory / kClusterFileName), kStatusTimeout);
+  return std::ranges::any_of(status.servers, [&](const ServerStatus& server) {
+    const bool may_be_running = server.is_reachable || status.map.is_available(server.info.id);
+    return may_be_running && server.stop_phase == StopPhase::kRunning &&
+           find_element(record.nodes, server.info.name, &LocalNode::name) == nullptr;
+  });
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 FinalCheckpoint take_final_checkpoint(const std::filesystem::path& data_directory, ClusterRecord& record,
                                       const std::filesystem::path& output_directory, bool is_detached,
                                       const std::function<void()>& before_publication) {
-  if (!has_running_role(record, NodeRole::kServer)) return {};
+  const bool lacks_own_servers = !has_running_role(record, NodeRole::kServer);
+  if (lacks_own_servers && !has_running_external_server(data_directory, record).value_or(false)) return {};
+  const auto have_servers_ended = [&](const std::vector<LocalNode>& nodes) {
+    return lacks_own_servers ? !has_running_external_server(data_directory, record).value_or(true)
+                             : std::ranges::none_of(nodes, is_running_server);
+  };
   const size_t initial_marker_count = count_stop_markers(data_directory, record);
   const bool is_launcher = record.launcher == get_current_process();
   // The servers may be exiting after a stop, and those that are restarted here cannot serve without them.
@@ -78,8 +98,7 @@ FinalCheckpoint take_final_checkpoint(const std::filesystem::path& data_director
     const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
       const auto roles = {NodeRole::kManager, NodeRole::kEtcd};
       if (!std::ranges::all_of(roles, std::bind_front(has_running_role, std::cref(record))) ||
-          std::ranges::none_of(initial_nodes, is_running_server) ||
-          count_stop_markers(data_directory, record) > initial_marker_count)
+          have_servers_ended(initial_nodes) || count_stop_markers(data_directory, record) > initial_marker_count)
         cancellation.request_stop();
     });
     const ClusterFile cluster = ClusterFile::read(data_directory / kClusterFileName);
@@ -100,8 +119,7 @@ FinalCheckpoint take_final_checkpoint(const std::filesystem::path& data_director
     // An unreadable etcd record is kDataLoss too, although the servers have every row.
     const bool has_lost_range = code == StatusCode::kDataLoss && is_range_reported_lost(data_directory);
     // A lost range may return with the files of its crashed servers, and then needs the state of the live ones too.
-    const bool is_stopping = has_lost_range || cancellation.stop_requested() ||
-                             !has_running_role(record, NodeRole::kServer) ||
+    const bool is_stopping = has_lost_range || cancellation.stop_requested() || have_servers_ended(record.nodes) ||
                              (is_stalled && (is_launcher || count_stop_markers(data_directory, record) > 0));
     if (is_stopping && !record.options.is_temporary) {
       stop_servers(record.nodes);

@@ -228,6 +228,12 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
     }
     throw Error(StatusCode::kDataLoss, LocalModel(directory).describe_loss());
   }
+  if (is_resumed && previous->phase == ClusterPhase::kStarted) {
+    if (const std::optional<std::string> restored_directory = find_interrupted_restore(cluster_file)) {
+      throw_error(StatusCode::kConflict, "an interrupted restore has replaced the cluster; repeat it with: {}",
+                  format_local_restore_command(directory, *restored_directory));
+    }
+  }
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
   if (is_resumed && previous->options.durability == Durability::kMemory) {
     if (previous->phase == ClusterPhase::kOpening) finish_restore(cluster_file, kCheckpointTimeout);
@@ -336,14 +342,15 @@ void LocalCluster::stop_interrupted_recovery(const fs::path& data_directory, pid
   if (!fs::exists(data_directory)) return;
   const FileDescriptor lock = ClusterRecord::lock(data_directory);
   const std::optional<ClusterRecord> record = try_read_own_record(data_directory);
-  if (!record || !record->is_recovering || is_running(record->launcher)) return;
-  roll_back_recovery(data_directory, *record);
+  if (!record || is_running(record->launcher)) return;
+  if (record->is_recovering) roll_back_recovery(data_directory, *record);
+  // Nodes that end with their launcher exit shortly after it.
+  constexpr Duration kNodeExitTimeout = 2s;
+  const auto have_nodes_exited = [&] { return std::ranges::none_of(record->nodes, is_running, &LocalNode::process); };
+  if (poll_until(have_nodes_exited, kNodeExitTimeout, 10ms) || !record->is_recovering) return;
   // Without a backup, a cluster that has all its nodes may already serve workers.
   const bool has_all_nodes = find_element(record->nodes, ProcessId{}, &LocalNode::process) == nullptr;
-  if ((has_all_nodes && record->launcher.pid != own_launcher) ||
-      std::ranges::none_of(record->nodes, is_running, &LocalNode::process)) {
-    return;
-  }
+  if (has_all_nodes && record->launcher.pid != own_launcher) return;
   stop_servers(record->nodes);
   kill_all_nodes(data_directory, *record);
 }

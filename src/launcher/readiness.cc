@@ -7,6 +7,8 @@
 #include "base/error.h"
 #include "client/blocking_calls.h"
 #include "etcd/membership.h"
+#include "manager/checkpoint_records.h"
+#include "manager/etcd_records.h"
 #include "os/polling.h"
 #include "wire/admin_messages.h"
 
@@ -120,6 +122,22 @@ void wait_for_all_managers(const ClusterFile& cluster) {
     }
   };
   poll_until([&] { return std::ranges::all_of(cluster.managers, reports_health); }, kCatchUpTimeout, kPollInterval);
+}
+
+std::optional<std::string> find_interrupted_restore(const ClusterFile& cluster) {
+  constexpr Duration kRestoreStallTimeout = 10s;
+  EtcdClient etcd(cluster, kStartTimeout);
+  const auto is_finished = [&] { return read_record<OwnerNumber>(etcd, kOwnersKey) != kOwnerDuringRestore; };
+  uint64_t peak_allocated_bytes = 0;
+  while (!poll_until(is_finished, kRestoreStallTimeout, kPollInterval)) {
+    uint64_t allocated_bytes = 0;
+    for (const ServerStatus& server : fetch_status(cluster, kStartTimeout).servers)
+      allocated_bytes += server.allocated_bytes;
+    if (allocated_bytes < peak_allocated_bytes + kMinProgressBytes)
+      return read_record<CheckpointHistory>(etcd, CheckpointHistory::kKey).latest_directory;
+    peak_allocated_bytes = allocated_bytes;
+  }
+  return std::nullopt;
 }
 
 void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes, Duration stall_timeout) {

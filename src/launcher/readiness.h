@@ -22,4 +22,7 @@ void wait_for_all_managers(const ClusterFile& cluster);
 void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes,
                         Duration stall_timeout = kStartTimeout);
 
+/// Waits while a restore loads rows. Returns the directory of its checkpoint if it stays unfinished.
+std::optional<std::string> find_interrupted_restore(const ClusterFile& cluster);
+
 }  // namespace chainps

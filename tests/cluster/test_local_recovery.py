@@ -11,7 +11,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, Cluster, get_error, kill_processes, list_pids, list_servers, run_chainps, wait_until
+from harness import (
+    TIMEOUT_S,
+    Cluster,
+    get_error,
+    has_exited,
+    kill_processes,
+    list_pids,
+    list_servers,
+    run_chainps,
+    wait_until,
+)
 from test_lifecycle import push_row
 from test_local_model import crash_cluster, read_node_pids
 
@@ -217,8 +227,8 @@ def test_recovery_without_enough_memory_ends_on_a_signal(cluster, start_process,
         assert (client.get_table("item").pull(ids) == 1).all()
 
 
-def start_external_server(cluster, start_process):
-    options = ["--name", "external", "--threads", 1, "--listen", "127.0.0.1:0"]
+def start_external_server(cluster, start_process, name="external"):
+    options = ["--name", name, "--threads", 1, "--listen", "127.0.0.1:0"]
     return start_process("chainps", "server", "--cluster", cluster.file, *options)
 
 
@@ -250,6 +260,65 @@ def test_crash_during_a_recovery_with_an_external_server_keeps_the_model_of_the_
     start_external_server(cluster, start_process)
     cluster.start()
     assert push_row(cluster) == 2
+
+
+@pytest.mark.parametrize("state", ["serving", "managers killed", "stopped"])
+def test_down_keeps_a_model_that_only_external_servers_have(cluster, start_process, state):
+    def start_servers():
+        return [start_external_server(cluster, start_process, f"external-{index}") for index in range(3)]
+
+    cluster.start("--threads", 1, ranges=6)
+    servers = start_servers()
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 6 and status["settled"])
+    cluster.run_command("drain", "server-0", "server-1", "server-2")
+    cluster.control_nodes("kill", "server-0", "server-1", "server-2")
+    cluster.wait_for_status(
+        lambda status: {server["state"] for server in status["servers"]} <= {"serving", "crashed", "removed"}
+    )
+    push_row(cluster)
+    if state == "managers killed":
+        cluster.control_nodes("kill", "manager-0", "manager-1", "manager-2")
+    elif state == "stopped":
+        cluster.run_command("stop")
+    run_chainps("down", "--data-dir", cluster.data_directory, expect_success=state == "serving")
+    if state != "managers killed":
+        for server in servers:
+            server.kill()
+            server.wait()
+    if state == "stopped":
+        start_servers()
+    cluster.start("--threads", 1)
+    assert push_row(cluster) == 2
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_up_after_an_interrupted_restore_prints_the_command_that_repeats_it(
+    cluster, start_process, tmp_path, durability
+):
+    cluster.start("--durability", durability, "--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.run_command("checkpoint", "--output", tmp_path / "saved")
+    push_row(cluster)
+    cluster.run_command("stop")
+    wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
+    restore = start_process("chainps", "restore", tmp_path / "saved", "--cluster", cluster.file)
+    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
+    restore.kill()
+    cluster.stop()
+    error = run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False).stderr
+    run_chainps(*shlex.split(re.search("chainps (up .*--restore.*)", error)[1]), "--detach")
+    assert push_row(cluster) == 2
+
+
+def test_up_can_be_repeated_at_once_after_its_launcher_was_killed(cluster, start_process):
+    for value in range(1, 5):
+        options = ["--durability", "disk", "--threads", 1, "--ranges", 3]
+        up = start_process("chainps", "up", "--data-dir", cluster.data_directory, *options)
+        wait_until(lambda up=up: up.poll() is not None or "is serving" in up.log_file.read_text())
+        assert up.poll() is None, up.log_file.read_text()
+        assert push_row(cluster) == value
+        up.kill()
+        up.wait()
 
 
 def test_failed_recovery_keeps_the_files_that_were_moved_back_during_it(cluster, start_process, tmp_path):
