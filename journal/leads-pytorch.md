@@ -21,3 +21,7 @@ leads-tools-and-clients.md.
 | A refused load has overwritten earlier modules; a student loads its teacher in a restarted worker | Fixed | bug-load-erases-writes.md |
 | Ctrl-C in the pull after a step of a `Dense` | Fixed | bug-interrupted-dense.md |
 | A second `resume` clears the gradients of other models | Fixed | bug-stages-and-epochs-repeated.md |
+| A restart after `drop_table`; a retry of a timed-out `mul_`; a second client in a job; `unsqueeze_` of a gradient | Reproduced, and refused | bug-silent-skips-and-repeats.md |
+| A buffer's increment is counted twice after Ctrl-C | Not reproduced | After 4,796 random interrupts of a forward pass and `sync()`, the stored counter never exceeded the executed increments. A job counts the batch that was interrupted before its push again, as docs/pytorch.md says. |
+| Under DDP, a rank that omits `step()` makes another's read time out | As documented | The error names the cause, and no row changes: `test_read_reports_a_rank_that_has_omitted_its_step`. |
+| `close()` in a handler of `atexit` | No push or write was lost; a `ClosedError` is fixed | It was raised if the handler ran after the finalizers: `test_close_succeeds_in_an_exit_handler_that_follows_the_finalizer`. As in a `finally` clause, an explicit `close()` sends a pending initialization even after an exception. |

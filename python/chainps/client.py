@@ -1,6 +1,7 @@
 """A worker's session with a cluster."""
 
 import atexit
+import collections
 import contextlib
 import logging
 import os
@@ -46,6 +47,8 @@ _DEFAULT_TIMEOUT_S = 60.0
 _FINALIZER_TIMEOUT_S = 5.0
 
 _live_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
+# Its `get_client` refers to the client whose job has last repeated a batch in this thread.
+_repeating_thread = threading.local()
 
 
 def connect(
@@ -94,10 +97,13 @@ class Client:
         self.cluster_file = cluster_file
         self.worker_id = worker_id
         self._initial_step = native.get_last_step()
-        # By worker hash, the last steps of the DistributedDataParallel ranks at their latest common backward pass.
+        # By worker hash, the last steps of the DistributedDataParallel ranks at their latest common backward pass or
+        # write, and the number of optimizer steps that each shares with this rank since.
         self._rank_steps: dict[int, int] = {}
-        self._has_rank_stepped = False  # Whether an optimizer of this client has taken a step since that pass.
+        self._rank_step_counts: collections.Counter[int] = collections.Counter()
+        self._has_rank_stepped = False  # Whether pulls may lack any of those steps.
         self._is_bfloat16 = False
+        self._is_auxiliary = False  # Whether `_open_session` has returned this client.
         self._sync_count = 0
         self._write_step_count = 0  # The steps that writes to parameters have taken in the batches of jobs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
@@ -111,6 +117,8 @@ class Client:
         # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
         self._write_log: WriteLog | None = None  # Of the job whose loop has run last, until a later stage trains.
+        # Table names and operator names of the scalings and additions that were interrupted since the last push.
+        self._interrupted_edits: set[tuple[str, str]] = set()
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._unfinished_window: PushWindow | None = None  # That of the last batch, unless it has run to its end.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
@@ -276,6 +284,7 @@ class Client:
         That push stays in flight, and the next `flush` raises its error if it fails.
         """
         self._native.forget_timed_out_pushes()
+        self._interrupted_edits.clear()
 
     def save_checkpoint(self, directory: str | os.PathLike[str]) -> None:
         """Runs `chainps checkpoint`, and returns when the checkpoint is synced. Other workers keep training.
@@ -292,7 +301,8 @@ class Client:
     def close(self, timeout: float | None = None) -> None:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
         try:
-            timeout = self._run_deferred_writes(timeout)
+            with contextlib.suppress(ClosedError):  # At exit, the finalizers may precede the program's handler.
+                timeout = self._run_deferred_writes(timeout)
             if self._ignored_write_errors and _is_success(sys.exc_info()[1]):  # A `finally` clause may call close().
                 raise self._ignored_write_errors.popitem()[1]
         finally:
@@ -303,6 +313,7 @@ class Client:
         """Returns another client of this cluster, by default with the same timeout, that does not round values."""
         session = connect(self.cluster_file, worker_id, timeout=self._timeout if timeout is None else timeout)
         session._native.set_min_default_step(FIRST_AUXILIARY_STEP)
+        session._is_auxiliary = True
         return session
 
     def _get_auxiliary_client(self) -> "Client":
@@ -394,13 +405,20 @@ class Client:
         self._last_step_error = None
         self._update_count += 1
         window = self._get_push_window()
+        if window is None and step is None and not self._is_auxiliary:
+            _refuse_push_in_repeated_batch()
         if self._complete_jobs and (window is None or self._complete_jobs.keys() != {window.job_name}):
             self._record_later_stage(_list_table_names(pushes))
         if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write):
             return False
         if self._skipped_tables and (window is not None or self._skipped_tables & _list_table_names(pushes)):
             self._skipped_tables = set()  # The program has passed the code that it repeats.
+        if not is_write:
+            self._interrupted_edits.clear()
         return True
+
+    def _mark_repeating_thread(self) -> None:
+        _repeating_thread.get_client, _repeating_thread.pid = weakref.ref(self), os.getpid()
 
     def _record_later_stage(self, table_names: set[str] | None = None) -> None:
         """Call it before a push to `table_names`, or with None before the batches of another job.
@@ -444,6 +462,23 @@ class Client:
         """Uses this session, because the successor of a worker fences no other."""
         self._update_count += 1
         self._native.assign_without_step(pushes, convert_timeout(None))
+
+
+def _refuse_push_in_repeated_batch() -> None:
+    """Call it for a client that is in no batch. A job can skip only the pushes of its own client."""
+    get_client = getattr(_repeating_thread, "get_client", None)
+    if get_client is None or (client := get_client()) is None or _repeating_thread.pid != os.getpid():
+        return
+    if (
+        (window := client._get_push_window()) is not None
+        and window.applied_offset > 0
+        and not window.is_padding
+        and window.is_in_loop is not None
+    ):
+        raise ConflictError(
+            f"job {window.job_name!r} of another client is repeating a batch, so this push could be applied twice; "
+            "push through the job's client, pass step, or push only if job.is_repeat is False"
+        )
 
 
 def _list_table_names(pushes: list["_native.Push"]) -> set[str]:

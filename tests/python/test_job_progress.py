@@ -889,3 +889,64 @@ def test_resume_sends_the_unsent_write_of_a_batch_whose_push_has_timed_out(clust
                 if not is_retry:
                     break
     assert read_counts(cluster, f"{name}.weight", 1) == [11]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("is_built_first", [False, True])
+def test_job_whose_table_was_dropped_does_not_skip_its_batches(cluster, name, is_dense, is_built_first):
+    def train():
+        with cluster.connect(name) as client:
+            job = None if is_built_first else resume(client, {})
+            model, layer = build_counter(client, name, is_dense)
+            for _ in (job or resume(client, {})).iterate_batches(range(2)):
+                increment_counter(model)
+            return layer.weight.item()
+
+    assert train() == 2
+    with cluster.connect() as client:
+        client.drop_table(f"{name}.weight" if is_dense else name)
+        with pytest.raises(chainps.ConflictError, match="was dropped"):
+            train()
+        with chainps.torch.keep_server_rows():
+            assert train() == 0
+        client.drop_table(f"chainps.job/{name}")
+    assert train() == 2
+
+
+def test_push_of_another_client_is_refused_in_a_repeated_batch(cluster, client, name):
+    table = create_counters(client, name)
+    for stop_index in (1, None):
+        with cluster.connect(name) as job_client:
+            job = resume(job_client, {})
+            for batch in job.iterate_batches(range(3)):
+                job_client.push({})
+                with (
+                    pytest.raises(chainps.ConflictError, match="another client")
+                    if job.is_repeat
+                    else contextlib.nullcontext()
+                ):
+                    table.push([batch], [[-1]])
+                if batch == stop_index:
+                    break
+            table.push([3], [[-1]])
+    client.flush()
+    assert read_counts(cluster, name, 4) == [1, 1, 1, 2]
+
+
+def test_later_epoch_does_not_discard_unsaved_training_of_local_layers(cluster, name):
+    def train(epochs):
+        with cluster.connect(name) as client:
+            tower = torch.nn.ParameterList([torch.zeros(1)])
+            job = resume(client, {"tower": tower})
+            for epoch in epochs:
+                for _ in itertools.islice(job.iterate_batches(range(2), epoch=epoch), 2):
+                    client.push({})
+                    tower[0].data += 1
+            return tower[0].item()
+
+    assert train([0]) == 2
+    with pytest.raises(chainps.ConflictError, match="local layers"):
+        train([1])
+    assert train([0, 1]) == 4
+    with chainps.torch.keep_server_rows():
+        assert train([2]) == 4

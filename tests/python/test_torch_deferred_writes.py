@@ -13,6 +13,7 @@ from torch import nn
 pytest.importorskip("torch", minversion="2.3")
 
 import chainps
+from chainps._arguments import share_timeout
 from chainps.torch import Dense, Embedding, Optimizer
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
@@ -91,3 +92,42 @@ def test_flush_sends_the_optimizer_state_of_an_interrupted_flush(client, name, m
     interrupt_flush(client, monkeypatch)
     client.flush()
     assert model.table.pull_optimizer_state([0]).tolist() == expected_rows[0]
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("acknowledgment", ["push", "forget"])
+def test_retry_of_a_scaling_that_has_timed_out_is_refused(is_dense, acknowledgment, monkeypatch):
+    def send_to_paused_servers(*args, **kwargs):
+        with pause_servers(cluster), share_timeout(0.05):
+            send_write(*args, **kwargs)
+
+    with chainps.LocalCluster(ranges=1) as cluster, cluster.connect() as client:
+        table, send_write = client.create_table("other", 1), client._send_write
+        layer = nn.Embedding.from_pretrained(torch.ones(1, 1), freeze=False)
+        options = {"client": client, "name": "item"}
+        model = Dense(layer, **options) if is_dense else Embedding.from_pretrained(layer.weight, False, **options)
+        model(torch.tensor([0])).sum().backward()
+        (weight,) = model.parameters()
+        with monkeypatch.context() as patch, pytest.raises(chainps.TimeoutError) as error:
+            patch.setattr(client, "_send_write", send_to_paused_servers)
+            weight.data.mul_(10)
+        with pytest.raises(chainps.ConflictError, match="twice"):
+            weight.data.mul_(10)
+        assert weight.item() == 10
+        assert "do not repeat" in str(error.value)
+        table.push([0], [[1]]) if acknowledgment == "push" else client.forget_timed_out_pushes()
+        weight.data.mul_(10)
+        assert weight.item() == 100
+
+
+def test_close_succeeds_in_an_exit_handler_that_follows_the_finalizer(cluster, name, run_script):
+    source = """
+        import atexit, sys
+        atexit.register(lambda: print(client.close()))
+        import chainps.torch
+        client = chainps.connect(sys.argv[1])
+        chainps.torch.Embedding(1, 1, client=client, name=sys.argv[2]).weight.data.fill_(5)
+    """
+    assert run_script(source, cluster.cluster_file, name) == "None\n"
+    with cluster.connect() as client:
+        assert client.get_table(name).pull([0]).item() == 5

@@ -909,3 +909,61 @@ def gather_flat_gradients(client, rank, name):
 
 def test_copy_of_the_flattened_gradients_can_be_gathered(run_ranks, name):
     assert run_ranks(gather_flat_gradients, name) == [[[1, 0], [0, 1]]] * RANK_COUNT
+
+
+def reshape_in_place(client, rank, name):
+    embedding, wrapper = Embedding(ID_COUNT, DIM, client=client, name=name), DistributedDataParallel(nn.Linear(DIM, 1))
+    wrapper(embedding(torch.tensor([rank]))).sum().backward()
+    gradient = embedding.weight.grad
+    for tensor in (torch.cat([gradient.flatten()]), gradient, embedding.weight.data):
+        with pytest.raises(chainps.UnsupportedOperationError, match=r"use unsqueeze\(\)"):
+            tensor.unsqueeze_(0)
+        assert (tensor.squeeze_() + 1).shape == tensor.shape
+
+
+def test_change_of_a_shape_in_place_is_refused(run_ranks, name):
+    run_ranks(reshape_in_place, name)
+
+
+def read_after_a_step_of_one_rank(anonymous_client, rank, name):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        embedding = Embedding(ID_COUNT, DIM, client=client, name=name)
+        wrapper = DistributedDataParallel(nn.Linear(DIM, 1))
+        wrapper(embedding(torch.tensor([rank]))).sum().backward()
+        if rank == 0:
+            embedding.weight.clone()  # Opens the auxiliary session with the default timeout.
+            Optimizer(embedding).step()
+            client._timeout = 0.1
+            with pytest.raises(chainps.TimeoutError, match="another rank has not pushed"):
+                embedding.weight.clone()
+        distributed.barrier()
+
+
+def test_read_reports_a_rank_that_has_omitted_its_step(run_ranks, name):
+    run_ranks(read_after_a_step_of_one_rank, name)
+
+
+def save_after_a_slower_rank(anonymous_client, rank, name, has_write, is_in_job):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}" if is_in_job else None) as client:
+        model, tower = (
+            nn.ModuleList(build_counters(client, f"{name} {index}", 2) for index in range(2)),
+            nn.Linear(1, 1),
+        )
+        nn.init.ones_(tower.weight)
+        wrapper, ids = DistributedDataParallel(tower), torch.tensor([rank])
+        for _ in resume(client, {}).iterate_batches(range(RANK_COUNT)) if is_in_job else [0]:
+            wrapper(model[0](ids) + model[1](ids)).mul(-2).sum().backward()
+            if has_write:
+                model[1].weight.data.add_(10)
+            for module in [model] if has_write else model:
+                time.sleep(0.3 * (rank != is_in_job))  # In a job, a write advances the step of rank 0.
+                Optimizer(module).step()
+            values = model[1].state_dict()["weight"][:RANK_COUNT].flatten().tolist()
+        distributed.barrier()
+    return values
+
+
+@pytest.mark.parametrize("has_write", [False, True])
+@pytest.mark.parametrize("is_in_job", [False, True])
+def test_state_has_all_pushes_after_a_write_or_a_second_optimizer(run_ranks, name, has_write, is_in_job):
+    assert run_ranks(save_after_a_slower_rank, name, has_write, is_in_job) == [[1 + 10 * has_write] * 2] * RANK_COUNT

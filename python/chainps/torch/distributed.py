@@ -38,7 +38,7 @@ class _Report:
 
     gradients: dict[_Key, _Gradient] = dataclasses.field(default_factory=dict)
     layouts: dict[_Key, GradientLayout] = dataclasses.field(default_factory=dict)  # Of the gradients that it keeps.
-    # For each of those, the hash and the last step of the worker that pushes it next.
+    # For those, and the others of its optimizers: the hash and the last step of the worker that pushes it next.
     last_steps: dict[_Key, tuple[int, int]] = dataclasses.field(default_factory=dict)
     keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
     frozen_keys: list[_Key] = dataclasses.field(default_factory=list)  # Of all that need no gradient.
@@ -116,7 +116,11 @@ class _GradientExchange:
         own_gradients = {key: rows for key, p in other_parameters.items() if (rows := p.get_gradient_rows())}
         for key, rows in own_gradients.items():
             report.layouts[key] = GradientLayout(rows.ids, tuple(other_parameters[key].shape))
-            if _can_await_push(client := other_parameters[key].table.client):
+        pushing_clients = set(filter(_can_await_push, {other_parameters[key].table.client for key in own_gradients}))
+        for key, parameter in other_parameters.items():
+            if (client := parameter.table.client) in pushing_clients and (
+                key in own_gradients or parameter.has_optimizer
+            ):
                 report.last_steps[key] = (client._native.get_worker_hash(), client._native.get_last_step())
         reports = self._gather_reports(report)
         norms_by_key = self._compute_norms(reports, own_gradients)
@@ -169,10 +173,11 @@ def _expect_rank_pushes(parameters: Mapping[_Key, ServerParameter], reports: lis
     """A client waits only for pushes to its own parameters. Another model may keep a gradient that is never pushed."""
     for parameter in parameters.values():
         parameter.table.client._rank_steps, parameter.table.client._has_rank_stepped = {}, False
+        parameter.table.client._rank_step_counts.clear()
     for key, parameter in parameters.items():
-        parameter.table.client._rank_steps.update(
-            report.last_steps[key] for report in reports if key in report.last_steps
-        )
+        last_steps = dict(report.last_steps[key] for report in reports if key in report.last_steps)
+        parameter.table.client._rank_steps.update(last_steps)
+        parameter.pushing_workers = frozenset(last_steps)
 
 
 def _can_await_push(client: Client) -> bool:

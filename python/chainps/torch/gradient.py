@@ -21,6 +21,7 @@ from chainps.torch.virtual_tensor import (
     Operator,
     VirtualTensor,
     iterate_written_tensors,
+    refuse_layout_change,
 )
 
 aten = torch.ops.aten
@@ -150,6 +151,7 @@ def sum_by_index(terms: torch.Tensor, indices: torch.Tensor, row_count: int) -> 
 
 
 def _apply_densely(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    refuse_layout_change(operator, args, kwargs)
     # A write, possibly through a view, must reach the gradient, which therefore stays dense.
     for tensor in args[:1] if operator.is_view else iterate_written_tensors(operator, args, kwargs):
         if isinstance(tensor, ServerGradient):

@@ -25,7 +25,7 @@ from chainps.torch.job_store import (
     make_log_assignment,
     make_progress_assignment,
 )
-from chainps.torch.load_policy import is_overwriting_rows, keep_server_rows
+from chainps.torch.load_policy import is_keeping_rows, is_overwriting_rows, keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import find_wrapper_group, mask_gradients
 from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters
@@ -83,7 +83,7 @@ class Job:
         if client.worker_id is None:
             raise InvalidArgumentError('client must have a worker_id, as in connect(file, f"trainer-{rank}"), got None')
         client._native.flush(None)  # An earlier attempt with this client may have a push in flight.
-        client._native.forget_timed_out_pushes()
+        client.forget_timed_out_pushes()
         check_replicated_objects(self._objects)  # It may send the writes of that attempt's last batch.
         if client._get_abandoned_window() is not None:
             client._run_deferred_writes()  # That batch's last writes belong to the progress that is read below.
@@ -102,6 +102,7 @@ class Job:
         self._confirm_worker_ids()
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
         self._record = record or JobRecord()
+        self._check_table_ids()
         self._earlier_schedules = self._record.schedules
         self._next_base_step = record.schedules[-1].get_end_step() if record and record.schedules else 0
         table = client.get_table(JOB_PREFIX + self.name)
@@ -161,6 +162,10 @@ class Job:
                 f"job {self.name!r} began epoch {epoch} with {self._record.batching}, got "
                 f"{batches.describe_batching()}; finish the epoch with the same batches, or pass a higher epoch"
             )
+        if self._previous_epoch is None:
+            self._check_table_ids()  # The program may have constructed its modules after `resume`.
+        if epoch > self._first_epoch and (self._previous_epoch is None or self._previous_epoch < self._first_epoch):
+            self._check_saved_training(epoch)
         is_first_call, self._previous_epoch = self._previous_epoch is None, epoch
         if epoch >= self._first_epoch:
             return self._run_epoch(epoch, batches, prefetch, is_first_call)
@@ -187,6 +192,28 @@ class Job:
                 raise InvalidArgumentError(
                     f"the dataset, epoch, batch_size, shuffle and seed must be equal on all ranks, got "
                     f"{descriptions[0]} on rank 0 and {description} on rank {rank}"
+                )
+
+    def _check_saved_training(self, epoch: int) -> None:
+        """Call it if the program omits the saved epoch, whose batches since the save only a repetition restores."""
+        has_later_batches = bool(self._select_schedules(self._record.next_batch_index))
+        if has_later_batches and any(map(_has_local_parameters, self._objects.values())) and not is_keeping_rows():
+            raise ConflictError(
+                f"the local layers of job {self.name!r} lack the batches of epoch {self.epoch} from index "
+                f"{self._record.next_batch_index} on, because a crash or `break` preceded the next save, got "
+                f"epoch={epoch}; begin with epoch=job.epoch to repeat them, or call iterate_batches() inside "
+                "`with chainps.torch.keep_server_rows()` to continue without that training"
+            )
+
+    def _check_table_ids(self) -> None:
+        for table in (parameter.table for parameter in self._list_parameters()):
+            if self._record.table_ids.get(table.name) not in (None, table._native.get_id()) and (
+                self._client.get_table(table.name)._native.get_id() != self._record.table_ids[table.name]
+            ):  # The second test excludes an older module that still exists.
+                raise ConflictError(
+                    f"table {table.name!r} was dropped after job {self.name!r} had trained it, and lacks the batches "
+                    f"that the job would skip; drop the table {JOB_PREFIX + self.name!r} to start a new job, or call "
+                    "resume() inside `with chainps.torch.keep_server_rows()` to continue with the current rows"
                 )
 
     def _check_current_epoch(self, epoch: int) -> None:
@@ -329,6 +356,8 @@ class Job:
     @contextlib.contextmanager
     def _open_window(self, window: PushWindow) -> Iterator[None]:
         self._client._push_window = self._client._unfinished_window = window
+        if window.applied_offset > 0 and not window.is_padding:
+            self._client._mark_repeating_thread()
         try:
             with (
                 mask_gradients(self._client, self._objects.values()) if window.is_padding else contextlib.nullcontext()
@@ -384,6 +413,9 @@ class Job:
         self._earlier_schedules = self._select_schedules(boundaries[0])
         self._record.next_batch_index = boundaries[0]
         self._record.table_names = sorted({parameter.table.name for parameter in self._list_parameters()})
+        self._record.table_ids = {
+            p.table.name: p.table._native.get_id() for p in self._list_parameters() if p.requires_grad
+        }
         self._record.client_step = self._client._native.get_last_step()
         self._record.schedules = [*self._earlier_schedules, schedule]
         self._ranks.broadcast_result(self._write_snapshot)
@@ -415,6 +447,8 @@ class Job:
         stored_steps, load_steps = self._store.read_last_steps(len(schedule.worker_ids))
         record.load_end_index = max(record.load_end_index, schedule.find_group(max(load_steps)).stop)
         schedule.last_steps = list(map(max, schedule.last_steps, stored_steps))
+        if is_keeping_rows() or self._store.read_later_stage() > max(stored_steps):  # That stage may replace tables.
+            record.table_ids = {}
         return record, state
 
     def _convert_record(self, record: JobRecord, client_steps: dict[str, int]) -> None:
@@ -505,6 +539,11 @@ def _check_objects(objects: Mapping[str, Any]) -> dict[str, Any]:
         if not hasattr(value, "state_dict") or not hasattr(value, "load_state_dict"):
             raise ArgumentTypeError(f"objects[{key!r}] must have state_dict() and load_state_dict(), got {value!r:.80}")
     return dict(objects)
+
+
+def _has_local_parameters(value: object) -> bool:
+    parameters = value.parameters() if isinstance(value, torch.nn.Module) else ()
+    return any(parameter.requires_grad and not isinstance(parameter, ServerParameter) for parameter in parameters)
 
 
 def _iterate_stateful_objects(objects: Mapping[str, Any]) -> Iterator[object]:

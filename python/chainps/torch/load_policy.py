@@ -173,24 +173,26 @@ def await_rank_pushes(client: Client) -> None:
 
     An assignment of values that lack one of them would erase it.
     """
-    if not client._has_rank_stepped or not client._rank_steps.keys() - {client._native.get_worker_hash()}:
+    if not client._has_rank_stepped or not client._rank_step_counts.keys() - {client._native.get_worker_hash()}:
         return
     deadline = time.monotonic() + client._timeout
     while True:
         steps = _read_last_steps(client)
-        if all(_has_pushed(client, worker, step, steps) for worker, step in client._rank_steps.items()):
+        if all(_has_pushed(client, worker, steps) for worker in client._rank_step_counts):
             break
         if time.monotonic() > deadline:
             raise TimeoutError(f"another rank has not pushed its last gradients after {client._timeout} s")
         time.sleep(_POLL_INTERVAL_S)
     client._native.sync(convert_timeout(None))  # One range's report of a push does not mean that all have applied it.
-    client._rank_steps = {}
+    client._has_rank_stepped = False
 
 
-def _has_pushed(client: Client, worker: int, previous_step: int, last_steps: WorkerSteps) -> bool:
+def _has_pushed(client: Client, worker: int, last_steps: WorkerSteps) -> bool:
+    previous_step = client._rank_steps[worker]
     if worker in last_steps or not worker & _ANONYMOUS_WORKER_BIT:
-        return last_steps.get(worker, 0) > previous_step
-    return previous_step > 0 or worker in _read_anonymous_steps(client)  # If so, its session has ended.
+        return last_steps.get(worker, 0) >= previous_step + client._rank_step_counts[worker]
+    # A worker that has pushed, and is not listed afterwards, has ended its session.
+    return previous_step > 0 or (worker in _read_anonymous_steps(client) and worker not in _read_last_steps(client))
 
 
 def record_worker_steps(worker_steps: WorkerSteps, destination: dict[str, Any], prefix: str) -> None:

@@ -178,6 +178,7 @@ class Optimizer(torch.optim.Optimizer):
                             functools.partial(_await_push_outcome, push) if is_collective else push,
                         )
                     is_pushed = self.client._has_rank_stepped = True
+                    self._count_rank_steps()
                 except BaseException as error:
                     pending_step = get_interrupted_step(error)
                     # A push of the auxiliary client may precede that of the gradients.
@@ -199,6 +200,13 @@ class Optimizer(torch.optim.Optimizer):
             if is_pushed and receipts:
                 receipts[-1].mark_interrupted()
             raise
+
+    def _count_rank_steps(self) -> None:
+        workers: set[int] = set()
+        for parameter in list_server_parameters(self) if self.client._rank_steps else ():
+            workers |= parameter.pushing_workers
+            parameter.pushing_workers = frozenset()
+        self.client._rank_step_counts.update(workers & self.client._rank_steps.keys())
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)

@@ -6,12 +6,16 @@ from typing import Any, TypeAlias
 import torch
 from torch.utils._pytree import tree_leaves
 
-from chainps.errors import InvalidArgumentError
+from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 
 Operator: TypeAlias = Any  # An overload of an ATen operator, such as torch.ops.aten.add.Tensor.
 
 # The most values that an operation may copy into a worker's memory: 4 GiB of float32.
 MAX_MATERIALIZED_ELEMENT_COUNT = 1 << 30
+
+_LAYOUT_OPERATORS = frozenset(
+    [torch.ops.aten.unsqueeze_, torch.ops.aten.squeeze_, torch.ops.aten.t_, torch.ops.aten.transpose_]
+)
 
 
 class VirtualTensor(torch.Tensor):
@@ -55,6 +59,18 @@ class VirtualTensor(torch.Tensor):
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return self.materialize().__reduce_ex__(protocol)
+
+
+def refuse_layout_change(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+    """Raises for an in-place change of shape or strides, which would reach only the materialized values."""
+    if operator.overloadpacket in _LAYOUT_OPERATORS:
+        layout = torch.empty(args[0].shape, device="meta")
+        result = operator(torch.empty_like(layout), *args[1:], **kwargs)
+        if (result.shape, result.stride()) != (layout.shape, layout.stride()):
+            name = operator.overloadpacket.__name__
+            raise UnsupportedOperationError(
+                f"{name}() cannot change the layout of a server parameter or of its gradient; use {name[:-1]}()"
+            )
 
 
 def iterate_written_tensors(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Iterator[Any]:

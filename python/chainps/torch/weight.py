@@ -11,6 +11,7 @@ from torch import distributed
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from chainps._native import find_distinct_ids
+from chainps.client import Client
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
@@ -18,7 +19,7 @@ from chainps.torch.load_policy import await_rank_pushes, find_loading_steps, is_
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
-from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors
+from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors, refuse_layout_change
 from chainps.torch.write_log import describe_operand, describe_operation
 from chainps.torch.writes import EditKind, follow_edit, get_edit_kind, load_once
 
@@ -261,6 +262,7 @@ def _call_factory(operator: Operator, view: WeightView, *args: Any, **kwargs: An
 
 def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     """Calls `operator` with ordinary tensors instead of the views, and writes back those that it modifies."""
+    refuse_layout_change(operator, args, kwargs)
     views = [leaf for leaf in tree_leaves((args, kwargs)) if isinstance(leaf, WeightView)]
     written_tensors = iterate_written_tensors(operator, args, kwargs)
     written_matrices = {tensor.matrix for tensor in written_tensors if isinstance(tensor, WeightView)}
@@ -327,7 +329,7 @@ def _edit_rows(
     if group is not None:
         view.matrix.table.client.flush()
         _check_equal_writes(view, operator, (args, kwargs), group)  # The rows now include every rank's pushes.
-        view.matrix.table.client._rank_steps = {}
+        view.matrix.table.client._rank_step_counts.clear()
     if group is not None and group.rank() != 0:
         view.matrix.write_count += 1
         if find_loading_steps() is None:
@@ -349,7 +351,15 @@ def _edit_rows(
             if group is not None:
                 distributed.barrier(group)  # The other ranks have finished their reads of the old values.
     if group is not None:
-        distributed.barrier(group)
+        _exchange_last_steps(view.matrix.table.client, group)
+
+
+def _exchange_last_steps(client: Client, group: "distributed.ProcessGroup") -> None:
+    """Waits for all ranks. In a job, a write takes a step, which must not be mistaken for that of an optimizer."""
+    last_steps = [(client._native.get_worker_hash(), client._native.get_last_step())] * group.size()
+    with torch.inference_mode(False):
+        distributed.all_gather_object(last_steps, last_steps[0], group)
+    client._rank_steps.update(last_steps)
 
 
 def _convert_rows(rows: Rows, view: WeightView) -> torch.Tensor:

@@ -87,6 +87,27 @@ def edit_rows(
 
     Returns whether the `WriteLog` has skipped any rows.
     """
+    if (edit := (table.name, operation.name)) in table.client._interrupted_edits:
+        raise ConflictError(
+            f"an earlier {operation.name} of {table.name!r} timed out or was interrupted, so this one could apply it "
+            "twice; call client.forget_timed_out_pushes() first if it is a new write"
+        )
+    try:
+        return _send_edit_requests(table, ids, old_rows, rows, kind, operation)
+    except BaseException as error:
+        if is_interruption(error) and kind is not EditKind.ASSIGNMENT:
+            table.client._interrupted_edits.add(edit)
+        if isinstance(error, TimeoutError):
+            error.args = (
+                f"the write to {table.name!r} timed out and may still be applied, so do not repeat it unless it "
+                "assigns constant values; call client.forget_timed_out_pushes() and client.flush(), then read the rows",
+            )
+        raise
+
+
+def _send_edit_requests(
+    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, operation: Operation
+) -> bool:
     is_skipped = False
     # The requests do not depend on the values, so that a job that repeats the edit gives them the same steps.
     for part in split_requests(len(ids), table.dim):
