@@ -23,7 +23,7 @@ Model-run checks left these without a script. A file name is the journal entry w
 | `tensor.pull([])` raises | Fixed | bug-empty-ids-of-a-tensor.md |
 | A `push_pull` retried every 40 ms stalled for 3.8 s behind a cut | Fixed | bug-short-timeouts-hide-a-cut.md. In network namespaces, the longest step of an 8 s run took 0.74 s. |
 | Dropping only large packets gave calls of 5.8 s | Not reproduced | Longest call in 8 s with 500 rows of 16 values: 0.76 s (worker to server), 0.75 s (back), 1.07 s (all to one server), 0.68 s (one server to all). |
-| A paused worker blocks the `sync()` of others for 5 s | Reproduced (5.2 s), and not changed | Its last push may be acknowledged, so `sync()` must wait until a manager has recovered it, after 5 s of silence. Pulls, pushes and `flush()` took under 10 ms. |
+| A paused worker blocks the `sync()` of others for 5 s | Fixed for direct connections | bug-paused-worker-delays-sync.md, which also covers a worker behind a gateway |
 | `bench` with `atomicity = "range"` and `merge_pushes` reported lost rows | Reproduced; documented behavior of that atomicity | With 20 of 24 workers killed, 5 of 5 runs had `partial` and 19 to 68 `lost` rows; merging is not needed. With a table so large that pushes share no rows, 4 of 5 had `partial` and none `lost`: the check cannot attribute a row of two partial pushes. Restarted workers gave only `lost` (4 of 5). The default atomicity had no violation (5 runs), nor had merged pushes under 40 s of random faults with 19 evictions. docs/bench.md states it. |
 | Killed recoveries leave checkpoint directories | Fixed | bug-killed-recovery-leaves-checkpoints.md |
 | An unreadable `lost+found` fails the recovery backup | Fixed | bug-unreadable-lost-and-found.md |

@@ -191,9 +191,13 @@ Client connect_client(const std::string& cluster_file, const std::string& worker
 }
 
 void set_python_error(const Error& error, std::unique_ptr<OwningFuture> future) {
-  const py::object make_error = py::module_::import("chainps.errors").attr("make_error");
-  const py::object exception = make_error(error.get_code(), py::bytes(error.what()), std::move(future));
-  PyErr_SetObject(py::type::handle_of(exception).ptr(), exception.ptr());
+  try {
+    const py::object make_error = py::module_::import("chainps.errors").attr("make_error");
+    const py::object exception = make_error(error.get_code(), py::bytes(error.what()), std::move(future));
+    PyErr_SetObject(py::type::handle_of(exception).ptr(), exception.ptr());
+  } catch (py::error_already_set& interrupt) {
+    interrupt.restore();  // The handler of a pending signal has raised it inside make_error.
+  }
 }
 
 void translate_exception(std::exception_ptr exception) {

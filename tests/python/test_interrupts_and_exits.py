@@ -258,3 +258,12 @@ def test_step_that_is_interrupted_in_the_pull_of_a_dense_is_applied_once(client,
     assert layer.weight.item() == -1
     optimizer.step()
     assert layer.weight.item() == -2
+
+
+def test_interrupt_during_the_conversion_of_an_error_is_raised(client, name, monkeypatch):
+    def raise_interrupt(*_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr("chainps.errors.make_error", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        client.get_table(name)

@@ -967,3 +967,20 @@ def save_after_a_slower_rank(anonymous_client, rank, name, has_write, is_in_job)
 @pytest.mark.parametrize("is_in_job", [False, True])
 def test_state_has_all_pushes_after_a_write_or_a_second_optimizer(run_ranks, name, has_write, is_in_job):
     assert run_ranks(save_after_a_slower_rank, name, has_write, is_in_job) == [[1 + 10 * has_write] * 2] * RANK_COUNT
+
+
+def average_flat_gradients(client, rank, name):
+    embedding = build_counters(client, name)
+    embedding(torch.tensor([0])).neg().sum().backward()
+    try:
+        distributed.all_reduce(gradients := torch.cat([embedding.weight.grad.view(-1)]))
+        embedding.weight.grad.copy_(gradients.view(1, 1) / RANK_COUNT)
+        Optimizer(embedding).step()
+    except chainps.UnsupportedOperationError:
+        return None
+    return read_rows_of_all_ranks(embedding.table, [0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a concatenation of gradients is an ordinary tensor")
+def test_manual_average_of_concatenated_gradients_is_applied_once_or_refused(run_ranks, name):
+    assert run_ranks(average_flat_gradients, name)[0] in (None, [1])
