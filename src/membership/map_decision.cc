@@ -39,11 +39,17 @@ std::string_view get_failure_name(ServerState state) {
   return state == ServerState::kCrashed ? "crashed" : "evicted";
 }
 
+/// Call it when a crash verdict proves wrong. Any range may have counted it, and no longer list the server.
+void reset_crash_counts(ClusterMap& map) {
+  for (RangeConfig& range : map.ranges) range.crash_count = 0;
+}
+
 void apply_failure(MapDecision& decision, const ServerFailure& failure) {
   ServerRecord* record = decision.map.find_server(failure.server);
   if (record == nullptr || record->state == failure.state) return;
   const bool corrects_verdict = record->state == ServerState::kCrashed && failure.state == ServerState::kStopped;
   if (has_crashed(record->state) && !corrects_verdict) return;
+  if (corrects_verdict && !record->may_have_stopped) reset_crash_counts(decision.map);
   record->state = failure.state;
   record->may_have_stopped = failure.may_have_stopped && decision.map.durability == Durability::kMemory;
   record->failure_reason = failure.reason.substr(0, kMaxFailureReasonBytes);
@@ -58,7 +64,7 @@ void withdraw_verdict(MapDecision& decision, ServerId server) {
   record->state = ServerState::kEvicted;
   record->may_have_stopped = false;
   record->failure_reason = "it was taken for crashed, but its heartbeats arrive again";
-  for (RangeConfig& range : decision.map.ranges) range.crash_count = 0;  // Any of them may have counted this verdict.
+  reset_crash_counts(decision.map);
   decision.reasons.push_back(fmt::format("server {} has not crashed: its heartbeats arrive again", record->info.name));
 }
 
