@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include "os/resources.h"
 
 namespace chainps {
 namespace {
@@ -13,10 +14,6 @@ constexpr uint64_t kListeningToken = 1;
 constexpr size_t kMaxAcceptsPerIteration = 16;  // The other acceptors get their share of a burst.
 constexpr Duration kOverloadPause = 20ms;
 constexpr Duration kOverloadHandshakeTimeout = 1s;
-
-/// Returns how many descriptors workers must leave for chain links, heartbeats, files and the operator's commands.
-/// A failover needs new ones, and a server that cannot open them would be evicted.
-int get_reserved_descriptor_count(int descriptor_limit) { return std::clamp(descriptor_limit / 8, 48, 4096); }
 
 }  // namespace
 

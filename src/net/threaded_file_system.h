@@ -12,7 +12,8 @@ namespace chainps {
 /// Destroy it after `loop` has stopped and before `loop` is destroyed.
 class ThreadedFileSystem final : public FileSystem {
  public:
-  explicit ThreadedFileSystem(EventLoop& loop) : loop_(loop) {}
+  explicit ThreadedFileSystem(EventLoop& loop, size_t max_thread_count = FileJobPool::kMaxThreadCount)
+      : loop_(loop), pool_(max_thread_count) {}
 
   std::unique_ptr<OutputFile> create_file(const std::string& path) override;
   std::unique_ptr<InputFile> open_file(const std::string& path) override;

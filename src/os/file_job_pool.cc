@@ -12,7 +12,7 @@ void FileJobPool::submit_job(const std::string& path, std::function<void()> job)
   if (!is_new) return;
   ready_queues_.push_back(queue);
   try {
-    if (threads_.size() < std::min(queues_.size(), kMaxThreadCount)) {
+    if (threads_.size() < std::min(queues_.size(), max_thread_count_)) {
       threads_.emplace_back(std::bind_front(&FileJobPool::run_jobs, this));
     }
   } catch (const std::system_error&) {

@@ -15,18 +15,21 @@ namespace chainps {
 /// behind those of another path unless all threads are busy. Thread-safe. The destructor runs the remaining jobs.
 class FileJobPool {
  public:
+  static constexpr size_t kMaxThreadCount = 32;
+
+  explicit FileJobPool(size_t max_thread_count = kMaxThreadCount) : max_thread_count_(max_thread_count) {}
+
   /// `job` must not throw. If the operating system refuses a thread, the existing ones take its jobs, and without any
   /// the caller does: all replicas meet a task limit at the same moment, so it must not keep them from being saved.
   void submit_job(const std::string& path, std::function<void()> job);
 
  private:
-  static constexpr size_t kMaxThreadCount = 32;
-
   using JobQueues = std::map<std::string, std::deque<std::function<void()>>>;
 
   void run_jobs(const std::stop_token& stop_token);
   void run_next_job(std::unique_lock<std::mutex>& lock);
 
+  size_t max_thread_count_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   JobQueues queues_;                              // Of the paths with a waiting or running job.

@@ -50,6 +50,8 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+int get_reserved_descriptor_count(int descriptor_limit) { return std::clamp(descriptor_limit / 8, 48, 4096); }
+
 int get_descriptor_table_size() { return std::min(getdtablesize(), 65'536); }
 
 void reserve_descriptor_table() {

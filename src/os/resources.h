@@ -26,6 +26,9 @@ uint32_t get_default_thread_count(uint32_t server_count);
 
 /// Raises the soft RLIMIT_NOFILE to the hard limit.
 void raise_descriptor_limit();
+/// Returns how many descriptors workers must leave for chain links, heartbeats, files and the operator's commands.
+/// A failover needs new ones, and a server that cannot open them would be evicted.
+int get_reserved_descriptor_count(int descriptor_limit);
 /// The descriptors for which a process may spend kernel memory in advance, at 8 bytes each.
 int get_descriptor_table_size();
 /// Call it before starting threads. Afterwards, each doubling of the table blocks for an RCU grace period: 20 to 50 ms.

@@ -65,10 +65,19 @@ std::filesystem::path choose_data_directory(const ServerOptions& options, std::s
   return options.cluster.servers_directory / name;
 }
 
+/// Returns the size of each of a server thread's two file pools. A running job holds a descriptor, so all pools
+/// together may use two thirds of the reserved ones.
+size_t choose_file_thread_count(const ServerInfo& server) {
+  const size_t reserved_count = get_reserved_descriptor_count(getdtablesize());
+  return std::clamp<size_t>(reserved_count / 3 / server.thread_count, 2, FileJobPool::kMaxThreadCount);
+}
+
 struct ServerThread {
   ServerThread(const Credentials& credentials, MemorySource& memory, const ServerNodeOptions& options)
       : loop(credentials),
+        data_files(loop, choose_file_thread_count(options.info)),
         node(loop, memory, data_files, options),
+        checkpoint_files(loop, choose_file_thread_count(options.info)),
         checkpoints({options.info, loop, checkpoint_files, node}) {}
 
   /// Returns once `task` has run on the thread.
@@ -80,9 +89,9 @@ struct ServerThread {
   }
 
   EventLoop loop;
-  ThreadedFileSystem data_files{loop};
+  ThreadedFileSystem data_files;
   ServerNode node;
-  ThreadedFileSystem checkpoint_files{loop};
+  ThreadedFileSystem checkpoint_files;
   CheckpointService checkpoints;
   std::optional<LoopThread> thread{loop};
 };

@@ -118,3 +118,17 @@ def test_one_crash_stalls_nothing_with_as_many_ranges_as_descriptors(namespace_c
         table.assign(np.arange(10_000), np.ones((10_000, 1), np.float32))
         cluster.kill_nodes(cluster.servers[0])
         table.assign(np.arange(10_000), np.ones((10_000, 1), np.float32))
+
+
+def test_concurrent_syncs_of_many_ranges_do_not_exhaust_the_descriptors(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes("--durability", "disk", ranges=200, thread_count=4)
+    for name in cluster.servers:
+        cluster.node_commands[name] = ["prlimit", "--nofile=200", *cluster.node_commands[name]]
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 1)
+        for _ in range(10):
+            table.assign(np.arange(10_000), np.ones((10_000, 1), np.float32))
+    assert not any("Too many open files" in cluster.read_log(name) for name in cluster.servers)
