@@ -15,6 +15,8 @@ constexpr Duration kPushStallTimeout = 250ms;
 constexpr Duration kPreemptionTimeout = 5s;
 /// Of a push that was staged before this epoch. Every waiting push counts as older.
 constexpr Duration kUnknownStartTime = Duration::max();
+/// A client learns of a start time that is later than that of its push by more than this.
+constexpr Duration kToleratedClockSkew = 100ms;
 constexpr Duration kAdmissionPollInterval = 1ms;
 
 }  // namespace
@@ -64,6 +66,10 @@ void DiskAdmission::submit_request(Buffer request) {
 void DiskAdmission::add_waiting_fragment(Buffer fragment) {
   if (waiting_fragments_.empty()) progress_time_ = server_.transport.get_time();
   const auto& header = get_header<RequestHeader>(fragment);
+  if (const std::optional<Duration> start_time = header.get_push_start_time()) {
+    latest_start_time_ = std::max(latest_start_time_, *start_time);
+    if (latest_start_time_ - *start_time > kToleratedClockSkew) replies_.report_later_push(header, latest_start_time_);
+  }
   const std::pair key(PushKey{header.get_push_start_time().value_or(Duration{}), header.worker, header.sequence},
                       header.fragment_index);
   if (const auto position = waiting_fragments_.find(key); position != waiting_fragments_.end()) {

@@ -14,7 +14,8 @@ namespace chainps {
 /// its ranges, so two that each held one range would wait for each other forever. Invariant: all heads order the pushes
 /// alike, by the start time that the client states, and a stalled push yields to an older one. A manager aborts it, so
 /// that incomplete pushes do not accumulate on the disk, and its worker sends it again. A push commits after its
-/// worker's earlier ones, which are older. A skewed clock changes only the order.
+/// worker's earlier ones, which are older. A client whose clock is ahead would wait behind all others, so the head
+/// tells those its start time, and they advance their clocks.
 class DiskAdmission {
  public:
   static constexpr uint64_t kNoLimit = UINT64_MAX;
@@ -76,6 +77,7 @@ class DiskAdmission {
   WaitingFragments waiting_fragments_;
   size_t waiting_bytes_ = 0;
   TimePoint progress_time_;
+  Duration latest_start_time_{};
   PushKey current_push_;         // The last that was admitted beyond the limit.
   Ballot current_ballot_;        // Under a later one, its sequence may name a younger push.
   TimePoint current_push_time_;  // When it last had a fragment waiting or in flight.

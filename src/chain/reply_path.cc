@@ -63,6 +63,12 @@ void ReplyPath::refuse_request(const Buffer& request, const Outcome& outcome) co
   send_reply(get_header<RequestHeader>(request), server_.clients.build_refusal(request, outcome));
 }
 
+void ReplyPath::report_later_push(const RequestHeader& request, Duration start_time) const {
+  ReplyHeader header = make_reply_header(request, ReplyCode::kLaterPush);
+  header.index = kNoLogIndex;
+  send_reply(request, encode_frame(header, start_time));
+}
+
 void ReplyPath::handle_relayed_reply(const Buffer& message) const {
   const Buffer reply = get_chain_body(message);
   if (reply.size() < sizeof(ReplyHeader)) return;

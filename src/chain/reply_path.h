@@ -18,6 +18,8 @@ class ReplyPath {
   void answer_entry(RangeLog& log, const Buffer& entry, const Outcome& outcome) const;
   /// Head only. Answers a request without an entry of the log.
   void refuse_request(const Buffer& request, const Outcome& outcome) const;
+  /// Head only. Sends kLaterPush to the client of `request`, which still needs an answer.
+  void report_later_push(const RequestHeader& request, Duration start_time) const;
   /// `message` is a valid kRelayedReply from a neighbour.
   void handle_relayed_reply(const Buffer& message) const;
 

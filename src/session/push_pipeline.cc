@@ -135,8 +135,7 @@ void PushPipeline::send_fragment(Push& push, const Buffer& fragment) {
   header.step = push.step;
   if (atomicity_ == Atomicity::kPush && is_large_fragment(fragment)) {
     // Even if the clock steps back, no push precedes one whose commit it needs.
-    if (!push.start_time)
-      push.start_time = last_start_time_ = std::max(last_start_time_, router_.get_transport().get_wall_time());
+    if (!push.start_time) push.start_time = last_start_time_ = std::max(last_start_time_, router_.get_push_time());
     header.set_push_start_time(*push.start_time);
   }
   push.send_request(fragment);

@@ -55,6 +55,8 @@ class Router final : private ConnectionHandler {
   [[nodiscard]] WorkerId get_worker() const { return worker_; }
   [[nodiscard]] const Commit& get_commit() const { return commit_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  /// The wall clock, advanced to that of other clients. It orders the large pushes: see DiskAdmission.
+  [[nodiscard]] Duration get_push_time() const { return transport_.get_wall_time() + push_clock_offset_; }
 
   /// Every later transmission of a kStage, kPull or kCommit request carries `commit`.
   void set_commit(const Commit& commit) { commit_ = commit; }
@@ -133,6 +135,7 @@ class Router final : private ConnectionHandler {
   std::map<TableId, TableRecord> tables_;
   Commit commit_;
   Duration smoothed_latency_{};
+  Duration push_clock_offset_{};
   ClientCounters counters_;
   Timer timer_;
   TableCreator table_creator_{*this};

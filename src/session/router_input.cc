@@ -9,6 +9,8 @@ namespace chainps {
 namespace {
 
 constexpr Duration kMaxRetryDelay = 1s;
+/// A clock that is advanced to this time cannot overflow.
+constexpr Duration kMaxAdoptedPushTime = Duration::max() / 2;
 
 bool is_valid_result(const PendingRequest& request, std::span<const std::byte> body) {
   switch (request.operation) {
@@ -121,6 +123,11 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
     case ReplyCode::kApplying:
       if (request.is_in_flight()) transmit_request(request);
       return true;
+    case ReplyCode::kLaterPush:
+      return dispatch_body<Duration>(body, [&](Duration start_time) {
+        const Duration time = std::clamp(start_time, Duration{}, kMaxAdoptedPushTime);
+        push_clock_offset_ = std::max(push_clock_offset_, time - transport_.get_wall_time());
+      });
     case ReplyCode::kWrongRoute:
       return dispatch_body<MapVersion>(body, [&](MapVersion version) {
         map_fetcher_.handle_announcement(connection, version);

@@ -40,7 +40,6 @@ class VirtualLoop final : public Transport {
   [[nodiscard]] ThreadTimes get_thread_times() const override { return thread_times_; }
   [[nodiscard]] uint64_t get_transferred_bytes() const override { return sent_bytes_; }
   [[nodiscard]] TimePoint get_time() const override;
-  [[nodiscard]] Duration get_wall_time() const override { return scheduler_.get_time().time_since_epoch(); }
   uint64_t generate_random() override { return scheduler_.get_random().draw_bits(); }
   TimerId create_timer(Task callback) override;
   void set_timer(TimerId timer, TimePoint deadline) override;

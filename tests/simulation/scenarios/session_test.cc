@@ -211,6 +211,28 @@ TEST(Session, LargePushesBeyondTheDiskLimitNeverWaitForEachOtherInACycle) {
   });
 }
 
+TEST(Session, AWorkerWhoseClockIsAheadDoesNotStarveBeyondTheDiskLimit) {
+  SimulationOptions options{.workload = {.worker_count = 0}};
+  options.cluster.limits.pending_push_bytes = 1;
+  run_scenario(options, [](Scenario& scenario) {
+    const auto push_rows = [&](Worker& worker) { worker.push({scenario.create_row(), scenario.create_row()}); };
+    std::vector<Worker*> workers(8);
+    for (size_t index = 0; index < workers.size(); ++index)
+      workers[index] = &scenario.open_worker(fmt::format("busy-{}", index));
+    Worker& skewed_worker = scenario.open_worker("skewed");
+    skewed_worker.step_clock(2000h);
+    push_first_step(scenario, skewed_worker);
+    for (int iteration = 0; iteration <= 200 || skewed_worker.get_pending_call_count() > 0; ++iteration) {
+      ASSERT_LT(iteration, 10'000);
+      if (iteration == 200) push_rows(skewed_worker);
+      for (Worker* worker : workers) {
+        if (worker->get_pending_call_count() == 0) push_rows(*worker);
+      }
+      scenario.scheduler.run_for(100us);
+    }
+  });
+}
+
 TEST(Session, AFragmentOfASupersededProcessArrivesAfterItsSequenceWasReused) {
   run_scenario({}, [](Scenario& scenario) {
     Worker& old_process = scenario.open_worker("writer");
