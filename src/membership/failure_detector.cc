@@ -325,7 +325,8 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .stored_replicas = collect_stored_replicas(servers_),
       .catch_up_candidates = find_catch_up_candidates(map, servers_),
       .isolated_ranges = find_isolated_ranges(map, servers_, failure_timeout_, now),
-      .snapshot_epochs = collect_snapshot_epochs(map, servers_)};
+      .snapshot_epochs = collect_snapshot_epochs(map, servers_),
+      .last_applied_indexes = collect_last_applied_indexes(map, servers_, report_lifetime_, now)};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   const auto witnessed_failures =

@@ -52,9 +52,10 @@ struct Observations {
   std::set<ServerId> slow_servers;       // They were replaced for that, so other spares are used first.
   StoredReplicas stored_replicas;
   CatchUpCandidates catch_up_candidates;
-  std::set<ServerId> witnessed_crashes;      // They ended too soon after a heartbeat for an orderly stop.
-  IsolatedRanges isolated_ranges;            // Their members are evicted, but connected with each other.
-  std::map<RangeId, Epoch> snapshot_epochs;  // Every member has a snapshot of this synced epoch or a later one.
+  std::set<ServerId> witnessed_crashes;              // They ended too soon after a heartbeat for an orderly stop.
+  IsolatedRanges isolated_ranges;                    // Their members are evicted, but connected with each other.
+  std::map<RangeId, Epoch> snapshot_epochs;          // Every member has a snapshot of this synced epoch or a later one.
+  std::map<RangeId, LogIndex> last_applied_indexes;  // See RangeConfig::min_rebuilt_index.
 
   bool operator==(const Observations&) const = default;
 };

@@ -38,6 +38,7 @@ class RangePlanner {
     if (change) ++decision.range.epoch;
     if (change && !decision.range.members.empty()) map_.record_serving_epoch(decision.range);
     prune_repair_state(decision.range);
+    record_applied_index(decision.range);
     decision.range.is_lost = is_lost(decision.range);
     return decision;
   }
@@ -302,6 +303,16 @@ class RangePlanner {
     next.crash_count =
         is_repaired ? 0
                     : current_.crash_count + count_listed_crashes(map_, current_) - count_listed_crashes(map_, next);
+  }
+
+  /// Any manager may decide the rebuild, also one that has never heard the last members.
+  void record_applied_index(RangeConfig& next) const {
+    const auto index = observations_.last_applied_indexes.find(next.id);
+    if (std::ranges::any_of(next.members, std::bind_front(&ClusterMap::is_available, &map_))) {
+      next.min_rebuilt_index = kNoLogIndex;
+    } else if (index != observations_.last_applied_indexes.end() && !is_bug_seeded("applied_index_not_stored")) {
+      next.min_rebuilt_index = std::max(next.min_rebuilt_index, index->second);
+    }
   }
 
   /// A disk may return, or become readable, until an operator removes its server.

@@ -20,12 +20,13 @@ std::vector<RebuildInput> list_inputs(const Rebuild& rebuild) {
 
 /// What has become of the replica or the joiner log of a former participant.
 enum class CopyState : uint8_t {
-  kCurrent,  // In the process that wrote it, or in files that were written only once, as it stopped.
-  kInFiles,  // Another process has its data directory, which may be an old one.
-  kUnread,   // That process has not reported the position of the files yet.
-  kAbsent,   // It may return.
-  kErased,   // Its server has returned with a new data directory.
-  kGone,     // It is missing or unreadable, or its server was removed.
+  kCurrent,    // In the process that wrote it, or in files that were written only once, as it stopped.
+  kInFiles,    // Another process has its data directory, which may be an old one.
+  kUnread,     // That process has not reported the position of the files yet.
+  kAbsent,     // It may return.
+  kDisplaced,  // Its server has stopped, and another has its address. It is either absent or erased.
+  kErased,     // Its server has returned with a new data directory.
+  kGone,       // It is missing or unreadable, or its server was removed.
 };
 
 /// What a plan takes to return, and to be current.
@@ -45,6 +46,10 @@ bool has_state(const std::vector<Copy>& copies, CopyState state) {
   return find_element(copies, state, &Copy::state) != nullptr;
 }
 
+bool may_copy_return(const std::vector<Copy>& copies) {
+  return has_state(copies, CopyState::kAbsent) || has_state(copies, CopyState::kDisplaced);
+}
+
 /// Each of `copies` received every entry that was acknowledged in some epoch. Returns whether the readable ones have
 /// them all even if one data directory is old or empty. A single disk suffices only if no other can ever be read: then
 /// one of those was the faulty one. Several empty directories disprove that, so an operator must then decide.
@@ -56,18 +61,18 @@ bool has_quorum(const std::vector<Copy>& copies) {
     if (copy.is_readable()) holders.insert(copy.holder);
   }
   if (holders.size() != 1 || is_bug_seeded("one_disk_decides")) return !holders.empty();
-  return has_state(copies, CopyState::kCurrent) || (!has_state(copies, CopyState::kAbsent) && erased_disks.size() <= 1);
+  return has_state(copies, CopyState::kCurrent) || (!may_copy_return(copies) && erased_disks.size() <= 1);
 }
 
 /// Whether a process with a new data directory has taken the name or the address of the crashed or stopped `server`.
-bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
+/// With `requires_name`, only a name other than the default, which is the address, counts.
+bool has_returned_empty(const ClusterMap& map, const ServerInfo& server, bool requires_name) {
   const auto is_same_machine = [&](const ServerInfo& other) {
     return other.name == server.name || other.address == server.address;
   };
   return std::ranges::any_of(map.servers, [&](const ServerRecord& successor) {
-    // A scheduler may give the address of a stopped server, which is also its default name, to any other.
     const bool has_its_name = successor.info.name == server.name && server.name != server.address;
-    if (server.disk_id == DiskId{} && map.is_stopped(server.id) && !has_its_name) return false;
+    if (requires_name && !has_its_name) return false;
     // Otherwise two servers have merely exchanged their addresses.
     const auto wrote_its_disk = [&](const ServerRecord& other) {
       return successor.info.has_directory_of(other.info) && !is_same_machine(other.info);
@@ -154,7 +159,8 @@ class RebuildPlanner {
       if (report == stored_replicas_.end() || !report->second) continue;
       applied_index = std::max(applied_index.value_or(kNoLogIndex), report->second->last_index);
     }
-    const bool is_behind = base.position.last_index < applied_index;
+    const bool is_behind =
+        base.position.last_index < applied_index || base.position.last_index < range_.min_rebuilt_index;
     // Joiner logs may supply the rest.
     return has_state(copies, CopyState::kAbsent) ? is_behind || !applied_index : is_behind && rebuild.sources.empty();
   }
@@ -183,10 +189,10 @@ class RebuildPlanner {
 
   [[nodiscard]] RebuildPlan wait_for_quorum(const std::vector<Copy>& copies) const {
     // If no copy is left, only an operator can end the wait, by removing the servers whose data is gone.
-    const bool may_return = has_state(copies, CopyState::kAbsent);
+    const bool may_return = may_copy_return(copies);
     RebuildPlan plan;
     for (const Copy& copy : copies) {
-      const bool is_missing = may_return ? copy.state == CopyState::kAbsent : !map_.is_removed(copy.writer);
+      const bool is_missing = may_return ? may_copy_return({copy}) : !map_.is_removed(copy.writer);
       if (is_missing && !contains_value(plan.missing_servers, copy.writer)) plan.missing_servers.push_back(copy.writer);
     }
     return plan;
@@ -253,7 +259,10 @@ class RebuildPlanner {
     } else if (map_.is_removed(writer) || !has_left_files) {
       return {writer, CopyState::kGone};
     }
-    if (!has_returned_empty(map_, info)) return {writer, CopyState::kAbsent};
+    if (!has_returned_empty(map_, info, /*requires_name=*/false)) return {writer, CopyState::kAbsent};
+    // A scheduler may give the address of a stopped server to any other.
+    if (map_.is_stopped(writer) && !has_returned_empty(map_, info, /*requires_name=*/true))
+      return {writer, had_disk ? CopyState::kDisplaced : CopyState::kAbsent};
     const uint64_t disk = had_disk ? to_underlying(info.disk_id) : to_underlying(writer);
     return {.writer = writer, .state = CopyState::kErased, .erased_disk = disk};
   }
@@ -273,9 +282,10 @@ bool lacks_applied_entries(const ClusterMap& map, const RangeConfig& range, cons
   const LogPosition rebuilt = find_position(ServerId{}, range.rebuild->target);
   return map.durability == Durability::kMemory && range.snapshot_epoch != kNoEpoch && rebuilt.epoch == range.epoch &&
          !is_bug_seeded("short_rebuild_is_promoted") &&
-         std::ranges::any_of(range.former_members, [&](const FormerMember& former_member) {
-           return find_position(former_member.server, former_member.server).last_index > rebuilt.last_index;
-         });
+         (range.min_rebuilt_index > rebuilt.last_index ||
+          std::ranges::any_of(range.former_members, [&](const FormerMember& former_member) {
+            return find_position(former_member.server, former_member.server).last_index > rebuilt.last_index;
+          }));
 }
 
 }  // namespace

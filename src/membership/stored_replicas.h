@@ -40,6 +40,32 @@ inline StoredReplicas collect_stored_replicas(const ServerViews& servers) {
   return replicas;
 }
 
+/// Returns, for each range without an available member, the highest applied index in its last members' heartbeats. It
+/// omits live servers that were heard within `timeout`: they may be serving, and each new index would cause a new map.
+inline std::map<RangeId, LogIndex> collect_last_applied_indexes(const ClusterMap& map, const ServerViews& servers,
+                                                                Duration timeout, TimePoint now) {
+  std::map<RangeId, LogIndex> indexes;
+  for (const RangeConfig& range : map.ranges) {
+    const auto is_serving = [&](ServerId id) {
+      return servers.at(id).is_available() && !servers.at(id).is_presumed_dead();
+    };
+    if (std::ranges::any_of(range.members, is_serving)) continue;
+    std::vector<ServerId> last_members = range.members;
+    for (const auto& [server, eviction_epoch] : range.former_members) {
+      if (range.members.empty() && eviction_epoch == range.former_members.back().eviction_epoch)
+        last_members.push_back(server);
+    }
+    for (const ServerId member : last_members) {
+      const ServerView& server = servers.at(member);
+      const ReplicaReport* report = server.find_report(range);
+      const Duration silence = now - server.threads[range.get_thread_index(server.info)].receive_time;
+      if (report != nullptr && (server.is_presumed_dead() || silence >= timeout))
+        indexes[range.id] = std::max(indexes[range.id], report->applied_index);
+    }
+  }
+  return indexes;
+}
+
 /// Returns, for each range with synced epochs, the oldest of its members' snapshots of those.
 inline std::map<RangeId, Epoch> collect_snapshot_epochs(const ClusterMap& map, const ServerViews& servers) {
   std::map<RangeId, Epoch> epochs;

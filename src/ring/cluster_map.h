@@ -160,6 +160,9 @@ struct RangeConfig {
   std::vector<RebuildInput> failed_inputs;  // No further rebuild uses these.
   /// If not 0, a rebuild may start from the snapshot that a member wrote in this synced epoch or a later one.
   Epoch snapshot_epoch{};
+  /// While no member is available: the highest index that a manager heard the last members apply. A rebuild from files
+  /// must reach it. It is only a lower bound, so it never shows that files are current.
+  LogIndex min_rebuilt_index{};
 
   static constexpr std::array kEarlierFieldCounts = {14, 14};
 

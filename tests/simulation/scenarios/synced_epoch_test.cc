@@ -221,6 +221,30 @@ TEST(SyncedEpoch, TheOldRowsAreNotServedIfTheOnlyDirectoryIsOldOrLacksItsSnapsho
   }
 }
 
+TEST(SyncedEpoch, RestartedManagersRefuseAnOldDirectoryBesideAnEmptyOne) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    SimulationOptions options = kOneChainOptions;
+    options.cluster.durability = durability;
+    Scenario scenario(options, /*seed=*/1, /*is_traced=*/false);
+    scenario.start();
+    SimulatedServer& paused = scenario.get_member(kTail);
+    paused.pause();
+    scenario.wait_for_eviction(paused);
+    scenario.train_for(200ms);
+    const VirtualDisk::Image image = scenario.get_member(kHead).data_disk.take_image();
+    push_new_row(scenario);
+    scenario.train_for(200ms);
+    scenario.crash_members();
+    scenario.train_for(2s);
+    scenario.cluster.restart_managers();
+    scenario.get_member(kHead).data_disk.restore_image(image);
+    scenario.get_member(kMiddle).data_disk.restore_image({});
+    paused.resume();
+    restore_power(scenario.cluster);
+    expect_no_live_member(scenario);
+  }
+}
+
 TEST(SyncedEpoch, ACorruptMarkerOfAnOutdatedStopDoesNotHideTheLogOfTheNextProcess) {
   run_scenario(kSlowSnapshotOptions, [](Scenario& scenario) {
     SimulatedServer& stopped = scenario.get_member(kTail);

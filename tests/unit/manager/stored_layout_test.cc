@@ -80,7 +80,7 @@ TEST(StoredLayout, RangeSnapshotOfVersion3) {
 
 TEST(StoredLayout, MapOfVersion3) {
   EXPECT_EQ(describe_layout<ServerRecord>(3), "{{8[1][1][1][1]4418[8][8][8]}41[1]1}");
-  EXPECT_EQ(describe_layout<RangeConfig>(3), "{4{88}8841[8][8][{88}][{8[8][8]}]({8[8]8})14[{8(8)}]8}");
+  EXPECT_EQ(describe_layout<RangeConfig>(3), "{4{88}8841[8][8][{88}][{8[8][8]}]({8[8]8})14[{8(8)}]88}");
   EXPECT_EQ((describe_layout<ClusterMap, ServerRecord, RangeConfig>(3)), "{88[8]4[*][*][8]111{8[8]}[{881}][8]}");
 }
 

@@ -33,6 +33,17 @@ class RebuildFromFiles : public testing::Test {
     stored_replicas_[{range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}] = position;
   }
 
+  void return_corrupt_disk(uint64_t disk_id) {
+    return_disk(disk_id, {});
+    stored_replicas_.at({range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}).reset();
+  }
+
+  void reuse_address_after_stop(uint64_t id) {
+    map_.find_server(ServerId{id})->state = ServerState::kStopped;
+    add_process(20 + id, id, ServerState::kServing);
+    map_.servers.back().info.disk_id = DiskId{20 + id};
+  }
+
   [[nodiscard]] RebuildPlan make_plan() const { return plan_rebuild(map_, range_, stored_replicas_); }
 
  private:
@@ -66,6 +77,20 @@ TEST_F(RebuildFromFiles, TwoDisksDecideOnlyIfTheyReachTheLastIndexThatTheManager
   }
   return_disk(3, {Epoch{5}, LogIndex{10}});
   EXPECT_EQ(make_plan().missing_servers.size(), 3);
+}
+
+TEST_F(RebuildFromFiles, OnlyTwoDisksDecideWithoutAStoppedServerWhoseAddressIsReused) {
+  reuse_address_after_stop(3);
+  return_disk(1, {Epoch{5}, LogIndex{10}});
+  return_corrupt_disk(2);
+  EXPECT_EQ(make_plan().missing_servers, std::vector{ServerId{3}});
+}
+
+TEST_F(RebuildFromFiles, TwoDisksNeedNoHeardIndexBesideAStoppedServerWhoseAddressIsReused) {
+  reuse_address_after_stop(3);
+  set_last_heard_index(std::nullopt);
+  for (const uint64_t disk_id : {1, 2}) return_disk(disk_id, {Epoch{5}, LogIndex{10}});
+  EXPECT_TRUE(make_plan().rebuild);
 }
 
 TEST_F(RebuildFromFiles, ComparesFilesWithoutAnEpochByTheirLastIndex) {
