@@ -1,5 +1,7 @@
 #include "cli/server_stop.h"
 
+#include <atomic>
+#include <system_error>
 #include <thread>
 
 #include "base/containers.h"
@@ -28,12 +30,36 @@ bool has_other_serving_members(const ClusterMap& map, ServerId server) {
   });
 }
 
-void try_drain_server(ServerId server, const ClusterFile& cluster, const TerminationSignals& signals) {
+/// Returns a thread that begins the stop of `process`, and sets `has_new_range`, once a map gives it another range. The
+/// managers may learn of its drain late, and it would inherit more from other stopping servers than its disk can save.
+std::jthread watch_for_new_ranges(ServerProcess& process, std::atomic<bool>& has_new_range) {
+  const auto poll_ranges = [&, initial_ranges = process.list_joined_ranges()](const std::stop_token& stop_token) {
+    const auto is_new = [&](RangeId range) { return !contains_value(initial_ranges, range); };
+    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kSavePollInterval)) {
+      if (std::ranges::none_of(process.list_joined_ranges(), is_new)) continue;
+      process.advance_stop();
+      write_log("the drain ends, because a new map gives this server another range");
+      has_new_range = true;
+      return;
+    }
+  };
+  try {
+    return std::jthread(poll_ranges);
+  } catch (const std::system_error&) {
+    return {};  // A task limit must not prevent the stop.
+  }
+}
+
+void try_drain_server(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals) {
+  const ServerId server = process.get_id();
+  std::atomic<bool> has_new_range = false;
+  const std::jthread watcher = watch_for_new_ranges(process, has_new_range);
   write_log("draining before the exit; a second signal skips the drain");
   TimePoint deadline = TimePoint::clock::now() + kLastCopyDrainTimeout;
   const auto check_drain = [&](const ClusterMap& map) {
     const TimePoint now = TimePoint::clock::now();
     if (signals.try_take_signal()) throw_error(StatusCode::kCancelled, "a second signal has arrived");
+    if (has_new_range) throw_error(StatusCode::kCancelled, "the managers have given this server another range");
     if (has_other_serving_members(map, server)) deadline = now + kLastCopyDrainTimeout;
     if (now >= deadline) throw_error(StatusCode::kTimeout, "every member of a range is stopping");
   };
@@ -107,7 +133,7 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
 }  // namespace
 
 void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals) {
-  if (signals.wait_for_signal() != SIGINT) try_drain_server(process.get_id(), cluster, signals);
+  if (signals.wait_for_signal() != SIGINT) try_drain_server(process, cluster, signals);
   save_replicas(process, cluster);
 }
 

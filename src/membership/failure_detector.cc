@@ -32,6 +32,9 @@ constexpr int kRegistrationTimeoutFactor = 4;
 /// A server that has not registered this many failure timeouts after the last other one is no longer awaited,
 /// unless a range needs it.
 constexpr int kStartTimeoutFactor = 20;
+/// Servers that get SIGTERM within this of each other give up their drains before any range moves. The last three would
+/// otherwise receive all replicas, and might have neither the disk space nor the time to save them.
+constexpr Duration kStopDrainDelay = 1s;
 
 constexpr Duration kMinCopyRetryDelay = 2s;
 constexpr Duration kMaxCopyRetryDelay = 30s;
@@ -199,6 +202,11 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
       registration_time_ = now;
       server.first_listed_version = map.version;
     }
+    // An operator's drain takes the server out of the ring, and so does a spare that replaces it.
+    if (record != nullptr && record->state == ServerState::kDraining && server.state != ServerState::kDraining &&
+        contains_value(map.ring, id) && !is_bug_seeded("stop_drain_moves_at_once")) {
+      move_resume_time_ = now + kStopDrainDelay;
+    }
     if (server.state == ServerState::kEvicted && map.is_available(id)) suspicion_.record_readmission(server);
     if (server.state != ServerState::kCrashed) server.verdict_time = now;
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
@@ -326,7 +334,8 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .catch_up_candidates = find_catch_up_candidates(map, servers_),
       .isolated_ranges = find_isolated_ranges(map, servers_, failure_timeout_, now),
       .snapshot_epochs = collect_snapshot_epochs(map, servers_),
-      .last_applied_indexes = collect_last_applied_indexes(map, servers_, report_lifetime_, now)};
+      .last_applied_indexes = collect_last_applied_indexes(map, servers_, report_lifetime_, now),
+      .has_recent_stop_drain = now < move_resume_time_};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   const auto witnessed_failures =

@@ -69,6 +69,7 @@ class FailureDetector {
   TimePoint cut_off_time_;  // When this manager last heard fewer than half of the available servers.
   TimePoint map_time_;
   TimePoint registration_time_;  // When a map last listed a new server.
+  TimePoint move_resume_time_;   // See Observations::has_recent_stop_drain.
   Duration quarantine_limit_{};  // Lower while a range needs a server.
   MapVersion map_version_{};
   ServerViews servers_;

@@ -56,6 +56,7 @@ struct Observations {
   IsolatedRanges isolated_ranges;                    // Their members are evicted, but connected with each other.
   std::map<RangeId, Epoch> snapshot_epochs;          // Every member has a snapshot of this synced epoch or a later one.
   std::map<RangeId, LogIndex> last_applied_indexes;  // See RangeConfig::min_rebuilt_index.
+  bool has_recent_stop_drain = false;  // The other servers may be about to stop too, so no planned move starts.
 
   bool operator==(const Observations&) const = default;
 };

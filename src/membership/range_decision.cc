@@ -135,6 +135,7 @@ class RangePlanner {
   /// A range that lacks members gets only the joiners that replace them, so that a move does not slow its repair.
   void add_joiners(RangeConfig& next) const {
     if (next.members.size() < map_.replica_count) return add_repair_joiners(next);
+    if (observations_.has_recent_stop_drain) return;
     for (const ServerId server : target_) {
       if (!is_independent_of_participants(map_, next, server)) continue;
       if (budget_.can_add_joiner(next, server)) next.joiners.push_back(server);

@@ -136,6 +136,16 @@ class ServerProcess::State {
   [[nodiscard]] ServerId get_id() const { return id_; }
   [[nodiscard]] const std::string& get_data_directory() const { return directory_->get_options().path; }
 
+  std::vector<RangeId> list_joined_ranges() {
+    std::vector<RangeId> ranges;
+    threads_.front().run_task([&] {
+      for (const RangeConfig& range : threads_.front().node.get_map().ranges) {
+        if (range.has_joiner(id_)) ranges.push_back(range.id);
+      }
+    });
+    return ranges;
+  }
+
   StopProgress advance_stop() {
     StopProgress progress;
     StopMarker marker;
@@ -207,6 +217,8 @@ ServerProcess::~ServerProcess() = default;
 ServerId ServerProcess::get_id() const { return state_->get_id(); }
 
 const std::string& ServerProcess::get_data_directory() const { return state_->get_data_directory(); }
+
+std::vector<RangeId> ServerProcess::list_joined_ranges() const { return state_->list_joined_ranges(); }
 
 StopProgress ServerProcess::advance_stop() { return state_->advance_stop(); }
 

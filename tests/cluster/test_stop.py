@@ -46,6 +46,27 @@ def test_signal_to_every_server_under_load_loses_no_push(namespace_cluster, stop
     assert (check_counts(cluster) >= steps).all()
 
 
+def test_server_gives_up_its_drain_instead_of_taking_another_range(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=5)
+    stopping, *crashed = cluster.servers[:3]
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+    # The drain request needs a new connection, whereas the heartbeats and maps keep theirs.
+    rules = (
+        "table inet drain { chain output { type filter hook output priority 0; tcp dport 7100 tcp flags syn drop; }; }"
+    )
+    cluster.hosts[stopping].run_command("nft", rules)
+    cluster.signal_nodes(signal.SIGTERM, stopping)
+    wait_until(lambda: "draining before the exit" in cluster.read_log(stopping))
+    cluster.kill_nodes(*crashed)
+    wait_for_exits(cluster, stopping)
+    log = cluster.read_log(stopping).partition("draining before the exit")[2].partition("saving the remaining")[0]
+    assert "gives this server another range" in log or "this server is a joiner" not in log
+    cluster.start_nodes(stopping, *crashed)
+    assert (check_counts(cluster) >= steps).all()
+
+
 def test_stop_command_saves_the_model_and_ends_every_server(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(spares=1)

@@ -102,6 +102,18 @@ TEST(Resize, GrowthAndDrainSurviveACrashInTheMiddle) {
   });
 }
 
+TEST(Resize, ServersThatStopTogetherMoveNoRange) {
+  run_scenario({.cluster = {.server_count = 8, .range_count = 8}}, [](Scenario& scenario) {
+    const std::vector<RangeConfig> initial_ranges = scenario.cluster.get_map().ranges;
+    for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      request_server_action(scenario, ServerAction::kDrainForRestart, *server);
+      scenario.train_for(200ms);
+    }
+    EXPECT_EQ(std::ranges::count(scenario.cluster.get_map().servers, ServerState::kDraining, &ServerRecord::state), 5);
+    EXPECT_TRUE(scenario.cluster.get_map().ranges == initial_ranges);
+  });
+}
+
 TEST(Resize, RollingRestartReturnsEachShare) {
   run_scenario({.checks_latency = true}, [](Scenario& scenario) {
     Cluster& cluster = scenario.cluster;

@@ -1,0 +1,15 @@
+# SIGTERM to all servers moved the whole model to three of them
+
+- **Found by** an independent, model-run check of replication.
+- **Symptom.** Twelve servers with 16 replicas each got SIGTERM at once. Three ended up with 45 to 55, which did not fit on disks of 1.5 times the documented size.
+  The scheduler's SIGKILL then lost 25 of 64 ranges.
+- **Cause.** The first nine drains were accepted, and their moves began before the last three were refused.
+- **Fix.** No planned move starts for 1 s after a stopping server has begun to drain without a spare. By then the last requests have been refused, those servers
+  have left the service, and the others give up their drains too.
+- **That alone failed** on a loaded machine. The requests of a few servers were answered up to a second late, and the repairs of the others' ranges filled them.
+  A server with a signal therefore also ends its drain as soon as its own map gives it another range. No server then gained more than one replica in four runs.
+- **Rejected.** A check of the receivers' free disk space: a repair after a refused drain moves the same replicas.
+- **Cost.** Each such drain takes 1 s longer. A server that is chosen for a repair just as it gets its signal saves instead of draining.
+- **Not covered.** Servers that are stopped seconds apart do hand their replicas to the remaining ones, up to their memory limit. docs/stopping.md now says so.
+- **Tests.** `test_server_gives_up_its_drain_instead_of_taking_another_range`, and
+  `Resize.ServersThatStopTogetherMoveNoRange`, which fails with the seeded bug `stop_drain_moves_at_once`.
