@@ -63,6 +63,7 @@ def test_server_gives_up_its_drain_instead_of_taking_another_range(namespace_clu
     wait_for_exits(cluster, stopping)
     log = cluster.read_log(stopping).partition("draining before the exit")[2].partition("saving the remaining")[0]
     assert "gives this server another range" in log or "this server is a joiner" not in log
+    cluster.hosts[stopping].run_command("nft", "delete table inet drain")
     cluster.start_nodes(stopping, *crashed)
     assert (check_counts(cluster) >= steps).all()
 
