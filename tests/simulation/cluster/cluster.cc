@@ -156,7 +156,7 @@ SimulatedServer& Cluster::restart_server(SimulatedServer& server) {
 SimulatedServer& Cluster::start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured) {
   Random& random = network_.get_scheduler().get_random();
   ServerInfo info{.id = ServerId{random.draw_bits()},
-                  .name = address,
+                  .name = options_.has_explicit_names ? "named-" + address : address,
                   .address = address,
                   .thread_count = static_cast<uint32_t>(random.draw_integer(1, options_.max_thread_count)),
                   .starts_as_spare = is_spare};

@@ -26,6 +26,7 @@ struct ClusterOptions {
   /// If not 0, map versions, epochs, log indexes, owner numbers, ballots, sequences and steps start here.
   uint64_t counter_origin = 0;
   Durability durability = Durability::kMemory;
+  bool has_explicit_names = false;  // Otherwise a server's name is its address, as without --name.
 };
 
 /// Returns what a server that starts on `disk` finds there.
