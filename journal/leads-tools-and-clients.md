@@ -27,3 +27,4 @@ Model-run checks left these without a script. A file name is the journal entry w
 | `bench` with `atomicity = "range"` and `merge_pushes` reported lost rows | Reproduced; documented behavior of that atomicity | With 20 of 24 workers killed, 5 of 5 runs had `partial` and 19 to 68 `lost` rows; merging is not needed. With a table so large that pushes share no rows, 4 of 5 had `partial` and none `lost`: the check cannot attribute a row of two partial pushes. Restarted workers gave only `lost` (4 of 5). The default atomicity had no violation (5 runs), nor had merged pushes under 40 s of random faults with 19 evictions. docs/bench.md states it. |
 | Killed recoveries leave checkpoint directories | Fixed | bug-killed-recovery-leaves-checkpoints.md |
 | An unreadable `lost+found` fails the recovery backup | Fixed | bug-unreadable-lost-and-found.md |
+| `test_cluster_that_is_killed_with_up_keeps_the_model_of_its_stop` once showed a gap in the steps | Not reproduced | A run that killed `up` at each of its 55 steps passed, as did 96 more crashes in the last steps of `up` or right after it. |
