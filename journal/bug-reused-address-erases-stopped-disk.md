@@ -6,7 +6,9 @@
 - **Cause.** [The rule that only an explicit name identifies a stopped server](bug-stopped-server-returns-empty.md) applied only to memory durability.
 - **Fix.** Such a disk may return, so a single other disk does not decide without it. Two still do, as before, unless they end before
   [the index in the map](bug-restarted-manager-accepts-old-directory.md).
-- **Cost.** A range of two members waits for `remove --accept-data-loss` if a stopped one without `--name` really returns empty.
+- **Regression.** An independent, model-run check found that every range then waited if one of three unnamed servers returned empty after `chainps stop`,
+  which itself leaves an epoch of two members. One disk decides again if it reaches the index in the map.
+- **Cost.** Without such an index, the range waits for `remove --accept-data-loss`. As after crashes, an old disk passes if it lacks at most the last 50 ms.
 - **The simulator** met that wait with seed 70005752, because its servers were named by their addresses. Its random runs with disk durability, and half of
   the others, now use explicit names, and still demand a repair without an operator.
 - **Test.** `RebuildFromFiles.OnlyTwoDisksDecideWithoutAStoppedServerWhoseAddressIsReused`.

@@ -8,6 +8,8 @@
   have left the service, and the others give up their drains too.
 - **That alone failed** on a loaded machine. The requests of a few servers were answered up to a second late, and the repairs of the others' ranges filled them.
   A server with a signal therefore also ends its drain as soon as its own map gives it another range. No server then gained more than one replica in four runs.
+- **Regression.** An independent, model-run check stopped 17 of 22 servers 0.8 s apart. Each signal renewed the delay, so the drains timed out and ranges waited
+  for retired servers. Overlapping drains are now delayed by 2 s in all: `Resize.ASeriesOfStoppingServersDoesNotHoldUpTheFirstDrain`.
 - **Rejected.** A check of the receivers' free disk space: a repair after a refused drain moves the same replicas.
 - **Cost.** Each such drain takes 1 s longer. A server that is chosen for a repair just as it gets its signal saves instead of draining.
 - **Not covered.** Servers that are stopped seconds apart do hand their replicas to the remaining ones, up to their memory limit. docs/stopping.md now says so.

@@ -4,6 +4,7 @@
 
 #include "base/containers.h"
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "membership/former_member_return.h"
 #include "membership/link_faults.h"
 #include "membership/move_budget.h"
@@ -35,6 +36,8 @@ constexpr int kStartTimeoutFactor = 20;
 /// Servers that get SIGTERM within this of each other give up their drains before any range moves. The last three would
 /// otherwise receive all replicas, and might have neither the disk space nor the time to save them.
 constexpr Duration kStopDrainDelay = 1s;
+/// The total for overlapping drains, which the servers give up after 10 s.
+constexpr Duration kMaxStopDrainDelay = 2s;
 
 constexpr Duration kMinCopyRetryDelay = 2s;
 constexpr Duration kMaxCopyRetryDelay = 30s;
@@ -195,6 +198,8 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
   map_time_ = now;
   map_version_ = map.version;
   for (const ServerRecord& record : map.servers) find_or_add_server(record.info, now);
+  const auto was_draining = [&](ServerId server) { return servers_.at(server).state == ServerState::kDraining; };
+  if (std::ranges::none_of(map.ring, was_draining)) first_stop_drain_time_ = now;
   for (auto& [id, server] : servers_) {
     const ServerRecord* record = map.find_server(id);
     const bool was_available = server.is_available();
@@ -205,7 +210,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     // An operator's drain takes the server out of the ring, and so does a spare that replaces it.
     if (record != nullptr && record->state == ServerState::kDraining && server.state != ServerState::kDraining &&
         contains_value(map.ring, id) && !is_bug_seeded("stop_drain_moves_at_once")) {
-      move_resume_time_ = now + kStopDrainDelay;
+      move_resume_time_ = std::min(now + kStopDrainDelay, first_stop_drain_time_ + kMaxStopDrainDelay);
     }
     if (server.state == ServerState::kEvicted && map.is_available(id)) suspicion_.record_readmission(server);
     if (server.state != ServerState::kCrashed) server.verdict_time = now;

@@ -68,9 +68,10 @@ class FailureDetector {
   TimePoint resume_time_;   // The start, or the end of the latest pause.
   TimePoint cut_off_time_;  // When this manager last heard fewer than half of the available servers.
   TimePoint map_time_;
-  TimePoint registration_time_;  // When a map last listed a new server.
-  TimePoint move_resume_time_;   // See Observations::has_recent_stop_drain.
-  Duration quarantine_limit_{};  // Lower while a range needs a server.
+  TimePoint registration_time_;      // When a map last listed a new server.
+  TimePoint move_resume_time_;       // See Observations::has_recent_stop_drain.
+  TimePoint first_stop_drain_time_;  // Of those that overlap.
+  Duration quarantine_limit_{};      // Lower while a range needs a server.
   MapVersion map_version_{};
   ServerViews servers_;
   CrashDetector crashes_;

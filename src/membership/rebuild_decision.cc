@@ -220,6 +220,19 @@ class RebuildPlanner {
     return replica;
   }
 
+  /// Whether readable files reach the index in the map. A manager that records a stop has heard the server until then.
+  [[nodiscard]] bool has_files_up_to_stop() const {
+    return range_.min_rebuilt_index != kNoLogIndex &&
+           std::ranges::any_of(range_.former_members, [&](const FormerMember& former_member) {
+             return std::ranges::any_of(map_.servers, [&](const ServerRecord& holder) {
+               const auto report = stored_replicas_.find({range_.id, former_member.server, holder.info.id});
+               return holder.is_available() && report != stored_replicas_.end() &&
+                      report->second.value_or(LogPosition{}).last_index >= range_.min_rebuilt_index &&
+                      !contains_value(range_.failed_inputs, RebuildInput{holder.info.id, former_member.server});
+             });
+           });
+  }
+
   /// A member's log of a synced epoch ends where its snapshot takes over, so it counts only together with that.
   [[nodiscard]] Copy find_member_log(ServerId member) const {
     const FormerMember* former_member = range_.find_former_member(member);
@@ -261,8 +274,10 @@ class RebuildPlanner {
     }
     if (!has_returned_empty(map_, info, /*requires_name=*/false)) return {writer, CopyState::kAbsent};
     // A scheduler may give the address of a stopped server to any other.
-    if (map_.is_stopped(writer) && !has_returned_empty(map_, info, /*requires_name=*/true))
-      return {writer, had_disk ? CopyState::kDisplaced : CopyState::kAbsent};
+    if (map_.is_stopped(writer) && !has_returned_empty(map_, info, /*requires_name=*/true)) {
+      if (!had_disk) return {writer, CopyState::kAbsent};
+      if (!has_files_up_to_stop()) return {writer, CopyState::kDisplaced};
+    }
     const uint64_t disk = had_disk ? to_underlying(info.disk_id) : to_underlying(writer);
     return {.writer = writer, .state = CopyState::kErased, .erased_disk = disk};
   }

@@ -114,6 +114,20 @@ TEST(Resize, ServersThatStopTogetherMoveNoRange) {
   });
 }
 
+TEST(Resize, ASeriesOfStoppingServersDoesNotHoldUpTheFirstDrain) {
+  run_scenario(
+      {.cluster = {.server_count = 10, .range_count = 10}},
+      [](Scenario& scenario) {
+        const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+        for (size_t index = 0; index < 7; ++index) {
+          request_drain(scenario, *servers[index], ServerAction::kDrainForRestart);
+          scenario.train_for(700ms);
+        }
+        EXPECT_EQ(scenario.cluster.get_map().count_held_ranges(servers.front()->info.id), 0);
+      },
+      3);
+}
+
 TEST(Resize, RollingRestartReturnsEachShare) {
   run_scenario({.checks_latency = true}, [](Scenario& scenario) {
     Cluster& cluster = scenario.cluster;

@@ -33,6 +33,8 @@ class RebuildFromFiles : public testing::Test {
     stored_replicas_[{range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}] = position;
   }
 
+  void set_stored_index(LogIndex index) { range_.min_rebuilt_index = index; }
+
   void return_corrupt_disk(uint64_t disk_id) {
     return_disk(disk_id, {});
     stored_replicas_.at({range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}).reset();
@@ -84,6 +86,16 @@ TEST_F(RebuildFromFiles, OnlyTwoDisksDecideWithoutAStoppedServerWhoseAddressIsRe
   return_disk(1, {Epoch{5}, LogIndex{10}});
   return_corrupt_disk(2);
   EXPECT_EQ(make_plan().missing_servers, std::vector{ServerId{3}});
+}
+
+TEST_F(RebuildFromFiles, OneDiskThatReachesTheIndexOfTheStopDecidesBesideAReusedAddress) {
+  reuse_address_after_stop(3);
+  return_disk(1, {Epoch{5}, LogIndex{10}});
+  return_corrupt_disk(2);
+  set_stored_index(LogIndex{11});
+  EXPECT_EQ(make_plan().missing_servers, std::vector{ServerId{3}});
+  set_stored_index(LogIndex{10});
+  EXPECT_TRUE(make_plan().rebuild);
 }
 
 TEST_F(RebuildFromFiles, TwoDisksNeedNoHeardIndexBesideAStoppedServerWhoseAddressIsReused) {
