@@ -10,6 +10,8 @@
 | `unsqueeze_` left the shape of a gradient or weight unchanged | It reached only the materialized values | Refused | `test_change_of_a_shape_in_place_is_refused` |
 | With one epoch per run, each left by `break`, the rows had 150 batches and the local layers 50 | Only advancing the iterator saves, and a later epoch discarded the batches to repeat | Refused if the job has a module with local trainable parameters | `test_later_epoch_does_not_discard_unsaved_training_of_local_layers` |
 
+The first version also refused a dropped table that no optimizer trains, and a second client's `assign`. Another check found both, and they are admitted.
+
 A save at `break` was rejected: a generator cannot tell it from an exception, and the save is a collective call.
 
 **Limits.** A retried assignment is not refused, because it may restore a backup. A second client's push is not detected in another thread, in a padding

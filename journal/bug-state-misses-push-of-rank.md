@@ -7,7 +7,7 @@ model had two optimizers. The servers kept the push.
 
 **Cause.** A write discarded the steps that a read waits for, and the read accepted any one step after the backward pass.
 
-**Fix.** A rank counts the optimizer steps that it shares with each other rank, and waits for that many. A write exchanges the ranks' steps, because in a job it takes one.
+**Fix.** A rank counts the optimizer steps that it shares with each other rank, and waits up to the last one with a gradient. The first version waited for all, and so timed out if a rank omitted a last step without a gradient. A write exchanges the ranks' steps, because in a job it takes one.
 
 **Limit.** A rank's own `client.push` between the backward pass and its step still counts as that step.
 

@@ -7,22 +7,22 @@ that was run again with more epochs, and a write after `break`, did the same.
 
 **Cause.** Outside a batch a write had no job step, so a restart could not tell whether it had been made.
 
-**Fix.** Such a write stores a log in the job's table, in its own push: the rows, and checksums of the operator's name, its operands and
-the old values. The log holds no values, and a restart changes nothing by itself. docs/resuming.md has the rules.
+**First fix, withdrawn (9684d5a).** Every such write stored checksums of its operator, operands and old values in its own push. A restart skipped an
+equal write unless the rows were as before it, and refused one with other operands. Another model-run check broke it without any fault:
+
+- A second run omitted `copy_(best)`, so the `copy_(backup)` that ends a trial pruning matched that entry, and was skipped. Trained values were lost.
+- A swap of 520 tensors filled the log, and its restoration was refused.
+- `copy_(average); export; copy_(backup); clamp_()` exported the trained values, and a `clamp_` was skipped after another worker's push.
+
+**Second fix, partial.** The log holds only a scalar operation that is the only write to its rows, as for weight decay. Any other write removes the table's entries
+in its own push, and a load empties the log first. So no assignment and no second write is ever skipped, and nothing is refused.
 The tests also showed that an in-place operation directly after the load of a `Dense` was sent only later, as an assignment. It is now sent at once.
 
-| Rejected option | Reason |
-|---|---|
-| Skip by index, as in a batch | A restart that omits one write would drop a different one. |
-| Skip every match | A complete swap must be made again, or its evaluation sees the trained values. The checksum of the old values tells. |
-| Apply a write whose operands differ | `copy_(weight * 0.9)` would stay doubled. It cannot be told from a new write, so it is refused. |
-| Undo and repeat | See bug-swapped-values-lost.md. |
+**Open.** Several writes to one parameter, tensor operands, nonlinear operations and buffers are applied again. Whether skipping one is right depends on
+what the program does later, as in bug-swapped-values-lost.md.
 
-**Limits.** Buffers of a `Dense` are not logged. Code between skipped writes reads the final values. A write with a random tensor as its
-operand, such as an unseeded `nn.init.orthogonal_`, is now refused after a kill in that interval, although a repetition was harmless.
-
-**Cost.** Per such write, CRC-32 of its rows and operands, and 1 to 13 more rows in its push. `resume` makes one more pull and broadcast.
+**Cost.** Per such write, CRC-32 of its rows, and 1 to 11 more rows in its push. `resume` makes one more pull and broadcast.
 The log is a new region of the job's table, which reads as empty in older jobs.
 
-**Tests.** `tests/python/test_job_trailing_writes.py`, `test_every_rank_skips_the_repeated_writes_after_an_epoch` and
+**Tests.** `tests/python/test_job_trailing_writes.py`, which has the expected failure, `test_every_rank_skips_the_repeated_writes_after_an_epoch` and
 `test_write_that_follows_an_epoch_is_applied_once_after_a_crash_before_the_next`.

@@ -100,7 +100,8 @@ class Client:
         # By worker hash, the last steps of the DistributedDataParallel ranks at their latest common backward pass or
         # write, and the number of optimizer steps that each shares with this rank since.
         self._rank_steps: dict[int, int] = {}
-        self._rank_step_counts: collections.Counter[int] = collections.Counter()
+        self._shared_step_counts: collections.Counter[int] = collections.Counter()
+        self._rank_step_counts: dict[int, int] = {}  # Those numbers as of each rank's last step with a gradient.
         self._has_rank_stepped = False  # Whether pulls may lack any of those steps.
         self._is_bfloat16 = False
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
@@ -261,7 +262,7 @@ class Client:
     def assign(self, updates: Updates, step: int | None = None, *, timeout: float | None = None) -> None:
         """A push of `(ids, values)` that overwrites rows and resets their optimizer state."""
         pushes = _make_pushes(updates, "values", None)
-        if self._admit_push(pushes, step, timeout):
+        if self._admit_push(pushes, step, timeout, is_assignment=True):
             self._run_push(
                 lambda receipt: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt)
             )
@@ -394,18 +395,28 @@ class Client:
         finally:
             self._push_window, window.is_in_loop = previous_window, is_in_loop
 
+    def _reset_rank_step_counts(self) -> None:
+        self._shared_step_counts.clear()
+        self._rank_step_counts.clear()
+
     def _get_push_position(self) -> int:
         """Returns a number that changes with each acknowledged push, except writes to parameters."""
         return self._native.get_last_step() - self._write_step_count
 
     def _admit_push(
-        self, pushes: list["_native.Push"], step: int | None, timeout: float | None, *, is_write: bool = False
+        self,
+        pushes: list["_native.Push"],
+        step: int | None,
+        timeout: float | None,
+        *,
+        is_write: bool = False,
+        is_assignment: bool = False,
     ) -> bool:
         """Returns False for a push that a `chainps.torch.Job` has applied already. A job adds its progress."""
         self._last_step_error = None
         self._update_count += 1
         window = self._get_push_window()
-        if window is None and step is None and not self._is_auxiliary:
+        if window is None and step is None and not is_assignment and not self._is_auxiliary:
             _refuse_push_in_repeated_batch()
         if self._complete_jobs and (window is None or self._complete_jobs.keys() != {window.job_name}):
             self._record_later_stage(_list_table_names(pushes))

@@ -896,13 +896,16 @@ def test_resume_sends_the_unsent_write_of_a_batch_whose_push_has_timed_out(clust
 def test_job_whose_table_was_dropped_does_not_skip_its_batches(cluster, name, is_dense, is_built_first):
     def train():
         with cluster.connect(name) as client:
+            with contextlib.suppress(chainps.NotFoundError):
+                client.drop_table(f"{name} scratch")
+            _untrained_module = Embedding(1, 1, client=client, name=f"{name} scratch")
             job = None if is_built_first else resume(client, {})
             model, layer = build_counter(client, name, is_dense)
             for _ in (job or resume(client, {})).iterate_batches(range(2)):
                 increment_counter(model)
             return layer.weight.item()
 
-    assert train() == 2
+    assert train() == train() == 2
     with cluster.connect() as client:
         client.drop_table(f"{name}.weight" if is_dense else name)
         with pytest.raises(chainps.ConflictError, match="was dropped"):
@@ -920,6 +923,7 @@ def test_push_of_another_client_is_refused_in_a_repeated_batch(cluster, client, 
             job = resume(job_client, {})
             for batch in job.iterate_batches(range(3)):
                 job_client.push({})
+                table.assign([4], [[batch]])
                 with (
                     pytest.raises(chainps.ConflictError, match="another client")
                     if job.is_repeat

@@ -1,4 +1,4 @@
-"""A write that follows a job's loop is applied once, however often the program restarts before its next batch."""
+"""A scalar operation after a job's loop is applied once, and a restart skips no other write there."""
 
 import contextlib
 import copy
@@ -60,13 +60,10 @@ def scale_data(_, weight):
 WRITES = {
     "scaling": lambda _, weight: weight.mul_(10),
     "operator": scale_data,
-    "equal writes": lambda _, weight: weight.add_(1).add_(1),
-    "write without effect": lambda _, weight: weight.clamp_(max=5).mul_(10),
+    "addition": lambda _, weight: weight.add_(1),
+    "foreach": lambda _, weight: torch._foreach_mul_([weight], 10),
+    "write without effect": lambda _, weight: weight.mul_(10).clamp_(min=0),
     "assignment": lambda _, weight: weight.fill_(3).mul_(10),
-    "overlap": lambda _, weight: (weight.data[0].mul_(2), weight.mul_(0.5)),
-    "nonlinear": lambda _, weight: weight.pow_(2),
-    "tensor operand": lambda _, weight: weight.add_(torch.ones(3, 1)),
-    "parameter operand": lambda _, weight: weight.add_(weight, alpha=2),
     "load": lambda model, weight: (load_constant(model, 7.0), weight.mul_(10)),
 }
 
@@ -104,25 +101,33 @@ def test_other_operation_is_not_taken_for_one_that_the_restart_omits(run_program
     assert run_program(lambda _, weight: weight.div_(4)) == [5] * 3
 
 
-@pytest.mark.parametrize(
-    "write",
-    [lambda weight: weight.mul_(weight.sum().item() / 3), lambda weight: weight.copy_(weight * weight)],
-    ids=["scalar", "tensor"],
-)
-def test_operation_with_other_operands_is_refused(run_program, write):
-    def check_refusal(_, weight):
-        with pytest.raises(chainps.ConflictError, match="other operands"):
-            write(weight)
-
-    run_program(lambda _, weight: write(weight))
-    assert run_program(check_refusal) == [4] * 3
-    with overwrite_server_rows():
-        assert run_program(lambda _, weight: write(weight)) == [16] * 3
+@pytest.mark.xfail(strict=True, reason="only a scalar operation that is the only write to its rows is logged")
+def test_several_writes_that_follow_an_epoch_are_applied_once(run_program):
+    for _ in range(2):
+        assert run_program(lambda _, weight: weight.mul_(10).add_(torch.ones(3, 1))) == [21] * 3
 
 
-def test_repeated_normalization_is_not_refused(run_program):
-    results = [run_program(lambda _, weight: weight.div_(weight.norm())) for _ in range(2)]
-    assert results[0] == results[1] == pytest.approx([3**-0.5] * 3)
+@pytest.mark.parametrize("restoration", ["copy", "division", "load"])
+def test_temporary_scaling_is_made_again(run_program, restoration):
+    def evaluate_scaled_values(model, weight):
+        state = copy.deepcopy(model.state_dict())
+        weight.mul_(4)
+        assert model(IDS).flatten().tolist() == [8] * 3
+        if restoration == "load":
+            model.load_state_dict(state)
+        elif restoration == "copy":
+            weight.copy_(*state.values())
+        else:
+            weight.div_(4)
+
+    for _ in range(3):
+        assert run_program(evaluate_scaled_values) == [2] * 3
+
+
+def test_restoration_is_not_taken_for_an_assignment_that_the_restart_omits(run_program):
+    values, mask = torch.full((3, 1), 2.0), torch.eye(3, 1)
+    assert run_program(lambda _, weight: weight.copy_(values).mul_(mask).copy_(values)) == [2] * 3
+    assert run_program(lambda _, weight: weight.mul_(mask).copy_(values)) == [2] * 3
 
 
 def test_complete_swap_is_made_again(run_program):
@@ -134,27 +139,6 @@ def test_complete_swap_is_made_again(run_program):
 
     for _ in range(3):
         assert run_program(evaluate_other_values) == [2] * 3
-
-
-def test_scaling_after_the_load_of_a_state_that_includes_it_is_refused(run_program):
-    def swap_and_scale(model, weight):
-        state = copy.deepcopy(model.state_dict())
-        load_constant(model, 7.0)
-        model.load_state_dict(state)
-        weight.mul_(10)
-
-    run_program(swap_and_scale)
-    with pytest.raises(chainps.ConflictError, match="twice"):
-        run_program(swap_and_scale)
-    assert run_program(lambda *_: None) == [20] * 3
-
-
-def test_write_beyond_the_capacity_of_the_log_is_not_repeated(run_program, monkeypatch):
-    monkeypatch.setattr("chainps.torch.write_log._MAX_ENTRY_COUNT", 1)
-    assert run_program(WRITES["equal writes"]) == [4] * 3
-    with pytest.raises(chainps.ConflictError, match="twice"):
-        run_program(WRITES["equal writes"])
-    assert run_program(lambda *_: None) == [4] * 3
 
 
 def test_write_follows_the_deletion_of_the_job(run_program, name):

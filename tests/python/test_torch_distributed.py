@@ -984,3 +984,18 @@ def average_flat_gradients(client, rank, name):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a concatenation of gradients is an ordinary tensor")
 def test_manual_average_of_concatenated_gradients_is_applied_once_or_refused(run_ranks, name):
     assert run_ranks(average_flat_gradients, name)[0] in (None, [1])
+
+
+def omit_step_without_gradient(client, rank, name):
+    modules = [build_counters(client, f"{name} {index}") for index in range(2)]
+    optimizers, wrapper = list(map(Optimizer, modules)), DistributedDataParallel(nn.Linear(1, 1))
+    wrapper(sum(module(torch.tensor([0])) for module in modules[: 2 - rank])).sum().backward()
+    for optimizer in optimizers[: 2 - rank]:
+        optimizer.step()
+    value = modules[0].state_dict()["weight"].item()
+    distributed.barrier()
+    return value
+
+
+def test_read_does_not_wait_for_a_last_step_without_a_gradient(run_ranks, name):
+    assert len(set(run_ranks(omit_step_without_gradient, name))) == 1

@@ -1,7 +1,6 @@
 """The parameters of a `Dense`. They change their class, so that a forward pass reads them at full speed."""
 
 import contextlib
-import functools
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -14,7 +13,7 @@ from chainps.table import Ids
 from chainps.torch.gradient import GradientRows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
-from chainps.torch.write_log import Operation, describe_operand, describe_operation
+from chainps.torch.write_log import ASSIGNMENT, describe_operation
 from chainps.torch.writes import EditKind, get_edit_kind
 
 if TYPE_CHECKING:
@@ -169,25 +168,18 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
             stack.enter_context(parameter.table.client._deferred_write_lock)
             parameter.store.publish_writes([parameter.key])  # An earlier write that bypassed this function.
         with torch._C.DisableTorchFunctionSubclass():
-            operations = _describe_operations(parameters, function.__name__, (args, kwargs)) if parameters else []
+            operation = (
+                describe_operation(_OPERATOR_METHODS.get(function.__name__, function.__name__), args, kwargs)
+                if parameters
+                else ASSIGNMENT
+            )
             result = function(*args, **kwargs)
             if kind is None and (type(target) is _WatchedAlias or name in ("data", "__getitem__")):
                 result = _watch_alias(result, target)
-        for parameter, operation in zip(parameters, operations, strict=True):
+        for parameter in parameters:
             assert kind is not None
             parameter.store.publish_writes([parameter.key], kind, operation)
     return result
-
-
-def _describe_operations(parameters: list[DenseParameter], name: str, arguments: Any) -> list[Operation]:
-    describe_operands = functools.cache(lambda: list(map(_describe_argument, tree_leaves(arguments))))
-    return [describe_operation(parameter.table, name, describe_operands) for parameter in parameters]
-
-
-def _describe_argument(value: Any) -> object:
-    if (parameter := _find_parameter(value)) is not None:
-        return parameter.table.name, tuple(value.shape), value.stride(), value.storage_offset()
-    return describe_operand(value)
 
 
 def _find_edit_kind(function_name: str) -> EditKind | None:

@@ -35,7 +35,7 @@ from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
-from chainps.torch.write_log import Operation, compute_checksum, describe_operation, get_write_log
+from chainps.torch.write_log import ASSIGNMENT, Operation, get_write_log
 from chainps.torch.writes import (
     EditKind,
     edit_rows,
@@ -344,7 +344,7 @@ class DenseStore:
                 self._known_values |= values
 
     def publish_writes(
-        self, keys: Iterable[str] | None = None, kind: EditKind | None = None, operation: Operation | None = None
+        self, keys: Iterable[str] | None = None, kind: EditKind | None = None, operation: Operation = ASSIGNMENT
     ) -> None:
         """Sends the program's writes to the tensors `keys`, by default all, to the servers.
 
@@ -397,7 +397,7 @@ class DenseStore:
             self.pull_buffers()
             raise
 
-    def _follow_write(self, key: str, kind: EditKind | None, operation: Operation | None) -> None:
+    def _follow_write(self, key: str, kind: EditKind | None, operation: Operation) -> None:
         """Keeps this rank's copy equal to that of the first rank, which sends the same write unless a job skips it."""
         if not (is_modified := self._is_modified(key)) and kind is None:
             return
@@ -406,26 +406,17 @@ class DenseStore:
             self._copy_in_place(key, known_values)  # They include the write's first run.
             return
         if get_write_log(table) is not None:
-            self._follow_logged_write(key, kind or EditKind.ASSIGNMENT, operation)
+            self._follow_logged_write(key, operation)
         if is_modified:
             self._shared_write_keys.add(key)
             self._known_values[key] = self._read_local(key)
 
-    def _follow_logged_write(self, key: str, kind: EditKind, operation: Operation | None) -> None:
+    def _follow_logged_write(self, key: str, operation: Operation) -> None:
         known_values, values = self._known_values[key], self._read_local(key)
-        operation = operation or self._describe_assignment(key, values)
         old_values = np.where(values == self._round_known_values(key), values, known_values)
         ids, rows = self._split_blocks(key, values)
-        try:
-            if follow_logged_edit(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, kind, operation):
-                self._copy_in_place(key, rows.ravel()[: values.size].reshape(values.shape))
-        except ConflictError:
-            self._copy_in_place(key, known_values)
-            raise
-
-    def _describe_assignment(self, key: str, values: Rows) -> Operation:
-        """Describes a write that was found by comparison."""
-        return describe_operation(self.tables[key], "assignment", lambda: compute_checksum(values))
+        if follow_logged_edit(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, operation):
+            self._copy_in_place(key, rows.ravel()[: values.size].reshape(values.shape))
 
     def load_tensors(self, tensors: Mapping[str, torch.Tensor], saved_steps: WorkerSteps) -> None:
         """Overwrites the servers' tensors, in any phase. The caller then copies the same values to the module."""
@@ -511,7 +502,7 @@ class DenseStore:
         for key in self._buffer_keys:
             values.pop(key, None)
 
-    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None, operation: Operation | None) -> None:
+    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None, operation: Operation) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
         self._client._native.flush(convert_timeout(None))
         for key, new_values in values.items():
@@ -535,7 +526,7 @@ class DenseStore:
                     self._split_blocks(key, old_values)[1],
                     rows,
                     kind or EditKind.ASSIGNMENT,
-                    operation or self._describe_assignment(key, new_values),
+                    operation,
                 )
                 if is_skipped:  # The operation has started from other values than the servers'.
                     values[key] = self._pull(self._auxiliary_tables, [key])[key]

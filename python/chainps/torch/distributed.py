@@ -173,11 +173,14 @@ def _expect_rank_pushes(parameters: Mapping[_Key, ServerParameter], reports: lis
     """A client waits only for pushes to its own parameters. Another model may keep a gradient that is never pushed."""
     for parameter in parameters.values():
         parameter.table.client._rank_steps, parameter.table.client._has_rank_stepped = {}, False
-        parameter.table.client._rank_step_counts.clear()
+        parameter.table.client._reset_rank_step_counts()
     for key, parameter in parameters.items():
         last_steps = dict(report.last_steps[key] for report in reports if key in report.last_steps)
         parameter.table.client._rank_steps.update(last_steps)
-        parameter.pushing_workers = frozenset(last_steps)
+        parameter.stepping_workers = frozenset(last_steps)
+        parameter.pushing_workers = frozenset(
+            report.last_steps[key][0] for report in reports if key in report.last_steps and key in report.layouts
+        )
 
 
 def _can_await_push(client: Client) -> bool:

@@ -25,7 +25,7 @@ from chainps.torch.job_store import (
     make_log_assignment,
     make_progress_assignment,
 )
-from chainps.torch.load_policy import is_keeping_rows, is_overwriting_rows, keep_server_rows
+from chainps.torch.load_policy import is_keeping_rows, keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import find_wrapper_group, mask_gradients
 from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters
@@ -292,7 +292,6 @@ class Job:
             (self.epoch, next_batch_index),
             self._stored_log,
             self._make_log_assignment,
-            is_overwriting_rows,
         )
 
     def _resolve_ignored_writes(self, epoch: int) -> None:
@@ -414,7 +413,9 @@ class Job:
         self._record.next_batch_index = boundaries[0]
         self._record.table_names = sorted({parameter.table.name for parameter in self._list_parameters()})
         self._record.table_ids = {
-            p.table.name: p.table._native.get_id() for p in self._list_parameters() if p.requires_grad
+            p.table.name: p.table._native.get_id()
+            for p in self._list_parameters()
+            if p.requires_grad and p.has_optimizer
         }
         self._record.client_step = self._client._native.get_last_step()
         self._record.schedules = [*self._earlier_schedules, schedule]

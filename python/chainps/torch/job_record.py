@@ -71,7 +71,7 @@ class JobRecord:
     schedules: list[Schedule] = dataclasses.field(default_factory=list)  # The last is that of the saving ranks.
     load_end_index: int = 0  # The epoch's batches from this one on have loaded no state.
     client_step: int = 0  # The `last_step` of rank 0 at the save.
-    table_ids: dict[str, int] = dataclasses.field(default_factory=dict)  # By name, except those of frozen parameters.
+    table_ids: dict[str, int] = dataclasses.field(default_factory=dict)  # By name, of those that an optimizer trains.
 
     @classmethod
     def decode(cls, content: bytes) -> Self:

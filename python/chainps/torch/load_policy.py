@@ -63,10 +63,6 @@ def is_keeping_rows() -> bool:
     return _policy.get() is _Policy.KEEP
 
 
-def is_overwriting_rows() -> bool:
-    return _policy.get() is _Policy.OVERWRITE
-
-
 def find_loading_steps() -> WorkerSteps | None:
     """Returns the steps that were saved with the state that this thread is loading, or None outside a load.
 

@@ -38,7 +38,7 @@ from chainps.torch.sessions import (
     split_requests,
 )
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
-from chainps.torch.write_log import Operation
+from chainps.torch.write_log import ASSIGNMENT, Operation
 from chainps.torch.writes import EditKind, edit_rows, is_next_write_skipped, load_once, overwrite_rows
 
 _MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bits.
@@ -88,7 +88,7 @@ class TableMatrix:
     def reset_rows(self) -> None:
         """Returns to the table's initializer."""
         if self.phase != Phase.TRAINING and (self._published_rows is not None or self._draft is not None):
-            with self.edit_rows(range(self.shape[0]), EditKind.ASSIGNMENT, Operation("reset_rows", 0)) as rows:
+            with self.edit_rows(range(self.shape[0]), EditKind.ASSIGNMENT, ASSIGNMENT) as rows:
                 rows[:] = self._compute_default_rows(np.arange(len(rows)))
         elif self.table.client._get_push_window() is None and is_next_write_skipped(self.table):
             return

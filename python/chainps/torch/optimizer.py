@@ -202,11 +202,14 @@ class Optimizer(torch.optim.Optimizer):
             raise
 
     def _count_rank_steps(self) -> None:
-        workers: set[int] = set()
-        for parameter in list_server_parameters(self) if self.client._rank_steps else ():
-            workers |= parameter.pushing_workers
-            parameter.pushing_workers = frozenset()
-        self.client._rank_step_counts.update(workers & self.client._rank_steps.keys())
+        """A read waits for another rank's steps up to the last one that has a gradient."""
+        client = self.client
+        parameters = list_server_parameters(self) if client._rank_steps else []
+        client._shared_step_counts.update({worker for p in parameters for worker in p.stepping_workers})
+        for parameter in parameters:
+            for worker in client._rank_steps.keys() & parameter.pushing_workers:
+                client._rank_step_counts[worker] = client._shared_step_counts[worker]
+            parameter.stepping_workers = parameter.pushing_workers = frozenset()
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)

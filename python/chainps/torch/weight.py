@@ -1,6 +1,7 @@
 """The `weight` of an embedding: a tensor without storage, whose operators read and write rows on the servers."""
 
 import contextlib
+import zlib
 from collections.abc import Iterator
 from typing import Any, Self, cast
 
@@ -20,7 +21,7 @@ from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors, refuse_layout_change
-from chainps.torch.write_log import describe_operand, describe_operation
+from chainps.torch.write_log import describe_operation
 from chainps.torch.writes import EditKind, follow_edit, get_edit_kind, load_once
 
 aten = torch.ops.aten
@@ -317,7 +318,11 @@ def _check_equal_writes(
 def _describe_argument(value: object) -> object:
     if isinstance(value, WeightView):
         return value.matrix.table.name, tuple(value.shape), value.stride(), value.storage_offset()
-    return describe_operand(value)
+    if isinstance(value, torch.Tensor):
+        values = value.materialize() if isinstance(value, VirtualTensor) else value.detach().to_dense()
+        values = values.flatten().to("cpu", memory_format=torch.contiguous_format, copy=True)
+        return tuple(value.shape), zlib.crc32(values.view(torch.uint8).numpy().data)
+    return repr(value) if isinstance(value, int | float | str) else None  # The repr of NaN equals itself.
 
 
 @contextlib.contextmanager
@@ -329,7 +334,7 @@ def _edit_rows(
     if group is not None:
         view.matrix.table.client.flush()
         _check_equal_writes(view, operator, (args, kwargs), group)  # The rows now include every rank's pushes.
-        view.matrix.table.client._rank_step_counts.clear()
+        view.matrix.table.client._reset_rank_step_counts()
     if group is not None and group.rank() != 0:
         view.matrix.write_count += 1
         if find_loading_steps() is None:
@@ -339,9 +344,7 @@ def _edit_rows(
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
     else:
-        operation = describe_operation(
-            view.matrix.table, operator.name(), lambda: list(map(_describe_argument, tree_leaves((args, kwargs))))
-        )
+        operation = describe_operation(operator.overloadpacket.__name__, args, kwargs)
         with view.matrix.edit_rows(ids, _get_edit_kind(operator, args), operation) as rows:
             stored, converted = torch.from_numpy(rows), _convert_rows(rows, view)
             yield converted

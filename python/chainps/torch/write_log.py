@@ -1,25 +1,22 @@
-"""Recognizes the writes to parameters that a restarted program repeats after the loop of a job."""
+"""Recognizes a scalar operation, such as `weight.mul_(0.9)`, that a restart repeats after the loop of a job."""
 
-import dataclasses
 import struct
 import zlib
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-import torch
 from numpy.typing import NDArray
+from torch.utils._pytree import tree_leaves
 
 from chainps import _native
-from chainps.errors import ConflictError
 from chainps.table import Rows, Table
-from chainps.torch.virtual_tensor import VirtualTensor
 
 _MAX_ENTRY_COUNT = 1024
-_ROUNDING_TOLERANCE = 1e-5  # Relative.
+_SCALAR_OPERATORS = frozenset(["mul_", "div_", "neg_", "add_", "sub_"])
 
 _HEADER = struct.Struct("<3Q")  # The position, and the number of entries.
-_ENTRY = struct.Struct("<3Q3I")
+_ENTRY = struct.Struct("<3Q2I")
 MAX_LOG_BYTES = _HEADER.size + _MAX_ENTRY_COUNT * _ENTRY.size
 
 
@@ -27,34 +24,29 @@ class Operation(NamedTuple):
     """An in-place operation of the program."""
 
     name: str
-    operand_checksum: int
+    checksum: int | None = None  # Only a scalar operation has one.
 
 
-@dataclasses.dataclass(eq=False)
-class _Entry:
+ASSIGNMENT = Operation("copy_")
+
+
+class _Entry(NamedTuple):
     """One request of an operation."""
 
     table_id: int
     first_id: int
     last_id: int
-    name_checksum: int
-    operand_checksum: int
-    old_checksum: int  # Of the rows before the write.
-
-    def get_key(self) -> tuple[int, int, int, int]:
-        return self.table_id, self.first_id, self.last_id, self.name_checksum
+    operation_checksum: int
 
     def overlaps(self, other: "_Entry") -> bool:
         return self.table_id == other.table_id and self.first_id <= other.last_id and other.first_id <= self.last_id
 
-    def contains(self, other: "_Entry") -> bool:
-        return self.first_id <= other.first_id and other.last_id <= self.last_id
-
 
 class WriteLog:
-    """The writes since the program has left a job's loop. They have no job step, because a restart may omit some.
+    """The scalar operations since the program has left a job's loop. Each write stores the log in its own push.
 
-    Invariant: each write stores the log in its own push, so the stored log lists the writes that the rows include.
+    Invariant: an entry is the only write to its rows. Skipping one of several writes is unsafe, because it may begin
+    or end a temporary change; see journal/bug-write-after-epoch-repeated.md.
     """
 
     def __init__(
@@ -64,82 +56,42 @@ class WriteLog:
         position: tuple[int, int],
         stored_log: bytes,
         make_assignment: Callable[[bytes], "_native.Push"],
-        is_overwriting: Callable[[], bool],
     ) -> None:
         """`position` is the epoch and the index of the next batch. A `stored_log` of another position is ignored."""
         self.job_name = job_name
         self.table_names = table_names
         self._position = position
         self._make_assignment = make_assignment
-        self._is_overwriting = is_overwriting
         epoch, batch_index, entry_count = _HEADER.unpack_from(stored_log)
         byte_count = entry_count * _ENTRY.size if (epoch, batch_index) == position else 0
         content = stored_log[_HEADER.size : _HEADER.size + byte_count]
-        self._entries = [_Entry(*fields) for fields in _ENTRY.iter_unpack(content)]
-        self._unrepeated_entries = set(self._entries)  # Of earlier processes.
-        self._is_truncated = len(self._entries) == _MAX_ENTRY_COUNT
-        self._loaded_table_ids: set[int] = set()
-
-    def record_load(self, table: Table) -> None:
-        self._loaded_table_ids.add(table._native.get_id())
+        # Each value is the checksum of the rows before the write.
+        self.entries: dict[_Entry, int] = {_Entry(*fields[:-1]): fields[-1] for fields in _ENTRY.iter_unpack(content)}
+        self._unrepeated_entries = set(self.entries)  # Of earlier processes.
+        self._excluded_table_ids: set[int] = set()
 
     def make_assignment(self) -> "_native.Push":
-        content = b"".join(_ENTRY.pack(*vars(entry).values()) for entry in self._entries)
-        return self._make_assignment(_HEADER.pack(*self._position, len(self._entries)) + content)
-
-    def copy_entries(self) -> list[_Entry]:
-        return list(self._entries)
-
-    def restore_entries(self, entries: list[_Entry]) -> None:
-        """Call it with an earlier result of `copy_entries` if the servers have refused the write."""
-        self._entries = entries
+        content = b"".join(_ENTRY.pack(*entry, old_checksum) for entry, old_checksum in self.entries.items())
+        return self._make_assignment(_HEADER.pack(*self._position, len(self.entries)) + content)
 
     def admit_write(
-        self, table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, operation: Operation, is_linear: bool
+        self, table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, operation: Operation
     ) -> bool:
-        """Returns False if the consecutive rows `ids` include this write. Raises if that is unknown."""
-        checksums = zlib.crc32(operation.name.encode()), operation.operand_checksum, compute_checksum(old_rows)
-        entry = _Entry(table._native.get_id(), int(ids[0]), int(ids[-1]), *checksums)
-        original = self._find_original(entry)
-        if original is None:
-            if self._is_truncated and not self._is_overwriting():
-                raise self._make_error(table, f"at least {_MAX_ENTRY_COUNT} writes")
-        elif not self._discard_undone_entries(original, entry):
-            is_loaded = entry.table_id in self._loaded_table_ids
-            is_identical = original.operand_checksum == entry.operand_checksum
-            if not is_loaded and (is_identical or np.allclose(rows, old_rows, _ROUNDING_TOLERANCE, 0)):
-                self._unrepeated_entries.remove(original)
-                return False
-            if not self._is_overwriting() and (is_linear or not is_loaded):
-                reason = ", which the loaded state may include" if is_loaded else " with other operands"
-                raise self._make_error(table, "this operation" + reason)
-            self._entries.remove(original)
-        if len(self._entries) < _MAX_ENTRY_COUNT:
-            self._entries.append(entry)
+        """Returns False if the consecutive rows `ids` already include this write."""
+        if (table_id := table._native.get_id()) in self._excluded_table_ids or np.array_equal(rows, old_rows):
+            return True
+        if operation.checksum is not None:
+            entry = _Entry(table_id, int(ids[0]), int(ids[-1]), operation.checksum)
+            old_checksum = zlib.crc32(np.ascontiguousarray(old_rows).data)
+            if entry in self._unrepeated_entries:
+                self._unrepeated_entries.remove(entry)
+                return self.entries[entry] == old_checksum  # Another program may have restored the rows.
+            if len(self.entries) < _MAX_ENTRY_COUNT and not any(map(entry.overlaps, self.entries)):
+                self.entries[entry] = old_checksum
+                return True
+        self._excluded_table_ids.add(table_id)
+        self.entries = {entry: checksum for entry, checksum in self.entries.items() if entry.table_id != table_id}
         return True
-
-    def _find_original(self, entry: _Entry) -> _Entry | None:
-        key = entry.get_key()
-        matches = [other for other in self._entries if other in self._unrepeated_entries and other.get_key() == key]
-        return min(matches, key=lambda other: other.operand_checksum != entry.operand_checksum, default=None)
-
-    def _discard_undone_entries(self, original: _Entry, entry: _Entry) -> bool:
-        """Returns whether the rows are as before `original`, because the program has restored or loaded them."""
-        if original.old_checksum != entry.old_checksum:
-            return False
-        later_entries = {other for other in self._entries[self._entries.index(original) :] if entry.overlaps(other)}
-        undone_entries = set(filter(entry.contains, later_entries))
-        if undone_entries != later_entries and entry.table_id not in self._loaded_table_ids:
-            return False
-        self._entries = [other for other in self._entries if other not in undone_entries]
-        return True
-
-    def _make_error(self, table: Table, writes: str) -> ConflictError:
-        return ConflictError(
-            f"this write to {table.name!r} could be applied twice: after the same batch of job {self.job_name!r}, an "
-            f"earlier run has made {writes}; omit the write in this run, make it inside the job's loop, or apply it "
-            "inside `with chainps.torch.overwrite_server_rows()`"
-        )
 
 
 def get_write_log(table: Table) -> WriteLog | None:
@@ -150,22 +102,12 @@ def get_write_log(table: Table) -> WriteLog | None:
     return log if table.name in log.table_names else None
 
 
-def describe_operation(table: Table, name: str, describe_operands: Callable[[], object]) -> Operation:
-    """Call it before the operation. It reads the operands only if the write is logged."""
-    return Operation(name, 0 if get_write_log(table) is None else zlib.crc32(repr(describe_operands()).encode()))
-
-
-def describe_operand(value: object) -> object:
-    """Returns plain data that is equal in all processes that have an equal `value`."""
-    if isinstance(value, torch.Tensor):
-        values = value.materialize() if isinstance(value, VirtualTensor) else value.detach().to_dense()
-        flat_values = torch.empty(values.numel(), dtype=values.dtype, device="cpu").copy_(values.detach().flatten())
-        return tuple(value.shape), zlib.crc32(flat_values.view(torch.uint8).numpy().data)
-    if isinstance(value, np.ndarray):
-        return value.shape, zlib.crc32(value.tobytes())
-    # The repr of NaN equals itself.
-    return repr(value) if isinstance(value, int | float | str | slice | np.generic) else None
-
-
-def compute_checksum(rows: Rows) -> int:
-    return zlib.crc32(np.ascontiguousarray(rows).data)
+def describe_operation(name: str, args: Any, kwargs: Any) -> Operation:
+    """`name` is that of an in-place method or of its `_foreach_` variant."""
+    if name.removeprefix("_foreach_") not in _SCALAR_OPERATORS:
+        return Operation(name)
+    operands = tree_leaves((args[1:], kwargs))
+    if not all(isinstance(operand, int | float) and operand != 0 for operand in operands):
+        return Operation(name)
+    layouts = [(tuple(target.shape), target.stride(), target.storage_offset()) for target in tree_leaves(args[:1])]
+    return Operation(name, zlib.crc32(repr((name, layouts, list(map(float, operands)))).encode()))

@@ -1,5 +1,6 @@
 """Overwrites and edits of parameters. Each request is one atomic push, which keeps the rows' optimizer state."""
 
+import contextlib
 import enum
 import weakref
 from collections.abc import Callable
@@ -54,6 +55,7 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     a repeated batch would number its later writes differently. An interrupted load is safe to repeat.
     """
     if (window := table.client._get_push_window()) is None:
+        _discard_write_log(table)
         load()
         return
     if not window.is_next_write_skipped(table.name):
@@ -70,10 +72,18 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     _send_transform(table, np.empty(0, np.int64), no_rows, no_rows)
 
 
+def _discard_write_log(table: Table) -> None:
+    """Call it before a load, which may undo the logged writes."""
+    if (log := get_write_log(table)) is not None:
+        table.client._write_log = None
+        if log.entries:
+            log.entries = {}
+            with contextlib.suppress(NotFoundError):  # The program may have deleted the job.
+                table.client._send_write([log.make_assignment()], has_job_step=False)
+
+
 def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load: bool = True) -> None:
     """With `is_load`, call it inside `load_once`."""
-    if is_load and len(ids) > 0 and (log := get_write_log(table)) is not None:
-        log.record_load(table)
     for part in split_requests(len(ids), table.dim):
         _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part], is_load=is_load)
     if restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id()):
@@ -115,28 +125,26 @@ def _send_edit_requests(
             _send_edit(table, ids[part], old_rows[part], rows[part], kind, None)
             continue
         with table.client._deferred_write_lock:  # The pushes of several threads must store the log in order.
-            entries, is_linear = log.copy_entries(), kind is not EditKind.ASSIGNMENT
-            if not log.admit_write(table, ids[part], old_rows[part], rows[part], operation, is_linear):
+            entries = dict(log.entries)
+            if not log.admit_write(table, ids[part], old_rows[part], rows[part], operation):
                 is_skipped = True
                 continue
             try:
                 _send_edit(table, ids[part], old_rows[part], rows[part], kind, log)
             except Error as error:
                 if not is_interruption(error):
-                    log.restore_entries(entries)
+                    log.entries = entries
                 raise
     return is_skipped
 
 
-def follow_logged_edit(
-    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, operation: Operation
-) -> bool:
+def follow_logged_edit(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, operation: Operation) -> bool:
     """Returns what `edit_rows` returns on rank 0, which sends the edit. Resets the skipped `rows` to `old_rows`."""
     if (log := get_write_log(table)) is None:
         return False
-    is_skipped, is_linear = False, kind is not EditKind.ASSIGNMENT
+    is_skipped = False
     for part in split_requests(len(ids), table.dim):
-        if not log.admit_write(table, ids[part], old_rows[part], rows[part], operation, is_linear):
+        if not log.admit_write(table, ids[part], old_rows[part], rows[part], operation):
             is_skipped, rows[part] = True, old_rows[part]
     return is_skipped
 
