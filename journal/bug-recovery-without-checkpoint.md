@@ -6,6 +6,8 @@
 - **Cause:** `up` removed the [recovery backup](bug-crash-during-recovery.md) whether or not a checkpoint replaced it.
 - **Fix:** `up` returns to the backup and fails. The error names the remedies, including `--allow-unsaved-model`, which selects the former
   behavior, so that a nearly full disk locks nobody out. A failure to remove *older* checkpoints is now only a warning.
+- **Also fixed:** A check of the fix started a new `chainps server` before such an `up`. It kept the map of the undone recovery, which blocked
+  the next one. `up` now refuses a recovery with a backup while such a server runs (`test_recovery_refuses_to_start_beside_a_new_external_server`).
 - **Rejected:** Keeping the backup while serving. The usual cause is a full disk, on which the backup would prevent the next save, and a
   return to it would drop acknowledged pushes.
 - **Cost:** A recovery needs space for one checkpoint beside the servers' files, or the option.

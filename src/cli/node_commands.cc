@@ -13,6 +13,7 @@
 #include "etcd/configuration.h"
 #include "etcd/member.h"
 #include "etcd/member_monitor.h"
+#include "launcher/cluster_directory.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
 #include "os/supervisor.h"
@@ -32,6 +33,7 @@ ServerOptions& configure_server_command(CLI::App& command) {
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.
     Buffer::reserve_blocks(64 * kMiB);
+    link_external_server_directory(*cluster_file, options->data_directory);
     ServerProcess process(*options);
     stop_server_on_signal(process, options->cluster, signals);
   });

@@ -6,6 +6,7 @@
 
 #include "base/containers.h"
 #include "base/error.h"
+#include "base/log.h"
 #include "base/units.h"
 #include "disk/configuration_file.h"
 #include "disk/data_directory.h"
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr const char* kReservedSpaceFileName = "space.reserved";
+constexpr const char* kServerLockFileName = "lock";  // Of DataDirectoryLock.
 constexpr off_t kReservedSpaceBytes = 8 * kMiB;
 
 DataDirectoryOptions list_server_directory(const fs::path& path) {
@@ -39,18 +41,26 @@ size_t count_server_directories(const fs::path& data_directory, const ClusterRec
   });
 }
 
-/// Whether a server from `chainps server` runs, or has left files of a cluster, in its default directory.
-bool has_external_server_state(const fs::path& data_directory, const ClusterRecord& record) {
+/// Returns the data directories of the servers from `chainps server`.
+std::vector<fs::path> list_external_directories(const fs::path& data_directory, const ClusterRecord& record) {
   std::error_code error;
-  return std::ranges::any_of(
-      fs::directory_iterator(data_directory / kServersDirectoryName, error), [&](const fs::path& path) {
-        const fs::path lock_path = path / "lock";  // Of DataDirectoryLock.
-        if (find_element(record.nodes, path.filename().native(), &LocalNode::name) != nullptr ||
-            !exists(lock_path, error))
-          return false;
-        const FileDescriptor lock(open(lock_path.c_str(), O_RDONLY | O_CLOEXEC));
-        return !lock || flock(lock.get(), LOCK_SH | LOCK_NB) != 0 || list_server_directory(path).has_cluster_files();
-      });
+  std::vector<fs::path> paths(fs::directory_iterator(data_directory / kServersDirectoryName, error), {});
+  std::erase_if(paths, [&](const fs::path& path) {
+    return find_element(record.nodes, path.filename().native(), &LocalNode::name) != nullptr ||
+           !exists(path / kServerLockFileName, error);
+  });
+  return paths;
+}
+
+bool is_used_by_server(const fs::path& directory) {
+  const FileDescriptor lock(open((directory / kServerLockFileName).c_str(), O_RDONLY | O_CLOEXEC));
+  return !lock || flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
+bool has_external_server_state(const fs::path& data_directory, const ClusterRecord& record) {
+  return std::ranges::any_of(list_external_directories(data_directory, record), [](const fs::path& path) {
+    return is_used_by_server(path) || list_server_directory(path).has_cluster_files();
+  });
 }
 
 /// The stop markers of a cluster that a restore has replaced stay in the directory, whose map is then a newer
@@ -92,7 +102,8 @@ void check_directory_unused(const fs::path& data_directory, const std::optional<
   };
   for (const std::string_view name : {kClusterFileName, kEtcdDirectoryName, kServersDirectoryName}) {
     if (fs::exists(data_directory / name) && !(record && is_replaceable(name))) {
-      throw_error(StatusCode::kConflict, "data directory '{}' contains '{}', which no local cluster created",
+      throw_error(StatusCode::kConflict,
+                  "data directory '{}' contains '{}', which no local cluster created; move it away",
                   data_directory.string(), name);
     }
   }
@@ -112,6 +123,32 @@ bool has_external_server(const fs::path& data_directory, const ClusterRecord& re
   return count_server_directories(data_directory, record, [&](const DataDirectoryOptions& directory) {
            return std::ranges::any_of(load_configuration(directory, read_file_bytes).map.servers, is_external);
          }) > 0;
+}
+
+void check_no_external_server_runs(const fs::path& data_directory, const ClusterRecord& record) {
+  for (const fs::path& path : list_external_directories(data_directory, record)) {
+    // The recovery may need a server that has files.
+    if (!is_used_by_server(path) || list_server_directory(path).has_cluster_files()) continue;
+    throw_error(StatusCode::kConflict,
+                "the server with data directory {:?} cannot join during a recovery; stop it, repeat 'up', and start it "
+                "once the cluster serves",
+                canonical(path).native());
+  }
+}
+
+void link_external_server_directory(const fs::path& cluster_file, const fs::path& server_directory) try {
+  if (server_directory.empty()) return;
+  const fs::path data_directory = weakly_canonical(absolute(cluster_file)).parent_path();
+  const fs::path parent = data_directory / kServersDirectoryName;
+  const fs::path target = absolute(server_directory);
+  std::error_code error;
+  if (!exists(parent) || equivalent(target.parent_path(), parent, error) || !ClusterRecord::read(data_directory))
+    return;
+  const fs::path link = parent / fmt::format("external-{:016x}", hash_value(target));
+  if (!is_symlink(link)) create_directory_symlink(target, link);
+  if (fsync(open_file(parent, O_RDONLY).get()) != 0) throw_errno("cannot sync {}", parent.native());
+} catch (const std::exception& error) {
+  write_warning("cannot record data directory {:?} in the local cluster: {}", server_directory.native(), error.what());
 }
 
 bool has_unsaved_model(const fs::path& data_directory, const ClusterRecord& record) {

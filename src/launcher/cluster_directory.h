@@ -26,5 +26,11 @@ void remove_node_data(const std::filesystem::path& data_directory);
 
 /// Whether the cluster has a server that is no node of `record`, as one that `chainps server` has added.
 bool has_external_server(const std::filesystem::path& data_directory, const ClusterRecord& record);
+/// Throws kConflict if such a server runs without files. It would join a recovery, and keep its map after a rollback.
+void check_no_external_server_runs(const std::filesystem::path& data_directory, const ClusterRecord& record);
+/// If `cluster_file` is a local cluster's, links `server_directory` from its servers/, so that `up` and `down` find it.
+/// A failure is only logged.
+void link_external_server_directory(const std::filesystem::path& cluster_file,
+                                    const std::filesystem::path& server_directory);
 
 }  // namespace chainps

@@ -80,6 +80,9 @@ std::optional<bool> has_running_external_server(const std::filesystem::path& dat
 FinalCheckpoint take_final_checkpoint(const std::filesystem::path& data_directory, ClusterRecord& record,
                                       const std::filesystem::path& output_directory, bool is_detached,
                                       const std::function<void()>& before_publication) {
+  for (const LocalNode& node : record.nodes) {
+    if (node.role != NodeRole::kServer) send_signal(node.process, SIGCONT);
+  }
   const bool lacks_own_servers = !has_running_role(record, NodeRole::kServer);
   if (lacks_own_servers && !has_running_external_server(data_directory, record).value_or(false)) return {};
   const auto have_servers_ended = [&](const std::vector<LocalNode>& nodes) {

@@ -120,16 +120,17 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord
 void save_recovered_model(const fs::path& data_directory, const ClusterFile& cluster,
                           const std::vector<LocalNode>& nodes, bool is_required) try {
   const fs::path checkpoint = make_automatic_checkpoint_path(cluster);
-  {
-    // A rollback of the recovery removes the checkpoint from etcd's history.
+  const auto set_listed = [&](bool is_listed) {
     const FileDescriptor lock = ClusterRecord::lock(data_directory);
-    LocalModel(data_directory).add_automatic_checkpoint(checkpoint);
-  }
+    LocalModel(data_directory).set_checkpoint_listed(checkpoint, is_listed);
+  };
+  set_listed(true);  // A rollback of the recovery removes the checkpoint from etcd's history.
   std::stop_source cancellation;
   const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
     if (!std::ranges::all_of(nodes, is_running, &LocalNode::process)) cancellation.request_stop();
   });
   take_periodic_checkpoint(cluster, checkpoint, cancellation.get_token());
+  set_listed(false);  // If this cluster crashes, no later one may expire it.
 } catch (const Error& error) {
   wait_until_serving(cluster, nodes);
   if (is_required) {
@@ -254,6 +255,9 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
 void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions& options,
                                 const std::function<void()>& before_serving) {
   check_original_path(data_directory_, record);
+  const bool needs_backup =
+      record.options.durability == Durability::kMemory && !has_external_server(data_directory_, record);
+  if (needs_backup) check_no_external_server_runs(data_directory_, record);
   record.launcher = get_current_process();
   record.options.is_launcher_dedicated = options.is_launcher_dedicated;
   record.options.executable = find_executable(options);
@@ -265,7 +269,7 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
   record.write(data_directory_);
   stops_on_destruction_ = true;
   bool is_detached = options.is_detached;
-  if (record.options.durability == Durability::kMemory && !has_external_server(data_directory_, record)) {
+  if (needs_backup) {
     create_recovery_backup(data_directory_, record);
   } else if (record.options.durability == Durability::kMemory) {
     // No rollback could include that server, so the nodes will have the only copy, and must outlive a killed launcher.

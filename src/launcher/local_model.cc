@@ -174,9 +174,10 @@ std::filesystem::path LocalModel::save_model(const std::filesystem::path& output
   return get_final_checkpoint();
 }
 
-void LocalModel::add_automatic_checkpoint(const std::filesystem::path& directory) {
+void LocalModel::set_checkpoint_listed(const std::filesystem::path& directory, bool is_listed) {
   if (record_.state != ModelState::kServing) return;
-  record_.automatic_checkpoints.insert(directory.filename());
+  record_.automatic_checkpoints.erase(directory.filename());
+  if (is_listed) record_.automatic_checkpoints.insert(directory.filename());
   write_record(record_);
 }
 

@@ -48,8 +48,8 @@ class LocalModel {
   /// An empty `output_directory` selects an automatic one.
   std::filesystem::path save_model(const std::filesystem::path& output_directory,
                                    const std::function<void(const std::filesystem::path&)>& save_checkpoint);
-  /// Call it before `directory` is written. Does nothing outside state kServing.
-  void add_automatic_checkpoint(const std::filesystem::path& directory);
+  /// Adds `directory` to the automatic checkpoints, or removes it from that list. Does nothing outside state kServing.
+  void set_checkpoint_listed(const std::filesystem::path& directory, bool is_listed);
   /// Call it while no node runs. A failure is only logged.
   void remove_incomplete_checkpoints();
   /// Call it once the managers have exited. Does nothing unless the model is saved.

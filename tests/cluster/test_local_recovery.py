@@ -227,8 +227,8 @@ def test_recovery_without_enough_memory_ends_on_a_signal(cluster, start_process,
         assert (client.get_table("item").pull(ids) == 1).all()
 
 
-def start_external_server(cluster, start_process, name="external"):
-    options = ["--name", name, "--threads", 1, "--listen", "127.0.0.1:0"]
+def start_external_server(cluster, start_process, name="external", *arguments):
+    options = [*arguments, "--name", name, "--threads", 1, "--listen", "127.0.0.1:0"]
     return start_process("chainps", "server", "--cluster", cluster.file, *options)
 
 
@@ -262,10 +262,17 @@ def test_crash_during_a_recovery_with_an_external_server_keeps_the_model_of_the_
     assert push_row(cluster) == 2
 
 
-@pytest.mark.parametrize("state", ["serving", "managers killed", "stopped"])
-def test_down_keeps_a_model_that_only_external_servers_have(cluster, start_process, state):
+@pytest.mark.parametrize("state", ["serving", "managers paused", "managers killed", "stopped"])
+@pytest.mark.parametrize("has_data_dir_option", [False, True])
+def test_down_keeps_a_model_that_only_external_servers_have(
+    cluster, start_process, tmp_path, state, has_data_dir_option
+):
+    def start_server(name):
+        options = ["--data-dir", tmp_path / name] if has_data_dir_option else []
+        return start_external_server(cluster, start_process, name, *options)
+
     def start_servers():
-        return [start_external_server(cluster, start_process, f"external-{index}") for index in range(3)]
+        return [start_server(f"external-{index}") for index in range(3)]
 
     cluster.start("--threads", 1, ranges=6)
     servers = start_servers()
@@ -278,9 +285,11 @@ def test_down_keeps_a_model_that_only_external_servers_have(cluster, start_proce
     push_row(cluster)
     if state == "managers killed":
         cluster.control_nodes("kill", "manager-0", "manager-1", "manager-2")
+    elif state == "managers paused":
+        cluster.control_nodes("pause", "manager-0", "manager-1", "manager-2")
     elif state == "stopped":
         cluster.run_command("stop")
-    run_chainps("down", "--data-dir", cluster.data_directory, expect_success=state == "serving")
+    run_chainps("down", "--data-dir", cluster.data_directory, expect_success=state in ("serving", "managers paused"))
     if state != "managers killed":
         for server in servers:
             server.kill()
@@ -319,6 +328,32 @@ def test_up_can_be_repeated_at_once_after_its_launcher_was_killed(cluster, start
         assert push_row(cluster) == value
         up.kill()
         up.wait()
+
+
+def test_recovery_refuses_to_start_beside_a_new_external_server(cluster, start_process):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    stop_servers(cluster)
+    server = start_external_server(cluster, start_process)
+    wait_until(lambda: len(list(cluster.data_directory.glob("servers/external/*"))) > 1)
+    assert "cannot join during a recovery" in get_error("up", "--detach", "--data-dir", cluster.data_directory)
+    server.terminate()
+    server.wait(TIMEOUT_S)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_later_clusters_keep_the_recovery_checkpoint_of_one_that_crashed(cluster, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    cluster.run_command("checkpoint", "--output", tmp_path / "other")
+    stop_servers(cluster)
+    cluster.start()
+    (manifest,) = cluster.data_directory.glob("checkpoints/*/manifest.chainps")
+    crash_cluster(cluster)
+    for _ in range(2):
+        cluster.start("--restore", tmp_path / "other", "--threads", 1, ranges=3)
+        cluster.stop()
+    assert manifest.exists()
 
 
 def test_failed_recovery_keeps_the_files_that_were_moved_back_during_it(cluster, start_process, tmp_path):
