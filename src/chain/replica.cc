@@ -117,6 +117,14 @@ void Replica::stop_serving() {
   role_.reset();
 }
 
+bool Replica::prepare_snapshot_replacement() {
+  if (!idle_log_) return false;
+  if (!server_.directory.has_replaceable_snapshot(config_))
+    return synced_snapshot_.file && idle_log_->get_persistence() == nullptr;
+  idle_log_->set_persistence(nullptr);
+  return true;
+}
+
 std::unique_ptr<ReplicaWriter> Replica::start_final_snapshot() {
   if (!idle_log_) return nullptr;
   auto* synced_writer = dynamic_cast<SyncedEpochWriter*>(idle_log_->get_persistence());
@@ -127,6 +135,11 @@ std::unique_ptr<ReplicaWriter> Replica::start_final_snapshot() {
   writer->record_epoch(epoch);
   idle_log_->set_persistence(nullptr);
   return writer;
+}
+
+void Replica::remove_replaced_snapshots(const DataFile& final_snapshot) {
+  if (final_snapshot) synced_snapshot_.file = final_snapshot;
+  if (synced_snapshot_.file) server_.directory.remove_replaced_snapshots(config_, synced_snapshot_.file);
 }
 
 bool Replica::separate_rows() {

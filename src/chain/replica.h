@@ -33,8 +33,14 @@ class Replica {
   void leave_chain();
   /// Ends the role for good. get_log() then returns the most advanced complete replica, or null.
   void stop_serving();
+  /// Call it after stop_serving(). Returns whether the final snapshot will replace another one in the data directory.
+  /// If so, it ends the writes of a synced epoch, which would compete for the free space.
+  bool prepare_snapshot_replacement();
   /// Call it once after stop_serving(), with durability = "memory". Returns null unless there is a complete replica.
   std::unique_ptr<ReplicaWriter> start_final_snapshot();
+  /// Call it after stop_serving(), once the map is stored. Removes the snapshots that precede the durable
+  /// `final_snapshot` or, if that is null, the snapshot of a synced epoch.
+  void remove_replaced_snapshots(const DataFile& final_snapshot);
   /// Takes one step of separating the rows after a split. Returns whether work remains.
   bool separate_rows();
   /// Returns the sessions whose fragments have waited since the previous call. Returns none unless this server has been

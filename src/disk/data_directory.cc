@@ -7,6 +7,7 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "wire/record_file.h"
 
 namespace chainps {
@@ -16,6 +17,12 @@ constexpr std::array<std::string_view, 5> kFileExtensions = {"snapshot", "contin
                                                              "started"};
 constexpr Duration kWriteErrorLifetime = 500ms;
 constexpr Duration kFreeSpaceInterval = 1s;
+
+/// Whether `name` is a snapshot of the same arc as `earlier`, by a later process.
+bool is_later_snapshot(const DataFileName& name, const DataFileName& earlier) {
+  return name.kind == DataFileKind::kSnapshot && name.cluster == earlier.cluster && name.arc == earlier.arc &&
+         name.server != earlier.server && name.map_version > earlier.map_version;
+}
 
 }  // namespace
 
@@ -98,6 +105,21 @@ DataDirectory::DataDirectory(FileSystem& file_system, const DataDirectoryOptions
   }
   std::ranges::sort(inherited_files_);
   update_stop_markers();
+  find_replacement_snapshots();
+}
+
+void DataDirectory::find_replacement_snapshots() {
+  for (const auto& [server, marker] : marker_contents_) {
+    if (!marker) continue;
+    for (const SavedFile& file : marker->files) {
+      const auto listed = DataFileName::parse_text(file.name);
+      if (!listed || listed->kind != DataFileKind::kSnapshot || std::ranges::binary_search(inherited_files_, *listed))
+        continue;
+      for (const DataFileName& name : inherited_files_) {
+        if (is_later_snapshot(name, *listed)) replaced_writers_[name].push_back(server);
+      }
+    }
+  }
 }
 
 void DataDirectory::update_stop_markers() {
@@ -112,14 +134,16 @@ DataFile DataDirectory::allocate_file(const Arc& arc, DataFileKind kind) {
 
 std::string DataDirectory::get_path(const DataFileName& name) const { return path_ + "/" + name.format_text(); }
 
+bool DataDirectory::is_usable_unlisted(const DataFileName& name, const RangeConfig& range) const {
+  const bool has_stopped = find_element(stop_markers_, name.server, &DataFileName::server) != nullptr;
+  return has_stopped ? !marker_contents_.contains(name.server)
+                     : map_.durability == Durability::kDisk || range.has_synced_participant(name.server);
+}
+
 std::vector<InheritedFile> DataDirectory::list_inherited_files(const RangeConfig& range) const {
   std::vector<InheritedFile> files;
   for (const DataFileName& name : inherited_files_) {
-    const bool has_stopped = find_element(stop_markers_, name.server, &DataFileName::server) != nullptr;
-    const bool is_usable = has_stopped
-                               ? !marker_contents_.contains(name.server)
-                               : map_.durability == Durability::kDisk || range.has_synced_participant(name.server);
-    if (is_usable) files.push_back({name});
+    if (is_usable_unlisted(name, range)) files.push_back({name});
   }
   // The files of the servers that `range` no longer names may have been removed.
   for (const ServerId server : range.list_referenced_servers()) {
@@ -133,6 +157,17 @@ std::vector<InheritedFile> DataDirectory::list_inherited_files(const RangeConfig
     return file.name.cluster != map_.cluster_id || !file.name.arc.contains(range.arc);
   });
   std::ranges::sort(files, {}, &InheritedFile::name);
+  return files;
+}
+
+std::vector<InheritedFile> DataDirectory::list_replica_files(const RangeConfig& range, ServerId writer) const {
+  std::vector<InheritedFile> files = list_inherited_files(range);
+  std::erase_if(files, [&](const InheritedFile& file) { return file.name.server != writer; });
+  for (const auto& [name, writers] : replaced_writers_) {
+    if (name.cluster != map_.cluster_id || !name.arc.contains(range.arc) || !contains_value(writers, writer)) continue;
+    record_probe("replacement_snapshot_read");
+    files.push_back({name});
+  }
   return files;
 }
 
@@ -175,8 +210,12 @@ void DataDirectory::remove_obsolete_inherited_files() {
   // Only a map that lists this process is known to be as new as every map that the earlier ones adopted.
   if (map_.find_server(server_) == nullptr) return;
   std::erase_if(inherited_files_, [this](const DataFileName& name) {
+    const auto replaced = replaced_writers_.find(name);
+    const auto is_owner = [&](ServerId server) {
+      return server == name.server || (replaced != replaced_writers_.end() && contains_value(replaced->second, server));
+    };
     const auto needs_file = [&](const RangeConfig& range) {
-      return name.arc.contains(range.arc) && contains_value(range.list_referenced_servers(), name.server);
+      return name.arc.contains(range.arc) && std::ranges::any_of(range.list_referenced_servers(), is_owner);
     };
     const bool is_obsolete = (name.cluster == map_.cluster_id || name.cluster == ClusterId{}) &&
                              std::ranges::none_of(map_.ranges, needs_file);
@@ -192,6 +231,27 @@ void DataDirectory::remove_superseded_files(const Arc& arc) {
                                (map_.durability == Durability::kDisk || name.kind == DataFileKind::kSnapshot);
     if (is_superseded) file_system_.remove_file(get_path(name));
     return is_superseded;
+  });
+}
+
+bool DataDirectory::is_replaceable_snapshot(const DataFileName& name, const RangeConfig& range) const {
+  return name.kind == DataFileKind::kSnapshot && name.cluster == map_.cluster_id && name.arc == range.arc &&
+         !is_usable_unlisted(name, range);
+}
+
+bool DataDirectory::has_replaceable_snapshot(const RangeConfig& range) const {
+  return std::ranges::any_of(inherited_files_,
+                             [&](const DataFileName& name) { return is_replaceable_snapshot(name, range); });
+}
+
+void DataDirectory::remove_replaced_snapshots(const RangeConfig& range, const DataFile& replacement) {
+  const auto replacement_name = DataFileName::parse_text(std::string_view(*replacement).substr(path_.size() + 1));
+  if (!replacement_name) return;
+  std::erase_if(inherited_files_, [&](const DataFileName& name) {
+    if (!is_later_snapshot(*replacement_name, name) || !is_replaceable_snapshot(name, range)) return false;
+    record_probe("snapshot_replaced");
+    file_system_.remove_file(get_path(name));
+    return true;
   });
 }
 

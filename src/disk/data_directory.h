@@ -84,6 +84,8 @@ class DataDirectory {
   /// Returns this cluster's inherited files of `range`, oldest first. With durability = "memory", these are the files
   /// that stop markers list, even if they are missing, and those of the crashed participants of synced epochs.
   [[nodiscard]] std::vector<InheritedFile> list_inherited_files(const RangeConfig& range) const;
+  /// Returns those of `writer`, followed by the replacements of its missing snapshot.
+  [[nodiscard]] std::vector<InheritedFile> list_replica_files(const RangeConfig& range, ServerId writer) const;
   /// Returns kDataLoss if a corrupt stop marker may have listed further files of `range`.
   [[nodiscard]] Status check_stop_markers(const RangeConfig& range) const;
   [[nodiscard]] bool has_own_files() const { return !own_files_.empty(); }
@@ -101,6 +103,15 @@ class DataDirectory {
   /// with durability = "disk", the logs. Otherwise a stop marker may list a log, which must then be readable.
   void remove_superseded_files(const Arc& arc);
 
+  /// Whether remove_replaced_snapshots() has a file of `range` to remove.
+  [[nodiscard]] bool has_replaceable_snapshot(const RangeConfig& range) const;
+  /// Removes the snapshots of `range` that earlier stops left. The snapshot `replacement` and the map must be
+  /// durable, and this process may remove `replacement` only for a later durable one.
+  ///
+  /// Invariant: a rebuild that needs a removed snapshot reads `replacement` instead, even if this process never writes
+  /// its stop marker. A complete replica of a later process has every acknowledged entry of an earlier one.
+  void remove_replaced_snapshots(const RangeConfig& range, const DataFile& replacement);
+
   void record_free_bytes(uint64_t free_bytes);
   /// Call it periodically. Keeps the budget current while the thread syncs no file.
   void update_budget();
@@ -113,6 +124,10 @@ class DataDirectory {
 
  private:
   void update_stop_markers();
+  void find_replacement_snapshots();
+  /// Whether a rebuild of `range` reads `name` although no stop marker lists it.
+  [[nodiscard]] bool is_usable_unlisted(const DataFileName& name, const RangeConfig& range) const;
+  [[nodiscard]] bool is_replaceable_snapshot(const DataFileName& name, const RangeConfig& range) const;
 
   FileSystem& file_system_;
   const Transport& transport_;
@@ -122,6 +137,8 @@ class DataDirectory {
   std::vector<DataFileName> inherited_files_;
   std::vector<DataFileName> stop_markers_;  // Those among `inherited_files_`.
   std::map<ServerId, std::optional<StopMarker>> marker_contents_;
+  /// For an inherited snapshot, the servers whose stop markers list an earlier one of the same arc that is missing.
+  std::map<DataFileName, std::vector<ServerId>> replaced_writers_;
   std::vector<DataFile> own_files_;
   uint64_t last_number_ = 0;
   DiskBudget budget_;

@@ -13,9 +13,8 @@ ReplicaLoader::ReplicaLoader(const DiskContext& disk, const RangeConfig& config,
       arc_(config.arc),
       mode_(mode),
       callback_(std::move(callback)),
-      files_(disk.directory.list_inherited_files(config)) {
-  std::erase_if(files_, [&](const InheritedFile& file) { return file.name.server != writer; });
-  file_index_ = files_.size();
+      files_(disk.directory.list_replica_files(config, writer)),
+      file_index_(files_.size()) {
   open_previous_snapshot();
 }
 

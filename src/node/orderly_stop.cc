@@ -17,12 +17,43 @@ OrderlyStop::OrderlyStop(const ServerContext& server, std::vector<std::unique_pt
       map_version_(map_version),
       saver_timer_(server.transport, [this] { start_savers(); }) {
   for (const auto& replica : replicas_) replica->stop_serving();
-  if (!server.is_durable()) saver_timer_.fire_within(0s);
+  if (server.is_durable()) return;
+  const auto replacements =
+      std::ranges::stable_partition(replicas_, std::not_fn(&Replica::prepare_snapshot_replacement));
+  first_replacement_index_ = replicas_.size() - replacements.size();
+  saver_timer_.fire_within(0s);
+  if (replacements.empty()) return;
+  server.directory.get_file_system().measure_free_bytes(server.directory.get_path(), [this](uint64_t free_bytes) {
+    has_space_for_all_replicas_ = free_bytes >= server_.memory.get_allocated_bytes();
+    saver_timer_.fire_within(0s);
+  });
+}
+
+void OrderlyStop::permit_replacements() {
+  if (!std::exchange(are_replacements_permitted_, true) && !server_.is_durable()) saver_timer_.fire_within(0s);
+}
+
+void OrderlyStop::remove_replaced_snapshots() {
+  if (!std::exchange(has_checked_synced_snapshots_, true)) {
+    for (const auto& replica : replicas_) replica->remove_replaced_snapshots(nullptr);
+  }
+  for (size_t index = 0; index < savers_.size(); ++index) {
+    if (const DataFile file = savers_[index].take_saved_snapshot()) replicas_[index]->remove_replaced_snapshots(file);
+  }
+  server_.directory.remove_released_files();
 }
 
 void OrderlyStop::start_savers() {
+  const bool is_map_stored = server_.stored_map_version >= map_version_;
+  if (is_map_stored) {
+    remove_replaced_snapshots();
+  } else {
+    saver_timer_.fire_within(kHeartbeatInterval);
+  }
   auto active_count = std::ranges::count(savers_, false, &ReplicaSaver::is_finished);
   while (active_count < kMaxActiveSaverCount && savers_.size() < replicas_.size()) {
+    const bool is_sequential = savers_.size() >= first_replacement_index_ && !has_space_for_all_replicas_;
+    if (is_sequential && (!are_replacements_permitted_ || !is_map_stored || active_count > 0)) return;
     savers_.emplace_back(server_, *replicas_[savers_.size()], [this] { saver_timer_.fire_within(0s); });
     if (!savers_.back().is_finished()) ++active_count;
   }

@@ -16,6 +16,9 @@ namespace chainps {
 /// their server id. They are exactly as current as that server would be had it only paused, and are used in the same
 /// way: by a rebuild, while the map names the id, and together with a joiner log of every later epoch.
 ///
+/// Until a restart's repair ends, the directory also has the snapshots of the previous stop. Each is removed once its
+/// replacement is durable. Unless both saves fit, the process writes these replacements one at a time.
+///
 /// With durability = "disk", all that was acknowledged is on disk already, and nothing is written.
 class OrderlyStop {
  public:
@@ -24,6 +27,8 @@ class OrderlyStop {
 
   /// Whether the thread had a role, an idle replica or a joiner log in any range.
   [[nodiscard]] bool holds_data() const { return !replicas_.empty(); }
+  /// Call it once the files of all threads with a lower index are durable.
+  void permit_replacements();
   /// Failed writes are retried until this is true.
   [[nodiscard]] bool are_files_durable() const;
   /// Call it once the files are durable.
@@ -33,6 +38,7 @@ class OrderlyStop {
   [[nodiscard]] StopNotice build_notice() const;
 
  private:
+  void remove_replaced_snapshots();
   void start_savers();
   void handle_marker_write(const Status& status);
 
@@ -41,6 +47,10 @@ class OrderlyStop {
   MapVersion map_version_;
   std::deque<ReplicaSaver> savers_;  // Of the first replicas.
   Timer saver_timer_;
+  size_t first_replacement_index_ = 0;  // The replicas from this index on replace an inherited snapshot.
+  bool has_space_for_all_replicas_ = false;
+  bool are_replacements_permitted_ = false;
+  bool has_checked_synced_snapshots_ = false;
   bool are_replicas_saved_ = false;
   bool is_writing_marker_ = false;
   StopPhase phase_ = StopPhase::kSaving;

@@ -24,6 +24,7 @@ void ReplicaSaver::handle_snapshot_sync() {
   if (replica_writer_->get_durable_index() != replica_.get_log()->get_last_index()) return;
   const LogWriter& file = replica_writer_->get_current_file();
   add_file(file.get_file(), file.get_synced_bytes());
+  saved_snapshot_ = file.get_file();
   replica_writer_->suspend_writes();  // A compaction would remove the file.
   is_snapshot_saved_ = true;
   on_progress_();

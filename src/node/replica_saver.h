@@ -19,6 +19,8 @@ class ReplicaSaver {
   [[nodiscard]] bool is_finished() const { return (!replica_writer_ || is_snapshot_saved_) && !log_file_; }
   /// Once it has finished: all files that hold the replica and its joiner log.
   [[nodiscard]] const std::vector<SavedFile>& get_files() const { return files_; }
+  /// Returns the snapshot to the first call after it has become durable, and null to all others.
+  DataFile take_saved_snapshot() { return std::move(saved_snapshot_); }
 
  private:
   void add_file(const DataFile& file, uint64_t byte_count);
@@ -33,6 +35,7 @@ class ReplicaSaver {
   std::vector<SavedFile> files_;
   std::unique_ptr<ReplicaWriter> replica_writer_;
   bool is_snapshot_saved_ = false;
+  DataFile saved_snapshot_;
   std::optional<LogWriter> log_file_;  // Until the joiner log is durable.
   size_t appended_segment_count_ = 0;
 };

@@ -152,7 +152,8 @@ class ServerProcess::State {
     bool are_files_durable = true;
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
-        const OrderlyStop& stop = thread.node.begin_stop();
+        OrderlyStop& stop = thread.node.begin_stop();
+        if (are_files_durable) stop.permit_replacements();
         are_files_durable = are_files_durable && stop.are_files_durable();
         if (are_files_durable) stop.add_files(marker);
         progress.holds_data = progress.holds_data || stop.holds_data();

@@ -11,6 +11,7 @@ void advance_server_stop(Simulation& simulation, SimulatedServer& server, const 
   bool are_files_durable = server.is_running();
   for (ServerNode& node : server.nodes) {
     const bool takes_step = server.is_running() && random.draw_boolean(70);
+    if (takes_step && are_files_durable) node.begin_stop().permit_replacements();
     are_files_durable = takes_step && node.begin_stop().are_files_durable() && are_files_durable;
   }
   if (are_files_durable) {
