@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from server_pause import pause_servers
 
 pytest.importorskip("torch", minversion="2.3")
 
@@ -93,20 +94,22 @@ def test_job_that_version_0_2_saved_continues_at_the_interrupted_push():
 
 
 @pytest.mark.parametrize("retry", ["resume", "step"])
-def test_push_that_timed_out_is_applied_once(cluster, name, retry):
-    with cluster.connect(name) as client:
+def test_push_that_timed_out_is_applied_once(name, retry):
+    with chainps.LocalCluster(ranges=8) as cluster, cluster.connect(name) as client:
         table, has_timed_out = create_counters(client, name), False
         for _ in range(2):
             for batch in resume(client, {}).iterate_batches(BATCHES):
                 try:
-                    table.push([batch], [[-1]], timeout=0 if batch >= 5 and not has_timed_out else None)
+                    is_paused = batch >= 5 and not has_timed_out
+                    with pause_servers(cluster) if is_paused else contextlib.nullcontext():
+                        table.push([batch], [[-1]], timeout=0 if is_paused else None)
                 except chainps.PushTimeoutError as error:
                     has_timed_out = True
                     if retry == "resume":
                         break
                     table.push([batch], [[-1]], step=error.future.step)
         assert has_timed_out
-    assert read_counts(cluster, name) == [1] * BATCH_COUNT
+        assert read_counts(cluster, name) == [1] * BATCH_COUNT
 
 
 def test_resume_waits_for_an_asynchronous_push(cluster, name):

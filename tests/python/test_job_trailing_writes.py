@@ -147,3 +147,17 @@ def test_write_follows_the_deletion_of_the_job(run_program, name):
         weight.mul_(10).add_(1)
 
     assert run_program(delete_job_and_scale) == [21] * 3
+
+
+def test_swap_after_a_complete_epoch_does_not_make_the_rows_count_as_untrained(run_program):
+    def swap_and_scale(model, weight):
+        if next(epochs) == 0:
+            backup = weight.clone()
+            for values in (torch.ones(3, 1), backup):
+                weight.copy_(values)
+                model(IDS)
+            weight.mul_(10)
+
+    for _ in range(2):
+        epochs = iter(range(2))
+        assert run_program(swap_and_scale, epoch_count=2) == [22] * 3

@@ -1,13 +1,10 @@
 """Writes that a flush sends: its timeout applies to them, and they survive its interruption."""
 
-import contextlib
-import os
-import signal
 import time
-from pathlib import Path
 
 import pytest
 import torch
+from server_pause import pause_servers
 from torch import nn
 
 pytest.importorskip("torch", minversion="2.3")
@@ -32,21 +29,6 @@ def defer_write(client, name, kind):
         model(torch.tensor([0])).sum().backward()
     (model.state_dict()["weight"] if kind == "state entry" else layer.weight.detach()).fill_(5)
     return layer.weight.table
-
-
-@contextlib.contextmanager
-def pause_servers(cluster):
-    pids = [server["pid"] for server in cluster.get_status()["servers"]]
-    try:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        for pid in pids:
-            while any("T (stopped)" not in file.read_text() for file in Path(f"/proc/{pid}/task").glob("*/status")):
-                time.sleep(0.001)
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("kind", WRITE_KINDS)
