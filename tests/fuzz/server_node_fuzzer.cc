@@ -21,7 +21,7 @@ struct ForbiddenFileSystem final : FileSystem {
   std::unique_ptr<InputFile> open_file(const std::string& /*path*/) override { std::abort(); }
   void replace_file(const std::string& /*path*/, Buffer /*content*/,
                     std::function<void(const Status&)> /*callback*/) override {
-    std::abort();
+    if (has_joined) std::abort();
   }
   void publish_file(const std::string& /*path*/, Buffer /*content*/,
                     std::function<void(const Status&)> /*callback*/) override {
@@ -29,6 +29,9 @@ struct ForbiddenFileSystem final : FileSystem {
   }
   void remove_file(const std::string& /*path*/) override { std::abort(); }
   void list_directory(const std::string& /*path*/, ListCallback /*callback*/) override { std::abort(); }
+
+  /// A server writes its ClusterMarker when it joins, before any client request.
+  bool has_joined = false;
 };
 
 /// Ignores closed connections, as the event loop does. A gateway's group can outlive its connection.
@@ -66,6 +69,7 @@ class Server {
   Server() {
     transport_.advance_time(0s);
     transport_.deliver_frame(transport_.find_connection("manager"), encode_message(MapUpdate{get_map()}));
+    file_system_.has_joined = true;
   }
 
   /// Reconnects if the server has closed the connection. Returns the replies.
