@@ -1,5 +1,6 @@
 // With memory durability and fewer than three participants, a server that may be alive is not one of the two failures.
 #include "base/test_hooks.h"
+#include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
 #include "scenarios/scenario.h"
@@ -213,7 +214,10 @@ TEST(SyncedEpoch, TheOldRowsAreNotServedIfTheOnlyDirectoryIsOldOrLacksItsSnapsho
       disk.restore_image(image);
     } else {
       std::erase_if(disk.files, [](const auto& entry) { return entry.first.ends_with(".snapshot"); });
-      scenario.cluster.restart_managers();  // They then know no applied index.
+      scenario.cluster.restart_managers();  // Neither they nor the map then know an applied index.
+      ClusterMap map = scenario.cluster.get_map();
+      map.ranges.front().min_rebuilt_index = kNoLogIndex;
+      publish_successor_map(scenario, std::move(map));
     }
     paused.resume();
     restore_power(scenario.cluster);
