@@ -7,11 +7,12 @@
 - **Fix.** No planned move starts for 1 s after a stopping server has begun to drain without a spare. By then the last requests have been refused, those servers
   have left the service, and the others give up their drains too.
 - **That alone failed** on a loaded machine. The requests of a few servers were answered up to a second late, and the repairs of the others' ranges filled them.
-  A server with a signal therefore also ends its drain as soon as its own map gives it another range. No server then gained more than one replica in four runs.
+  A server with a signal therefore also ends its drain as soon as its own map shows that the managers must refuse it. The first version did so at
+  any new range. An independent, model-run check then stopped 6 of 12 servers and both spares: each early stop caused more, until whole chains had stopped.
 - **Regression.** An independent, model-run check stopped 17 of 22 servers 0.8 s apart. Each signal renewed the delay, so the drains timed out and ranges waited
   for retired servers. Overlapping drains are now delayed by 2 s in all: `Resize.ASeriesOfStoppingServersDoesNotHoldUpTheFirstDrain`.
 - **Rejected.** A check of the receivers' free disk space: a repair after a refused drain moves the same replicas.
-- **Cost.** Each such drain takes 1 s longer. A server that is chosen for a repair just as it gets its signal saves instead of draining.
+- **Cost.** Each such drain takes 1 s longer.
 - **Not covered.** Servers that are stopped seconds apart do hand their replicas to the remaining ones, up to their memory limit. docs/stopping.md now says so.
-- **Tests.** `test_server_gives_up_its_drain_instead_of_taking_another_range`, and
+- **Tests.** `test_server_gives_up_an_impossible_drain_before_a_manager_answers`, and
   `Resize.ServersThatStopTogetherMoveNoRange`, which fails with the seeded bug `stop_drain_moves_at_once`.

@@ -30,21 +30,21 @@ bool has_other_serving_members(const ClusterMap& map, ServerId server) {
   });
 }
 
-/// Returns a thread that begins the stop of `process`, and sets `has_new_range`, once a map gives it another range. The
-/// managers may learn of its drain late, and it would inherit more from other stopping servers than its disk can save.
-std::jthread watch_for_new_ranges(ServerProcess& process, std::atomic<bool>& has_new_range) {
-  const auto poll_ranges = [&, initial_ranges = process.list_joined_ranges()](const std::stop_token& stop_token) {
-    const auto is_new = [&](RangeId range) { return !contains_value(initial_ranges, range); };
+/// Returns a thread that begins the stop of `process`, and sets `lacks_targets`, once its map shows that the managers
+/// must refuse its drain. Their answer may take a second, and meanwhile the server would receive more replicas from
+/// other stopping servers than its disk can save.
+std::jthread watch_drain_targets(ServerProcess& process, std::atomic<bool>& lacks_targets) {
+  const auto poll_map = [&](const std::stop_token& stop_token) {
     for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kSavePollInterval)) {
-      if (std::ranges::none_of(process.list_joined_ranges(), is_new)) continue;
+      if (!process.lacks_drain_targets()) continue;
       process.advance_stop();
-      write_log("the drain ends, because a new map gives this server another range");
-      has_new_range = true;
+      write_log("leaving the service, because too few servers remain for a drain");
+      lacks_targets = true;
       return;
     }
   };
   try {
-    return std::jthread(poll_ranges);
+    return std::jthread(poll_map);
   } catch (const std::system_error&) {
     return {};  // A task limit must not prevent the stop.
   }
@@ -52,14 +52,14 @@ std::jthread watch_for_new_ranges(ServerProcess& process, std::atomic<bool>& has
 
 void try_drain_server(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals) {
   const ServerId server = process.get_id();
-  std::atomic<bool> has_new_range = false;
-  const std::jthread watcher = watch_for_new_ranges(process, has_new_range);
+  std::atomic<bool> lacks_targets = false;
+  const std::jthread watcher = watch_drain_targets(process, lacks_targets);
   write_log("draining before the exit; a second signal skips the drain");
   TimePoint deadline = TimePoint::clock::now() + kLastCopyDrainTimeout;
   const auto check_drain = [&](const ClusterMap& map) {
     const TimePoint now = TimePoint::clock::now();
     if (signals.try_take_signal()) throw_error(StatusCode::kCancelled, "a second signal has arrived");
-    if (has_new_range) throw_error(StatusCode::kCancelled, "the managers have given this server another range");
+    if (lacks_targets) throw_error(StatusCode::kCancelled, "too few servers remain");
     if (has_other_serving_members(map, server)) deadline = now + kLastCopyDrainTimeout;
     if (now >= deadline) throw_error(StatusCode::kTimeout, "every member of a range is stopping");
   };

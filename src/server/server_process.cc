@@ -136,14 +136,16 @@ class ServerProcess::State {
   [[nodiscard]] ServerId get_id() const { return id_; }
   [[nodiscard]] const std::string& get_data_directory() const { return directory_->get_options().path; }
 
-  std::vector<RangeId> list_joined_ranges() {
-    std::vector<RangeId> ranges;
+  bool lacks_drain_targets() {
+    bool lacks_targets = false;
     threads_.front().run_task([&] {
-      for (const RangeConfig& range : threads_.front().node.get_map().ranges) {
-        if (range.has_joiner(id_)) ranges.push_back(range.id);
-      }
+      const ClusterMap& map = threads_.front().node.get_map();
+      const auto is_target = [&](const ServerRecord& record) {
+        return record.info.id != id_ && record.is_available() && record.state != ServerState::kDraining;
+      };
+      lacks_targets = map.is_available(id_) && std::ranges::count_if(map.servers, is_target) < map.replica_count;
     });
-    return ranges;
+    return lacks_targets;
   }
 
   StopProgress advance_stop() {
@@ -219,7 +221,7 @@ ServerId ServerProcess::get_id() const { return state_->get_id(); }
 
 const std::string& ServerProcess::get_data_directory() const { return state_->get_data_directory(); }
 
-std::vector<RangeId> ServerProcess::list_joined_ranges() const { return state_->list_joined_ranges(); }
+bool ServerProcess::lacks_drain_targets() const { return state_->lacks_drain_targets(); }
 
 StopProgress ServerProcess::advance_stop() { return state_->advance_stop(); }
 

@@ -43,8 +43,8 @@ class ServerProcess {
 
   [[nodiscard]] ServerId get_id() const;
   [[nodiscard]] const std::string& get_data_directory() const;
-  /// Returns the ranges of which the server is a joiner in its own map.
-  [[nodiscard]] std::vector<RangeId> list_joined_ranges() const;
+  /// Whether the server's own map has too few other serving servers and spares to take over its ranges.
+  [[nodiscard]] bool lacks_drain_targets() const;
   /// The first call ends the server's part in every range. Repeat it until the server has stopped.
   StopProgress advance_stop();
 

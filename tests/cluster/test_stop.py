@@ -46,7 +46,7 @@ def test_signal_to_every_server_under_load_loses_no_push(namespace_cluster, stop
     assert (check_counts(cluster) >= steps).all()
 
 
-def test_server_gives_up_its_drain_instead_of_taking_another_range(namespace_cluster):
+def test_server_gives_up_an_impossible_drain_before_a_manager_answers(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(servers=5)
     stopping, *crashed = cluster.servers[:3]
@@ -62,7 +62,7 @@ def test_server_gives_up_its_drain_instead_of_taking_another_range(namespace_clu
     cluster.kill_nodes(*crashed)
     wait_for_exits(cluster, stopping)
     log = cluster.read_log(stopping).partition("draining before the exit")[2].partition("saving the remaining")[0]
-    assert "gives this server another range" in log or "this server is a joiner" not in log
+    assert "too few servers remain for a drain" in log or "this server is a joiner" not in log
     cluster.hosts[stopping].run_command("nft", "delete table inet drain")
     cluster.start_nodes(stopping, *crashed)
     assert (check_counts(cluster) >= steps).all()
