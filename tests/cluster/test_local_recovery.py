@@ -356,6 +356,32 @@ def test_later_clusters_keep_the_recovery_checkpoint_of_one_that_crashed(cluster
     assert manifest.exists()
 
 
+@pytest.mark.xfail(reason="the server creates its directory again", raises=AssertionError)
+def test_up_starts_after_an_external_server_was_stopped_after_down(cluster, start_process):
+    cluster.start("--threads", 1, ranges=4)
+    server = start_external_server(cluster, start_process)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    cluster.stop()
+    server.terminate()
+    server.wait(TIMEOUT_S)
+    cluster.start()
+
+
+@pytest.mark.xfail(reason="the rollback of the recovery undoes the restore", raises=AssertionError)
+def test_restore_that_completes_during_a_failed_recovery_needs_no_repetition(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    cluster.run_command("checkpoint", "--output", tmp_path / "saved")
+    cluster.run_command("stop")
+    wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
+    restore = start_process("chainps", "restore", tmp_path / "saved", "--cluster", cluster.file)
+    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
+    cluster.stop()
+    (cluster.data_directory / "checkpoints").touch()
+    run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False)
+    (cluster.data_directory / "checkpoints").unlink()
+    cluster.start()
+
+
 def test_failed_recovery_keeps_the_files_that_were_moved_back_during_it(cluster, start_process, tmp_path):
     cluster.start("--threads", 1, servers=4, ranges=4)
     push_row(cluster)

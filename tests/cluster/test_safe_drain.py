@@ -1,6 +1,7 @@
 """A server that `drain` calls safe to stop has no replica, and no last copy of a checkpoint."""
 
 import re
+import shutil
 import subprocess
 
 import pytest
@@ -13,13 +14,11 @@ def set_key(path, key, value):
     path.write_text(re.sub(rf"(?m)^{key} = .*$", f"{key} = {value!r}", path.read_text()))
 
 
-@pytest.mark.parametrize("reuses_names", [False, True])
-def test_drain_replaces_a_checkpoint_whose_last_copy_it_retires(namespace_cluster, tmp_path, reuses_names):
-    cluster = namespace_cluster
+def start_with_periodic_checkpoint(cluster, checkpoint_directory):
     cluster.configure_nodes(ranges=3, thread_count=1)
     manager_files = [cluster.hosts[name].directory / "cluster.toml" for name in cluster.managers]
     for path in [cluster.source_file, *manager_files]:
-        set_key(path, "checkpoint_directory", f"{OWN_DISK}/checkpoints")
+        set_key(path, "checkpoint_directory", checkpoint_directory)
         set_key(path, "checkpoint_interval_s", 1)
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_until_ready()
@@ -30,6 +29,24 @@ def test_drain_replaces_a_checkpoint_whose_last_copy_it_retires(namespace_cluste
     cluster.restart_nodes(*cluster.managers)
     cluster.wait_until_ready()
 
+
+def test_drain_needs_no_etcd_credentials_if_other_servers_can_read_the_checkpoint(namespace_cluster):
+    cluster = namespace_cluster
+    start_with_periodic_checkpoint(cluster, f"{OWN_DISK}/checkpoints")
+    names = list(cluster.servers)
+    new_names = [cluster.add_server(thread_count=1) for _ in names]
+    cluster.start_nodes(*new_names)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 6 and status["settled"])
+    directory = cluster.hosts[new_names[0]].directory
+    for name in names:
+        shutil.copytree(cluster.hosts[name].directory / "checkpoints", directory / "checkpoints", dirs_exist_ok=True)
+    run_chainps("drain", *names, "--cluster", directory / "cluster.toml")
+
+
+@pytest.mark.parametrize("reuses_names", [False, True])
+def test_drain_replaces_a_checkpoint_whose_last_copy_it_retires(namespace_cluster, tmp_path, reuses_names):
+    cluster = namespace_cluster
+    start_with_periodic_checkpoint(cluster, f"{OWN_DISK}/checkpoints")
     for index, name in enumerate(list(cluster.servers)):
         host = cluster.add_server(thread_count=1)
         if reuses_names and index > 0:
