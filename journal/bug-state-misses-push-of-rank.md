@@ -11,6 +11,6 @@ model had two optimizers. The servers kept the push.
 
 **Limit.** A rank's own `client.push` between the backward pass and its step still counts as that step.
 
-**Cost.** The last barrier of a collective write is an all-gather.
+**Cost.** If a rank omits the step of an earlier optimizer, the read now times out; it cannot be told from a slow rank. The last barrier of a collective write is an all-gather.
 
 **Test.** `test_state_has_all_pushes_after_a_write_or_a_second_optimizer`.

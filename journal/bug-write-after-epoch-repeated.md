@@ -1,6 +1,6 @@
 # A restart repeated the write that follows an epoch
 
-**Found by.** An independent, model-run check of the clients.
+**Found by.** An independent, model-run check of the clients. Another broke both fixes, so the bug is **open**.
 
 **Symptom.** `weight.mul_(10)` after an epoch, and a kill before the next epoch's first save: 200 instead of 20. A finished program
 that was run again with more epochs, and a write after `break`, did the same.
@@ -14,15 +14,12 @@ equal write unless the rows were as before it, and refused one with other operan
 - A swap of 520 tensors filled the log, and its restoration was refused.
 - `copy_(average); export; copy_(backup); clamp_()` exported the trained values, and a `clamp_` was skipped after another worker's push.
 
-**Second fix, partial.** The log holds only a scalar operation that is the only write to its rows, as for weight decay. Any other write removes the table's entries
-in its own push, and a load empties the log first. So no assignment and no second write is ever skipped, and nothing is refused.
-The tests also showed that an in-place operation directly after the load of a `Dense` was sent only later, as an assignment. It is now sent at once.
+**Second fix, withdrawn (18a5d11).** The log held only a scalar operation that was the only write to its rows, and refused nothing. The check found that
+a load between `resume` and the complete epoch left the log valid, so the `mul_` of the loaded values was skipped (7 instead of 70). That case
+could be repaired, but a load by any other process would do the same. A doubled write has a documented alternative, so the log was removed.
 
-**Open.** Several writes to one parameter, tensor operands, nonlinear operations and buffers are applied again. Whether skipping one is right depends on
-what the program does later, as in bug-swapped-values-lost.md.
+**Kept.** The tests showed that an in-place operation directly after the load of a `Dense` was sent only later, as an assignment. It is now sent at once:
+`test_scaling_after_the_load_of_a_dense_keeps_a_simultaneous_push`.
 
-**Cost.** Per such write, CRC-32 of its rows, and 1 to 11 more rows in its push. `resume` makes one more pull and broadcast.
-The log is a new region of the job's table, which reads as empty in older jobs.
-
-**Tests.** `tests/python/test_job_trailing_writes.py`, which has the expected failure, `test_every_rank_skips_the_repeated_writes_after_an_epoch` and
-`test_write_that_follows_an_epoch_is_applied_once_after_a_crash_before_the_next`.
+**Tests.** `test_write_that_follows_an_epoch_is_applied_once_after_a_crash_before_the_next` is the expected failure.
+`tests/python/test_job_trailing_writes.py` has programs that a fix must not break.

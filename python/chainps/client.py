@@ -10,7 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, NoReturn, Self, TypeAlias
+from typing import NoReturn, Self, TypeAlias
 
 from numpy.typing import ArrayLike
 
@@ -33,9 +33,6 @@ from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
 from chainps.table import Ids, Rows, Table
-
-if TYPE_CHECKING:
-    from chainps.torch.write_log import WriteLog
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
@@ -117,7 +114,6 @@ class Client:
         # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
         # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
-        self._write_log: WriteLog | None = None  # Of the job whose loop has run last, until a later stage trains.
         # Table names and operator names of the scalings and additions that were interrupted since the last push.
         self._interrupted_edits: set[tuple[str, str]] = set()
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
@@ -196,6 +192,8 @@ class Client:
     def drop_table(self, name: str, *, timeout: float | None = None) -> None:
         """Deletes a table and its rows. After a timeout, call it again to finish."""
         self._native.drop_table(convert_string("name", name), convert_timeout(timeout))
+        self._resumed_tables.discard(name)  # A new table with this name has none of a job's writes.
+        self._skipped_tables.discard(name)
 
     def pull(self, ids: Mapping[Table, Ids], *, timeout: float | None = None) -> dict[Table, Rows]:
         """Reads rows of several tables in one round trip. They reflect every push acknowledged to this worker."""
@@ -444,11 +442,6 @@ class Client:
             if name not in running_jobs and (table_names is None or table_names & trained_names):
                 write_record()
                 self._complete_jobs.pop(name, None)
-                self._end_write_log(name)
-
-    def _end_write_log(self, job_name: str) -> None:
-        if self._write_log is not None and self._write_log.job_name == job_name:
-            self._write_log = None
 
     def _run_push(self, send: Callable[[_native.PushReceipt], Value]) -> Value:
         """Sends a push that `_admit_push` has admitted."""
@@ -459,11 +452,11 @@ class Client:
                 window.release_refused_push()
             raise
 
-    def _send_write(self, pushes: list["_native.Push"], *, has_job_step: bool) -> None:
+    def _send_write(self, push: "_native.Push", *, has_job_step: bool) -> None:
         """Sends a write to a parameter of chainps.torch. Returns when all workers see it."""
         if not has_job_step:
-            self._assign_without_step(pushes)
-        elif self._admit_push(pushes, None, None, is_write=True):
+            self._assign_without_step([push])
+        elif self._admit_push(pushes := [push], None, None, is_write=True):
             last_step = self._native.get_last_step()
             self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
             self._write_step_count += self._native.get_last_step() - last_step

@@ -867,6 +867,7 @@ def test_earlier_job_is_not_taken_for_a_later_stage(cluster, name):
     assert read_counts(cluster, name, 1) == [40]
 
 
+@pytest.mark.xfail(strict=True, reason="code outside the loop runs again, and its writes have no job step")
 def test_write_that_follows_an_epoch_is_applied_once_after_a_crash_before_the_next(cluster, name):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:

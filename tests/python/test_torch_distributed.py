@@ -588,31 +588,6 @@ def test_every_rank_skips_the_same_dense_writes_of_an_interrupted_batch(run_rank
     assert run_ranks(repeat_writes_before_the_push, name, is_wrapped) == [7] * RANK_COUNT
 
 
-def repeat_writes_after_the_epoch(anonymous_client, rank, name, is_wrapped):
-    outputs = []
-    for write_count in (1, 1, 2):
-        with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
-            layer = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
-            model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
-            embedding, tower = build_counters(client, name), nn.Linear(1, 1, bias=False)
-            nn.init.ones_(tower.weight)
-            wrapper, ids = DistributedDataParallel(model if is_wrapped else tower), torch.tensor([0])
-            for _ in resume(client, {}).iterate_batches(range(RANK_COUNT)):
-                wrapper(ids if is_wrapped else model(ids)).neg().sum().backward()
-                Optimizer(model).step()
-            for _ in range(write_count):
-                embedding.weight.data.add_(1)
-                layer.weight.data.mul_(10)
-            outputs.append((embedding(ids).flatten()[0].item(), model(ids).item()))
-        distributed.barrier()
-    return outputs
-
-
-@pytest.mark.parametrize("is_wrapped", [False, True])
-def test_every_rank_skips_the_repeated_writes_after_an_epoch(run_ranks, name, is_wrapped):
-    assert run_ranks(repeat_writes_after_the_epoch, name, is_wrapped) == [[(1, 10), (1, 10), (2, 100)]] * RANK_COUNT
-
-
 def average_into_frozen_modules(anonymous_client, rank, name):
     """Returns the outputs of two frozen modules, and of an evaluator of a third that is trained and written to."""
     for stop_index in (1, None):

@@ -13,7 +13,6 @@ from chainps.table import Ids
 from chainps.torch.gradient import GradientRows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
-from chainps.torch.write_log import ASSIGNMENT, describe_operation
 from chainps.torch.writes import EditKind, get_edit_kind
 
 if TYPE_CHECKING:
@@ -168,17 +167,12 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
             stack.enter_context(parameter.table.client._deferred_write_lock)
             parameter.store.publish_writes([parameter.key])  # An earlier write that bypassed this function.
         with torch._C.DisableTorchFunctionSubclass():
-            operation = (
-                describe_operation(_OPERATOR_METHODS.get(function.__name__, function.__name__), args, kwargs)
-                if parameters
-                else ASSIGNMENT
-            )
             result = function(*args, **kwargs)
             if kind is None and (type(target) is _WatchedAlias or name in ("data", "__getitem__")):
                 result = _watch_alias(result, target)
         for parameter in parameters:
             assert kind is not None
-            parameter.store.publish_writes([parameter.key], kind, operation)
+            parameter.store.publish_writes([parameter.key], kind, function.__name__)
     return result
 
 

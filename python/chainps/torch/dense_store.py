@@ -35,12 +35,10 @@ from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
 from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
-from chainps.torch.write_log import ASSIGNMENT, Operation, get_write_log
 from chainps.torch.writes import (
     EditKind,
     edit_rows,
     follow_edit,
-    follow_logged_edit,
     is_interruption,
     is_next_write_skipped,
     load_once,
@@ -194,8 +192,6 @@ class DenseStore:
 
     def finish_push(self, key: str) -> None:
         self._stepped_keys.add(key)
-        if get_write_log(self.tables[key]) is not None:  # A later stage has begun, which only the first rank records.
-            self._client._write_log = None
         _stepping_stores[id(self._client), self._name] = self
         self._shared_write_keys.discard(key)
         if self._write_flags is not None:
@@ -344,7 +340,7 @@ class DenseStore:
                 self._known_values |= values
 
     def publish_writes(
-        self, keys: Iterable[str] | None = None, kind: EditKind | None = None, operation: Operation = ASSIGNMENT
+        self, keys: Iterable[str] | None = None, kind: EditKind | None = None, operator_name: str = "copy_"
     ) -> None:
         """Sends the program's writes to the tensors `keys`, by default all, to the servers.
 
@@ -356,13 +352,13 @@ class DenseStore:
                 self._publish_batch_writes(keys, window)
             for key in keys:
                 if key in self.parameters and self._is_written_by_other_rank(key):
-                    self._follow_write(key, kind, operation)
+                    self._follow_write(key, kind)
             keys = [key for key in keys if not self._is_written_by_other_rank(key)]
             if values := {key: self._read_local(key) for key in keys if kind or self._is_modified(key)}:
                 if self.phase == Phase.TRAINING:
                     if kind is None:
                         self._authorize_state_writes(values)
-                    self._edit_tensors(values, kind, operation)
+                    self._edit_tensors(values, kind, operator_name)
                 else:
                     initialize_once(
                         self._client,
@@ -397,26 +393,16 @@ class DenseStore:
             self.pull_buffers()
             raise
 
-    def _follow_write(self, key: str, kind: EditKind | None, operation: Operation) -> None:
+    def _follow_write(self, key: str, kind: EditKind | None) -> None:
         """Keeps this rank's copy equal to that of the first rank, which sends the same write unless a job skips it."""
         if not (is_modified := self._is_modified(key)) and kind is None:
             return
         table, known_values = self.tables[key], self._known_values[key]
         if follow_edit(table, -(-known_values.size // table.dim)):
             self._copy_in_place(key, known_values)  # They include the write's first run.
-            return
-        if get_write_log(table) is not None:
-            self._follow_logged_write(key, operation)
-        if is_modified:
+        elif is_modified:
             self._shared_write_keys.add(key)
             self._known_values[key] = self._read_local(key)
-
-    def _follow_logged_write(self, key: str, operation: Operation) -> None:
-        known_values, values = self._known_values[key], self._read_local(key)
-        old_values = np.where(values == self._round_known_values(key), values, known_values)
-        ids, rows = self._split_blocks(key, values)
-        if follow_logged_edit(self.tables[key], ids, self._split_blocks(key, old_values)[1], rows, operation):
-            self._copy_in_place(key, rows.ravel()[: values.size].reshape(values.shape))
 
     def load_tensors(self, tensors: Mapping[str, torch.Tensor], saved_steps: WorkerSteps) -> None:
         """Overwrites the servers' tensors, in any phase. The caller then copies the same values to the module."""
@@ -502,7 +488,7 @@ class DenseStore:
         for key in self._buffer_keys:
             values.pop(key, None)
 
-    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None, operation: Operation) -> None:
+    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None, operator_name: str) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
         self._client._native.flush(convert_timeout(None))
         for key, new_values in values.items():
@@ -520,13 +506,13 @@ class DenseStore:
             if self._write_flags is not None:
                 self._write_flags.set_flag(key, True)
             try:
-                is_skipped |= edit_rows(
+                edit_rows(
                     self.tables[key],
                     ids,
                     self._split_blocks(key, old_values)[1],
                     rows,
                     kind or EditKind.ASSIGNMENT,
-                    operation,
+                    operator_name,
                 )
                 if is_skipped:  # The operation has started from other values than the servers'.
                     values[key] = self._pull(self._auxiliary_tables, [key])[key]

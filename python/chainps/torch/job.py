@@ -18,18 +18,11 @@ from chainps.torch.batches import EpochBatches, prefetch_batches
 from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.job_record import JobRecord, Schedule, find_applied_offsets
 from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state
-from chainps.torch.job_store import (
-    JOB_PREFIX,
-    JobStore,
-    list_training_jobs,
-    make_log_assignment,
-    make_progress_assignment,
-)
+from chainps.torch.job_store import JOB_PREFIX, JobStore, list_training_jobs, make_progress_assignment
 from chainps.torch.load_policy import is_keeping_rows, keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import find_wrapper_group, mask_gradients
 from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters
-from chainps.torch.write_log import WriteLog
 
 _Value = TypeVar("_Value")
 
@@ -96,7 +89,6 @@ class Job:
         self.name = self._worker_ids[0] if name is None else convert_string("name", name)
         self._end_abandoned_batches()
 
-        client._end_write_log(self.name)
         client._complete_jobs.pop(self.name, None)
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         self._confirm_worker_ids()
@@ -108,8 +100,6 @@ class Job:
         table = client.get_table(JOB_PREFIX + self.name)
         make_assignment = functools.partial(make_progress_assignment, table, self._ranks.rank)
         self._recorder = ProgressRecorder(client._native, make_assignment)
-        self._make_log_assignment = functools.partial(make_log_assignment, table)
-        self._stored_log = self._ranks.broadcast_result(lambda: self._store.read_write_log() if self._store else b"")
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self.is_new = record is None
         self.epoch = self._first_epoch = self._record.epoch
@@ -241,7 +231,6 @@ class Job:
             if is_repeated and not has_later_stage:
                 self._watch_for_later_stage()
                 self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
-                self._begin_write_log(self._record.next_batch_index)
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
@@ -268,7 +257,6 @@ class Job:
                 find_applied_offsets(self._earlier_schedules, group.start),
                 group.start < self._record.load_end_index,
             )
-            self._begin_write_log(group.stop)
             with self._open_window(window):
                 yield batch
                 self._check_current_epoch(epoch)
@@ -283,16 +271,6 @@ class Job:
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
         self._client._skipped_tables = set()
-
-    def _begin_write_log(self, next_batch_index: int) -> None:
-        """Prepares for the writes that follow if the program leaves the loop before that batch."""
-        self._client._write_log = WriteLog(
-            self.name,
-            self._record.table_names,
-            (self.epoch, next_batch_index),
-            self._stored_log,
-            self._make_log_assignment,
-        )
 
     def _resolve_ignored_writes(self, epoch: int) -> None:
         """A write before the saved epoch, or an earlier one, is a repetition. One before a later epoch is new."""

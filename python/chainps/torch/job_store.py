@@ -12,7 +12,6 @@ from chainps.errors import ConflictError, NotFoundError
 from chainps.table import Rows, Table
 from chainps.torch.job_record import JobRecord
 from chainps.torch.sessions import pull_rows, split_requests
-from chainps.torch.write_log import MAX_LOG_BYTES
 
 # Starts the name of a job's table, which is also the worker id that writes it. src/safetensors/export.cc omits these.
 JOB_PREFIX = "chainps.job/"
@@ -26,11 +25,9 @@ _ROW_BYTES = _DIM * _BYTES_PER_VALUE
 # version, the slot of the latest save, and the sizes of its record and state. Slot s has the regions 2s+1 and 2s+2.
 # Region 5 has a row for each rank, with the job steps of its last push and of its last load. Version 1 used the
 # client's last step instead. Region 6 has the end step of the last schedule that a later stage has followed.
-# Region 7 has the last `WriteLog`.
 _HEADER = struct.Struct("<4Q")
 _PROGRESS_REGION = 5
 _LATER_STAGE_REGION = 6
-_WRITE_LOG_REGION = 7
 _STEP_BYTES = 24
 
 
@@ -91,9 +88,6 @@ class JobStore:
         """Returns the last argument of `record_later_stage`, or 0."""
         return int.from_bytes(self._read_region(_LATER_STAGE_REGION, _STEP_BYTES), "little")
 
-    def read_write_log(self) -> bytes:
-        return self._read_region(_WRITE_LOG_REGION, MAX_LOG_BYTES)
-
     def _read_region(self, region: int, byte_count: int) -> bytes:
         words = pull_rows(self.table, _make_ids(region, byte_count)).astype("<u4")
         return words.view(np.uint8).reshape(-1, 4)[:, :_BYTES_PER_VALUE].tobytes()[:byte_count]
@@ -108,12 +102,6 @@ def make_progress_assignment(table: Table, rank: int, job_step: int, load_job_st
     """Returns the part of a push that stores its `job_step` in the job's `table`."""
     ids = np.array([(_PROGRESS_REGION << 32) + rank], np.uint64)
     content = b"".join(step.to_bytes(_STEP_BYTES, "little") for step in (job_step, load_job_step))
-    return table._native, ids, _encode_rows(content), _native.WriteKind.ASSIGN
-
-
-def make_log_assignment(table: Table, content: bytes) -> "_native.Push":
-    """Returns the part of a push that stores an encoded `WriteLog` in the job's `table`."""
-    ids = _make_ids(_WRITE_LOG_REGION, len(content)).view(np.uint64)
     return table._native, ids, _encode_rows(content), _native.WriteKind.ASSIGN
 
 

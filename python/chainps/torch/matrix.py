@@ -38,7 +38,6 @@ from chainps.torch.sessions import (
     split_requests,
 )
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
-from chainps.torch.write_log import ASSIGNMENT, Operation
 from chainps.torch.writes import EditKind, edit_rows, is_next_write_skipped, load_once, overwrite_rows
 
 _MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bits.
@@ -88,7 +87,7 @@ class TableMatrix:
     def reset_rows(self) -> None:
         """Returns to the table's initializer."""
         if self.phase != Phase.TRAINING and (self._published_rows is not None or self._draft is not None):
-            with self.edit_rows(range(self.shape[0]), EditKind.ASSIGNMENT, ASSIGNMENT) as rows:
+            with self.edit_rows(range(self.shape[0]), EditKind.ASSIGNMENT, "copy_") as rows:
                 rows[:] = self._compute_default_rows(np.arange(len(rows)))
         elif self.table.client._get_push_window() is None and is_next_write_skipped(self.table):
             return
@@ -128,7 +127,7 @@ class TableMatrix:
         return pull_rows(table, np.arange(ids.start, ids.stop))
 
     @contextlib.contextmanager
-    def edit_rows(self, ids: range, kind: EditKind, operation: Operation) -> Iterator[Rows]:
+    def edit_rows(self, ids: range, kind: EditKind, operator_name: str) -> Iterator[Rows]:
         """Yields rows to modify in place."""
         if (saved_steps := find_loading_steps()) is not None:  # A layer that shares the weight loads its entry.
             check_whole_load()
@@ -145,7 +144,7 @@ class TableMatrix:
             yield (rows := old_rows.copy())
             loaded_rows = self._get_loaded_rows()
             kind = kind if loaded_rows is None else EditKind.ASSIGNMENT
-            edit_rows(self.table, np.arange(ids.start, ids.stop), old_rows, rows, kind, operation)
+            edit_rows(self.table, np.arange(ids.start, ids.stop), old_rows, rows, kind, operator_name)
             if loaded_rows is not None:
                 loaded_rows[ids.start : ids.stop] = rows
             return
@@ -320,7 +319,7 @@ class ReplacedMatrix(TableMatrix):
         return self._rows[ids.start : ids.stop]
 
     @contextlib.contextmanager
-    def edit_rows(self, ids: range, kind: EditKind, operation: Operation) -> Iterator[Rows]:
+    def edit_rows(self, ids: range, kind: EditKind, operator_name: str) -> Iterator[Rows]:
         yield self.read_rows(ids)
 
 

@@ -21,7 +21,6 @@ from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors, refuse_layout_change
-from chainps.torch.write_log import describe_operation
 from chainps.torch.writes import EditKind, follow_edit, get_edit_kind, load_once
 
 aten = torch.ops.aten
@@ -344,8 +343,7 @@ def _edit_rows(
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
     else:
-        operation = describe_operation(operator.overloadpacket.__name__, args, kwargs)
-        with view.matrix.edit_rows(ids, _get_edit_kind(operator, args), operation) as rows:
+        with view.matrix.edit_rows(ids, _get_edit_kind(operator, args), operator.overloadpacket.__name__) as rows:
             stored, converted = torch.from_numpy(rows), _convert_rows(rows, view)
             yield converted
             if converted.data_ptr() != stored.data_ptr():  # Elements that did not change keep their precision.

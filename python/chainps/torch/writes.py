@@ -1,6 +1,5 @@
 """Overwrites and edits of parameters. Each request is one atomic push, which keeps the rows' optimizer state."""
 
-import contextlib
 import enum
 import weakref
 from collections.abc import Callable
@@ -11,11 +10,10 @@ from numpy.typing import NDArray
 from chainps import _native
 from chainps._arguments import convert_timeout
 from chainps.client import Client
-from chainps.errors import ConflictError, Error, NotFoundError
+from chainps.errors import ConflictError
 from chainps.table import Rows, Table
 from chainps.torch.saved_checksums import forget_saved_rows
 from chainps.torch.sessions import split_requests
-from chainps.torch.write_log import Operation, WriteLog, get_write_log
 
 
 class EditKind(enum.Enum):
@@ -55,7 +53,6 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     a repeated batch would number its later writes differently. An interrupted load is safe to repeat.
     """
     if (window := table.client._get_push_window()) is None:
-        _discard_write_log(table)
         load()
         return
     if not window.is_next_write_skipped(table.name):
@@ -72,16 +69,6 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     _send_transform(table, np.empty(0, np.int64), no_rows, no_rows)
 
 
-def _discard_write_log(table: Table) -> None:
-    """Call it before a load, which may undo the logged writes."""
-    if (log := get_write_log(table)) is not None:
-        table.client._write_log = None
-        if log.entries:
-            log.entries = {}
-            with contextlib.suppress(NotFoundError):  # The program may have deleted the job.
-                table.client._send_write([log.make_assignment()], has_job_step=False)
-
-
 def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load: bool = True) -> None:
     """With `is_load`, call it inside `load_once`."""
     for part in split_requests(len(ids), table.dim):
@@ -91,19 +78,16 @@ def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load:
 
 
 def edit_rows(
-    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, operation: Operation
-) -> bool:
-    """Changes `old_rows` to `rows`. An element that is equal in both keeps the value that the servers have by now.
-
-    Returns whether the `WriteLog` has skipped any rows.
-    """
-    if (edit := (table.name, operation.name)) in table.client._interrupted_edits:
+    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, operator_name: str
+) -> None:
+    """Changes `old_rows` to `rows`. An element that is equal in both keeps the value that the servers have by now."""
+    if (edit := (table.name, operator_name)) in table.client._interrupted_edits:
         raise ConflictError(
-            f"an earlier {operation.name} of {table.name!r} timed out or was interrupted, so this one could apply it "
+            f"an earlier {operator_name} of {table.name!r} timed out or was interrupted, so this one could apply it "
             "twice; call client.forget_timed_out_pushes() first if it is a new write"
         )
     try:
-        return _send_edit_requests(table, ids, old_rows, rows, kind, operation)
+        _send_edit(table, ids, old_rows, rows, kind)
     except BaseException as error:
         if is_interruption(error) and kind is not EditKind.ASSIGNMENT:
             table.client._interrupted_edits.add(edit)
@@ -115,38 +99,11 @@ def edit_rows(
         raise
 
 
-def _send_edit_requests(
-    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, operation: Operation
-) -> bool:
-    is_skipped = False
+def _send_edit(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind) -> None:
     # The requests do not depend on the values, so that a job that repeats the edit gives them the same steps.
     for part in split_requests(len(ids), table.dim):
-        if (log := get_write_log(table)) is None:
-            _send_edit(table, ids[part], old_rows[part], rows[part], kind, None)
-            continue
-        with table.client._deferred_write_lock:  # The pushes of several threads must store the log in order.
-            entries = dict(log.entries)
-            if not log.admit_write(table, ids[part], old_rows[part], rows[part], operation):
-                is_skipped = True
-                continue
-            try:
-                _send_edit(table, ids[part], old_rows[part], rows[part], kind, log)
-            except Error as error:
-                if not is_interruption(error):
-                    log.entries = entries
-                raise
-    return is_skipped
-
-
-def follow_logged_edit(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, operation: Operation) -> bool:
-    """Returns what `edit_rows` returns on rank 0, which sends the edit. Resets the skipped `rows` to `old_rows`."""
-    if (log := get_write_log(table)) is None:
-        return False
-    is_skipped = False
-    for part in split_requests(len(ids), table.dim):
-        if not log.admit_write(table, ids[part], old_rows[part], rows[part], operation):
-            is_skipped, rows[part] = True, old_rows[part]
-    return is_skipped
+        (indices,) = (rows[part] != old_rows[part]).any(1).nonzero()
+        _send_transform(table, ids[part][indices], *_fit_transform(old_rows[part][indices], rows[part][indices], kind))
 
 
 def follow_edit(table: Table, row_count: int) -> bool:
@@ -165,7 +122,7 @@ def is_next_write_skipped(table: Table) -> bool:
 def assign_states(table: Table, ids: NDArray[np.int64], states: Rows) -> None:
     """Call it inside `load_once`."""
     push = (table._native, ids.view(np.uint64), np.ascontiguousarray(states), _native.WriteKind.ASSIGN_STATE)
-    table.client._send_write([push], has_job_step=False)
+    table.client._send_write(push, has_job_step=False)
 
 
 def keep_state_after_overwrite(table: Table, restore_state: Callable[[Table], None]) -> None:
@@ -191,28 +148,8 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
     return np.where(is_finite, scales, np.float32(0)), np.where(is_finite, offsets, rows)
 
 
-def _send_edit(
-    table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, log: WriteLog | None
-) -> None:
-    (indices,) = (rows != old_rows).any(1).nonzero()
-    ids, (scales, offsets) = ids[indices], _fit_transform(old_rows[indices], rows[indices], kind)
-    try:
-        _send_transform(table, ids, scales, offsets, log=log)
-    except NotFoundError:
-        if log is None:
-            raise
-        _send_transform(table, ids, scales, offsets)  # The program may have deleted the job.
-        table.client._write_log = None
-
-
 def _send_transform(
-    table: Table,
-    ids: NDArray[np.int64],
-    scales: Rows,
-    offsets: Rows,
-    *,
-    is_load: bool = False,
-    log: WriteLog | None = None,
+    table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows, *, is_load: bool = False
 ) -> None:
     """A job numbers the edits of a batch with its pushes. Other writes must not advance `last_step`."""
     has_job_step = not is_load and table.client._get_push_window() is not None
@@ -220,4 +157,4 @@ def _send_transform(
         forget_saved_rows(table)
         coefficients = np.concatenate([scales, offsets], axis=1)
         push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
-        table.client._send_write([push] if log is None else [push, log.make_assignment()], has_job_step=has_job_step)
+        table.client._send_write(push, has_job_step=has_job_step)
