@@ -1,33 +1,41 @@
 """A stop during the repair that follows a restart, while the directories still have the files of the previous stop."""
 
 import signal
+import subprocess
+import time
 
 import numpy as np
-from harness import TIMEOUT_S
+import pytest
+from harness import TIMEOUT_S, list_servers
 
 import chainps
 
 ROW_COUNT = 200_000
 DIMENSION = 64
-DISK_BYTES = int(1.33 * ROW_COUNT * DIMENSION * 4)
+MODEL_BYTES = ROW_COUNT * DIMENSION * 4
+
+
+def start_on_disks_for_one_save(cluster, server_count):
+    cluster.configure_nodes(servers=server_count, ranges=4 * server_count, thread_count=4)
+    disk_bytes = int(1.33 * MODEL_BYTES * 3 / server_count)
+    for name in cluster.servers:  # The mounts end with the hosts.
+        directory = cluster.get_data_directory(name)
+        directory.mkdir(parents=True)
+        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={disk_bytes}", "none", directory)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file, "worker") as client:
+        table = client.create_table("item", DIMENSION)
+        for part in np.array_split(np.arange(ROW_COUNT), 100):
+            table.assign(part, np.ones((len(part), DIMENSION), np.float32))
+    cluster.wait_until_ready()
 
 
 def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_cluster):
     cluster = namespace_cluster
-    cluster.configure_nodes(thread_count=4)
-    for name in cluster.servers:  # The mounts end with the hosts.
-        directory = cluster.get_data_directory(name)
-        directory.mkdir(parents=True)
-        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "none", directory)
-    cluster.start_nodes(*cluster.node_commands)
-    cluster.wait_until_ready()
+    start_on_disks_for_one_save(cluster, server_count=3)
     ids = np.arange(ROW_COUNT)
     expected = np.ones((ROW_COUNT, DIMENSION), np.float32)
-    with chainps.connect(cluster.file, "worker") as client:
-        table = client.create_table("item", DIMENSION)
-        for part in np.array_split(ids, 100):
-            table.assign(part, expected[part])
-    cluster.wait_until_ready()
     for name in cluster.servers:  # The copies of a repair now take seconds.
         cluster.network.limit_rate(name, 100)
 
@@ -43,3 +51,23 @@ def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_clus
         cluster.network.limit_rate(name, None)
     with chainps.connect(cluster.file, "worker") as client:
         assert (client.get_table("item").pull(ids) == expected).all()
+
+
+@pytest.mark.xfail(
+    reason="a repair chooses joiners whatever their disk space", raises=subprocess.TimeoutExpired, strict=False
+)
+def test_stop_after_a_staggered_start_needs_space_for_one_save(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks_for_one_save(cluster, server_count=6)
+    cluster.run_command("stop")
+    for name in cluster.servers:
+        cluster.processes[name].wait()
+    cluster.start_nodes(*cluster.servers[:4])
+    cluster.wait_for_status(lambda status: list_servers(status, "serving") == cluster.servers[:4])
+    time.sleep(2)  # The repair gives these servers the ranges of the other two.
+    for name in cluster.servers[4:]:
+        cluster.network.limit_rate(name, 10)
+    cluster.start_nodes(*cluster.servers[4:])
+    cluster.wait_for_status(lambda status: list_servers(status, "serving") == cluster.servers)
+    cluster.signal_nodes(signal.SIGINT, *cluster.servers)
+    assert [cluster.processes[name].wait(10) for name in cluster.servers] == [0] * 6
