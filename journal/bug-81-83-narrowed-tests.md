@@ -108,4 +108,6 @@ An independent, model-run review, which wrote neither, read these two changes ag
 | An operator restores the latest map if etcd is wiped and no machine has a map (f373c3f; 3e98b8b does not change `rollback_limit.cc`) | As strict. The swap filter already stored that map, with the same rollback mark, under the same condition; the managers now wait instead of attempting that swap, as docs/operations.md says. The operator needs a manager's `kDataLoss` report, and does not act while a live, paused or dead machine has a map, so a needless wait there still fails the seed. No checker changed. It is not the documented remedy, a checkpoint or emptied directories: `ForkedHistory.EmptiedDirectoriesOrARestoreStartANewClusterInAWipedStore` covers those. Since the filter remains, random seeds do not require the wait if no machine has a map; test_wiped_etcd.py does. |
 
 Seed 60115187 failed on 2adff01 with a false loss. The check is unchanged: [a stopped server counted as a crash](bug-stop-counted-as-crash.md).
-Seed 70005752 then met a new, documented wait for stopped servers without `--name`, so [the simulated servers got names](bug-reused-address-erases-stopped-disk.md).
+Seed 70005752 then met [a new wait for stopped servers without `--name`](bug-reused-address-erases-stopped-disk.md), and 51c9e86 answered by naming the
+servers of all runs with disk durability. An independent, model-run review found that **less strict**, and the wait was a regression. 36d2b40 fixed the product,
+and half of the runs of either durability have unnamed servers again. The seed passes without names.

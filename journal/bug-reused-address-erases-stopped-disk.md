@@ -9,6 +9,5 @@
 - **Regression.** An independent, model-run check found that every range then waited if one of three unnamed servers returned empty after `chainps stop`,
   which itself leaves an epoch of two members. One disk decides again if it reaches the index in the map.
 - **Cost.** Without such an index, the range waits for `remove --accept-data-loss`. As after crashes, an old disk passes if it lacks at most the last 50 ms.
-- **The simulator** met that wait with seed 70005752, because its servers were named by their addresses. Its random runs with disk durability, and half of
-  the others, now use explicit names, and still demand a repair without an operator.
+- **The simulator** met that regression with seed 70005752, which now passes with unnamed servers. Half of its random runs use explicit names.
 - **Test.** `RebuildFromFiles.OnlyTwoDisksDecideWithoutAStoppedServerWhoseAddressIsReused`.

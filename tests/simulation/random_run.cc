@@ -81,8 +81,7 @@ SimulationOptions draw_options(Random random) {
   }
   // The workload's requests are small.
   options.cluster.limits.min_cached_request_bytes = random.draw_choice<size_t>({0, 0, 180, kKiB});
-  // A stopped server without a name of its own may need an operator once a fault has emptied its disk.
-  options.cluster.has_explicit_names = options.cluster.durability == Durability::kDisk || random.draw_boolean();
+  options.cluster.has_explicit_names = random.draw_boolean();
   return options;
 }
 
