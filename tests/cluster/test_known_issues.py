@@ -99,3 +99,19 @@ def test_servers_that_stop_in_turn_need_only_the_disk_space_of_their_own_replica
         cluster.processes[name].wait(30)
     cluster.signal_nodes(signal.SIGTERM, *cluster.servers[3:])
     assert [cluster.processes[name].wait(10) for name in cluster.servers[3:]] == [0, 0, 0]
+
+
+@pytest.mark.xfail(reason="a server gives up its drain as soon as fewer than three others serve", strict=False)
+def test_scale_down_to_three_servers_survives_a_pause_of_one(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=6)
+    stopping = cluster.get_chain()
+    paused = next(name for name in cluster.servers if name not in stopping)
+    cluster.signal_nodes(signal.SIGTERM, *stopping)
+    time.sleep(0.3)
+    cluster.pause_nodes(paused)
+    time.sleep(1)
+    cluster.resume_nodes(paused)
+    for name in stopping:
+        cluster.processes[name].wait(30)
+    chainps.connect(cluster.file, timeout=5).close()
