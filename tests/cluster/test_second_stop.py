@@ -31,7 +31,13 @@ def start_on_disks_for_one_save(cluster, server_count):
     cluster.wait_until_ready()
 
 
-def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_cluster):
+UNREPLACED_SNAPSHOTS = pytest.mark.xfail(
+    reason="only snapshots that a stop marker lists are replaced", raises=subprocess.TimeoutExpired, strict=False
+)
+
+
+@pytest.mark.parametrize("marker_version", [3, pytest.param(2, marks=UNREPLACED_SNAPSHOTS)])
+def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_cluster, marker_version):
     cluster = namespace_cluster
     start_on_disks_for_one_save(cluster, server_count=3)
     ids = np.arange(ROW_COUNT)
@@ -42,6 +48,11 @@ def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_clus
     for value in range(2, 5):
         cluster.signal_nodes(signal.SIGINT, *cluster.servers)
         assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
+        if marker_version == 2:  # The stop markers of 0.2.0 are empty, and have the number 0.
+            for name in cluster.servers:
+                for marker in cluster.get_data_directory(name).rglob("*.stopped"):
+                    fields = marker.name.split("-")
+                    marker.rename(marker.with_name("-".join([*fields[:2], "0", *fields[3:]]))).write_bytes(b"")
         cluster.start_nodes(*cluster.servers)
         expected[:100] = value
         with chainps.connect(cluster.file, "worker") as client:
