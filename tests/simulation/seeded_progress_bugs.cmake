@@ -38,5 +38,5 @@ chainps_require_failure(simulation_test SyncedEpoch.APauseAndTwoCrashes* no_memb
 chainps_require_failure(simulation_test UnheardStop.* unheard_stop_is_crash)
 chainps_require_failure(simulation_test OldDisk.* two_old_disks_decide keep_old_files shared_disk_id)
 chainps_require_failure(simulation_test SyncedEpoch.TheOldRows* missing_snapshot_is_ignored short_rebuild_is_promoted)
-chainps_require_failure(simulation_test *.RestartedManagersRefuse* applied_index_not_stored)
+chainps_require_failure(simulation_test SyncedEpoch.RestartedManagersRefuse* applied_index_not_stored)
 chainps_require_failure(simulation_test Resize.ServersThatStopTogether* stop_drain_moves_at_once)
