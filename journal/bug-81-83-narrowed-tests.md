@@ -111,3 +111,6 @@ Seed 60115187 failed on 2adff01 with a false loss. The check is unchanged: [a st
 Seed 70005752 then met [a new wait for stopped servers without `--name`](bug-reused-address-erases-stopped-disk.md), and 51c9e86 answered by naming the
 servers of all runs with disk durability. An independent, model-run review found that **less strict**, and the wait was a regression. 36d2b40 fixed the product,
 and half of the runs of either durability have unnamed servers again. The seed passes without names.
+
+`test_drain_ignores_the_old_map_of_a_manager_that_is_cut_off` once timed out in its setup. By its logs and the code, the manager was cut off before it had read the first
+map. `wait_until_ready` now waits until every manager has one.

@@ -1,8 +1,11 @@
 """A cluster deployed as docs/operations.md describes: one host per node, host names, default ports and TLS."""
 
 import contextlib
+import json
+import re
 import shutil
 import signal
+import tomllib
 
 from harness import Cluster, call_etcd, run_chainps, wait_until
 from namespace_network import Network
@@ -98,6 +101,16 @@ class NamespaceCluster(Cluster):
         self.wait_for_status(lambda status: status["healthy"])
         for index in range(len(self.managers)):  # A learner does not answer a linearizable read.
             wait_until(lambda index=index: call_etcd(self.source_file, index, "/v3/kv/range", {"key": "AA=="}))
+        # A manager takes its first map only from etcd, so one that is cut off before its next read would have none.
+        for address in tomllib.loads(self.file.read_text())["managers"]:
+            command = ["status", "--json", "--cluster", self.write_file_for_manager(address)]
+            wait_until(lambda command=command: json.loads(run_chainps(*command).stdout)["map_version"])
+
+    def write_file_for_manager(self, address):
+        """Returns the path of a cluster file that lists only the manager at `address`."""
+        path = self.file.with_name("one-manager.toml")
+        path.write_text(re.sub(r"(?m)^managers = \[.*$", f'managers = ["{address}"]', self.file.read_text()))
+        return path
 
     def get_status(self, host="client"):
         with self.hosts[host].enter_namespaces():

@@ -1,7 +1,6 @@
 """A command reports success only for what it has confirmed, and can be repeated after an interruption."""
 
 import os
-import re
 import resource
 import shutil
 import signal
@@ -44,10 +43,7 @@ def test_stop_does_not_trust_the_first_answer_of_a_resumed_manager(namespace_clu
     cluster.pause_nodes("manager-0")
     cluster.start_nodes(*cluster.servers)
     push_row(cluster)
-    own_file = cluster.file.with_name("first-manager.toml")
-    own_file.write_text(
-        re.sub(r"(?m)^managers = \[[^\]]*\]", 'managers = ["manager-0:7100"]', cluster.file.read_text())
-    )
+    own_file = cluster.write_file_for_manager("manager-0:7100")
     cluster.network.cut_links("manager-0", cluster.managers[1:] + cluster.servers)
     stop = start_process("chainps", "stop", "--cluster", own_file, "--timeout", 5)
     wait_until(lambda: stop.poll() or f":{7100:04X} 01 " in Path("/proc/thread-self/net/tcp").read_text())  # Connected.

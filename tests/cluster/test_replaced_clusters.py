@@ -1,7 +1,6 @@
 """Managers, servers and etcd backups that outlive the cluster to which they belong."""
 
 import contextlib
-import re
 import shutil
 import time
 
@@ -41,8 +40,7 @@ def add_servers(cluster):
 
 
 def read_row_through_manager(cluster, name):
-    path = cluster.file.with_name("one-manager.toml")
-    path.write_text(re.sub(r"(?m)^managers = .*$", f'managers = ["{name}:7100"]', cluster.file.read_text()))
+    path = cluster.write_file_for_manager(f"{name}:7100")
     with chainps.connect(path, timeout=60) as client:
         return client.get_table("table").pull([0])[0, 0]
 
