@@ -114,3 +114,5 @@ and half of the runs of either durability have unnamed servers again. The seed p
 
 `test_drain_ignores_the_old_map_of_a_manager_that_is_cut_off` once timed out in its setup. By its logs and the code, the manager was cut off before it had read the first
 map. `wait_until_ready` now waits until every manager has one.
+An independent, model-run review found this change as strict as before, and likewise c37d331, the test of the refusal in b2aa07a, and the paused servers in
+`test_push_that_timed_out_is_applied_once`.

@@ -13,6 +13,6 @@
 - **Cost:** A recovery needs space for one checkpoint beside the servers' files, or the option.
 - **What remains:** If the cluster has a server from `chainps server`, there is no backup, because `up` can neither find nor roll back that
   server's directory. Its servers outdate their files before the checkpoint can fail, so a refusal would protect nothing.
-- **Test:** tests/cluster/test_local_recovery.py: `test_model_that_was_recovered_without_a_checkpoint_survives_a_crash_of_all_servers`,
+- **Test:** tests/cluster/test_local_recovery.py: `test_recovery_that_cannot_take_a_checkpoint_fails_and_keeps_the_model`,
   which now requires the refusal, and `test_recovery_without_a_checkpoint_serves_with_the_printed_command`.
   `test_crash_during_a_recovery_with_an_external_server_keeps_the_model_of_the_stop` is an expected failure.

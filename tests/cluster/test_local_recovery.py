@@ -119,7 +119,7 @@ def test_recovery_without_a_checkpoint_serves_with_the_printed_command(cluster, 
     assert push_row(cluster) == 3
 
 
-def test_model_that_was_recovered_without_a_checkpoint_survives_a_crash_of_all_servers(cluster):
+def test_recovery_that_cannot_take_a_checkpoint_fails_and_keeps_the_model(cluster):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
     stop_servers(cluster)

@@ -31,6 +31,15 @@ def start_on_disks_for_one_save(cluster, server_count):
     cluster.wait_until_ready()
 
 
+def downgrade_stop_markers(cluster):
+    """The stop markers of format version 2 are empty, and have the file number 0."""
+    for name in cluster.servers:
+        with cluster.hosts[name].enter_namespaces():
+            (marker,) = cluster.get_data_directory(name).glob("*.stopped")
+            fields = marker.name.split("-")
+            marker.rename(marker.with_name("-".join([*fields[:2], "0", *fields[3:]]))).write_bytes(b"")
+
+
 UNREPLACED_SNAPSHOTS = pytest.mark.xfail(
     reason="only snapshots that a stop marker lists are replaced", raises=subprocess.TimeoutExpired, strict=False
 )
@@ -48,11 +57,8 @@ def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_clus
     for value in range(2, 5):
         cluster.signal_nodes(signal.SIGINT, *cluster.servers)
         assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
-        if marker_version == 2:  # The stop markers of 0.2.0 are empty, and have the number 0.
-            for name in cluster.servers:
-                for marker in cluster.get_data_directory(name).rglob("*.stopped"):
-                    fields = marker.name.split("-")
-                    marker.rename(marker.with_name("-".join([*fields[:2], "0", *fields[3:]]))).write_bytes(b"")
+        if marker_version == 2 and value == 2:
+            downgrade_stop_markers(cluster)
         cluster.start_nodes(*cluster.servers)
         expected[:100] = value
         with chainps.connect(cluster.file, "worker") as client:
