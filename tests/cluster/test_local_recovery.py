@@ -433,3 +433,15 @@ def test_old_and_empty_directory_of_a_synced_range_serve_no_old_rows(cluster, st
     with contextlib.suppress(AssertionError):  # It may wait for an operator.
         wait_until(lambda: up.poll() is not None or "is serving" in up.log_file.read_text())
     assert "is serving" not in up.log_file.read_text() or push_row(cluster) == 3
+
+
+@pytest.mark.xfail(reason="a running external server may have the model", raises=subprocess.TimeoutExpired)
+def test_up_reports_a_lost_model_promptly_beside_an_external_server(cluster, start_process):
+    cluster.start("--threads", 1, ranges=4)
+    push_row(cluster)
+    crash_cluster(cluster)
+    for member_directory in (cluster.data_directory / "etcd").glob("etcd-*/member"):
+        shutil.rmtree(member_directory.parent)
+    start_external_server(cluster, start_process)
+    wait_until((cluster.data_directory / "servers" / "external").exists)
+    assert "lost" in get_error("up", "--detach", "--data-dir", cluster.data_directory, timeout=10)

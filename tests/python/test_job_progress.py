@@ -958,3 +958,18 @@ def test_later_epoch_does_not_discard_unsaved_training_of_local_layers(cluster, 
     assert train([0, 1]) == 4
     with chainps.torch.keep_server_rows():
         assert train([2]) == 4
+
+
+@pytest.mark.xfail(strict=True, reason="every table with an Optimizer counts as trained", raises=chainps.ConflictError)
+def test_job_resumes_after_a_table_that_it_never_pushed_to_was_recreated(cluster, name):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            table = create_counters(client, name)
+            if is_restart:
+                client.drop_table(f"{name} scratch")
+            _scratch_optimizer = Optimizer(Embedding(1, 1, client=client, name=f"{name} scratch"))
+            for batch in resume(client, {}).iterate_batches(BATCHES):
+                table.push([batch], [[-1]])
+                if batch == 5 and not is_restart:
+                    raise SimulatedCrashError
+    assert read_counts(cluster, name) == [1] * BATCH_COUNT

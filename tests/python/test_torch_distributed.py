@@ -974,3 +974,27 @@ def omit_step_without_gradient(client, rank, name):
 
 def test_read_does_not_wait_for_a_last_step_without_a_gradient(run_ranks, name):
     assert len(set(run_ranks(omit_step_without_gradient, name))) == 1
+
+
+def omit_first_step_without_gradient(anonymous_client, rank, name):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        rare, common = (build_counters(client, f"{name} {index}") for index in range(2))
+        optimizers, wrapper = [Optimizer(rare), Optimizer(common)], DistributedDataParallel(nn.Linear(1, 1))
+        wrapper(sum(module(torch.tensor([0])) for module in [rare, common][rank:])).sum().backward()
+        for optimizer in optimizers[rank:]:
+            optimizer.step()
+        distributed.barrier()
+        client._timeout = 2
+        try:
+            return common.state_dict()["weight"].item()
+        except chainps.TimeoutError:
+            return None
+        finally:
+            distributed.barrier()
+
+
+@pytest.mark.xfail(strict=True, reason="a read counts a rank's pushes, whatever their tables", raises=AssertionError)
+def test_read_does_not_wait_for_a_first_step_without_a_gradient(run_ranks, name):
+    values = run_ranks(omit_first_step_without_gradient, name)
+    assert None not in values
+    assert len(set(values)) == 1
