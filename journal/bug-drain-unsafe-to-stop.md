@@ -3,7 +3,7 @@
 | Found by an independent, model-run | Symptom | Cause | Fix |
 |---|---|---|---|
 | review of the operator's tools | After three servers had been drained and stopped in turn, `gather` found no copy of the latest periodic checkpoint. | With `"local"` storage, replicas move but checkpoint files do not. | If the drained servers have the last copy of one of its ranges, `drain` takes a periodic checkpoint first. |
-| check of the control plane | The same, if new machines took the names of retired ones. | A copy counted if an available server had its writer's name. | `drain` reads the start of the file from that server or, like `gather`, from any other that stays. |
+| check of the control plane | The same, if new machines took the names of retired ones. | A copy counted if an available server had its writer's name. | `drain` reads the start of the file from that server. |
 | check of the core | With one manager cut off, `drain NAME` succeeded for a restarted server that held every range. | That manager's map resolved the name to the crashed process. | The name is resolved in the newest map of all managers, and checked again at the end. |
 
 - **Cost:** Such a checkpoint needs the etcd credentials. Without them `drain` fails until the managers have taken the next one.

@@ -211,18 +211,13 @@ bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& direc
   Downloader downloader{EventLoop(cluster.read_credentials()), list_reachable_servers(cluster, timeout), directory,
                         timeout};
   const CheckpointDirectory checkpoint(directory, downloader.download_newest_manifests().front());
-  const auto has_copy = [&](const std::vector<RangeFile>& copies, bool is_writer) {
-    return std::ranges::any_of(copies, [&](const RangeFile& file) {
-      return std::ranges::any_of(servers, [&](const ServerInfo& server) {
-        return (server.name == file.server_name) == is_writer &&
-               FileClient(downloader.loop, server, timeout)
-                   .can_read_file({directory, checkpoint.get_file_path(file).filename()});
-      });
-    });
+  const auto is_readable = [&](const RangeFile& file) {
+    const ServerInfo* server = find_element(servers, file.server_name, &ServerInfo::name);
+    return server != nullptr && FileClient(downloader.loop, *server, timeout)
+                                    .can_read_file({directory, checkpoint.get_file_path(file).filename()});
   };
-  return std::ranges::all_of(checkpoint.get_manifest().ranges, [&](const auto& copies) {
-    return has_copy(copies, /*is_writer=*/true) || has_copy(copies, /*is_writer=*/false);
-  });
+  return std::ranges::all_of(checkpoint.get_manifest().ranges,
+                             [&](const auto& copies) { return std::ranges::any_of(copies, is_readable); });
 }
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {

@@ -9,8 +9,8 @@ namespace chainps {
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                            const std::filesystem::path& output_directory, Duration timeout);
 
-/// Whether one of `servers` can read a copy of each range of the checkpoint in `directory`. Throws kNotFound if no
-/// server has a manifest.
+/// Whether, for each range of the checkpoint in `directory`, one of `servers` can open the copy that was written under
+/// its name. Throws kNotFound if no server has a manifest.
 bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& directory,
                             const std::vector<ServerInfo>& servers, Duration timeout);
 

@@ -3,6 +3,7 @@
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_S, call_etcd, get_error, list_servers, run_chainps, wait_until
@@ -30,8 +31,8 @@ def start_with_periodic_checkpoint(cluster, checkpoint_directory):
     cluster.wait_until_ready()
 
 
-def test_drain_needs_no_etcd_credentials_if_other_servers_can_read_the_checkpoint(namespace_cluster):
-    cluster = namespace_cluster
+def copy_checkpoint_to_a_new_server(cluster):
+    """Returns the names of the old servers, and the directory of the new one, which has no etcd credentials."""
     start_with_periodic_checkpoint(cluster, f"{OWN_DISK}/checkpoints")
     names = list(cluster.servers)
     new_names = [cluster.add_server(thread_count=1) for _ in names]
@@ -40,7 +41,23 @@ def test_drain_needs_no_etcd_credentials_if_other_servers_can_read_the_checkpoin
     directory = cluster.hosts[new_names[0]].directory
     for name in names:
         shutil.copytree(cluster.hosts[name].directory / "checkpoints", directory / "checkpoints", dirs_exist_ok=True)
+    return names, directory
+
+
+@pytest.mark.xfail(reason="only a copy on the server that wrote it is known to be complete", raises=AssertionError)
+def test_drain_needs_no_etcd_credentials_if_other_servers_can_read_the_checkpoint(namespace_cluster):
+    names, directory = copy_checkpoint_to_a_new_server(namespace_cluster)
     run_chainps("drain", *names, "--cluster", directory / "cluster.toml")
+
+
+def test_drain_counts_no_partial_file_as_a_copy_of_the_checkpoint(namespace_cluster):
+    names, directory = copy_checkpoint_to_a_new_server(namespace_cluster)
+    for path in filter(Path.is_file, (directory / "checkpoints").rglob("*")):
+        if "manifest" in path.name:
+            path.unlink()
+        else:
+            path.write_bytes(path.read_bytes()[:-1])
+    assert "last copy" in get_error("drain", *names, "--cluster", directory / "cluster.toml")
 
 
 @pytest.mark.parametrize("reuses_names", [False, True])

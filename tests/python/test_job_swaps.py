@@ -131,3 +131,18 @@ def test_state_of_a_restarted_job_has_the_values_that_were_loaded_before_the_cra
                     model.load_state_dict(state)
                 raise SimulatedCrashError
             assert values.flatten().tolist() == model(IDS).flatten().tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("is_own_drop", [False, True])
+def test_table_that_is_recreated_after_a_complete_job_gets_its_whole_initialization(cluster, name, is_own_drop):
+    for _ in range(2):
+        with cluster.connect(name) as client, cluster.connect() as other_client:
+            model = Embedding(2, 4, padding_idx=0, client=client, name=name)
+            for _batch in resume(client, {"model": model}).iterate_batches(range(2)):
+                increment_counter(model)
+            (client if is_own_drop else other_client).drop_table(name)
+            model = Embedding(2, 4, padding_idx=0, client=client, name=name)
+            torch.nn.init.constant_(model.weight, 5)
+            model.weight.data.div_(model.weight.data.norm(dim=1, keepdim=True))
+            assert model(IDS)[1].tolist() == [0.5] * 4
+            increment_counter(model)
