@@ -146,3 +146,23 @@ def test_table_that_is_recreated_after_a_complete_job_gets_its_whole_initializat
             model.weight.data.div_(model.weight.data.norm(dim=1, keepdim=True))
             assert model(IDS)[1].tolist() == [0.5] * 4
             increment_counter(model)
+
+
+@pytest.mark.xfail(strict=True, reason="a table with only a zero padding row looks new", raises=AssertionError)
+def test_restart_keeps_a_zeroed_padding_row_that_is_the_only_stored_row(cluster, name):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            model = Embedding(2, 1, padding_idx=0, client=client, name=name, optimizer=chainps.SGD(1))
+            model.weight.data[0] = 3
+            job = resume(client, {"model": model})
+            for epoch in range(3):
+                for _ in job.iterate_batches(range(2), epoch=epoch):
+                    model.zero_grad()
+                    model(IDS[:1]).sum().backward()
+                    Optimizer(model).step()
+                    if epoch == 0:
+                        model.weight.data[0] = 0
+                    crash_if(epoch == 2 and not is_restart)
+    with cluster.connect() as client:
+        client.sync()
+        assert client.get_table(name).pull([0]).item() == 0
