@@ -105,17 +105,19 @@ class Client:
         self._sync_count = 0
         self._write_step_count = 0  # The steps that writes to parameters have taken in the batches of jobs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
-        self._resumed_tables: set[str] = set()  # Of each of these jobs, until the program has reached its position.
+        # Sets of tables hold ids, because a new table with the name of a dropped one has none of its writes.
+        self._resumed_tables: set[int] = set()  # Of each of these jobs, until the program has reached its position.
+        self._initialized_tables: set[int] = set()  # Those that existed at the last save of any of these jobs.
         # By the name of such a table, the error of an ignored write, unless the program turns out to be repeating it.
         self._ignored_write_errors: dict[str, ConflictError] = {}
         # While a restarted program repeats code outside a job's loop, and the servers have training that followed that
-        # code: the names of the job's tables, writes to which are skipped.
-        self._skipped_tables: set[str] = set()
+        # code: the job's tables, writes to which are skipped.
+        self._skipped_tables: set[int] = set()
         # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
         # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
-        # Table names and operator names of the scalings and additions that were interrupted since the last push.
-        self._interrupted_edits: set[tuple[str, str]] = set()
+        # Table ids and operator names of the scalings and additions that were interrupted since the last push.
+        self._interrupted_edits: set[tuple[int, str]] = set()
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._unfinished_window: PushWindow | None = None  # That of the last batch, unless it has run to its end.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
@@ -192,8 +194,7 @@ class Client:
     def drop_table(self, name: str, *, timeout: float | None = None) -> None:
         """Deletes a table and its rows. After a timeout, call it again to finish."""
         self._native.drop_table(convert_string("name", name), convert_timeout(timeout))
-        self._resumed_tables.discard(name)  # A new table with this name has none of a job's writes.
-        self._skipped_tables.discard(name)
+        self._ignored_write_errors.pop(name, None)
 
     def pull(self, ids: Mapping[Table, Ids], *, timeout: float | None = None) -> dict[Table, Rows]:
         """Reads rows of several tables in one round trip. They reflect every push acknowledged to this worker."""
@@ -420,7 +421,7 @@ class Client:
             self._record_later_stage(_list_table_names(pushes))
         if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write):
             return False
-        if self._skipped_tables and (window is not None or self._skipped_tables & _list_table_names(pushes)):
+        if self._skipped_tables and (window is not None or self._skipped_tables & {p[0].get_id() for p in pushes}):
             self._skipped_tables = set()  # The program has passed the code that it repeats.
         if not is_write:
             self._interrupted_edits.clear()

@@ -148,7 +148,6 @@ def test_table_that_is_recreated_after_a_complete_job_gets_its_whole_initializat
             increment_counter(model)
 
 
-@pytest.mark.xfail(strict=True, reason="a table with only a zero padding row looks new", raises=AssertionError)
 def test_restart_keeps_a_zeroed_padding_row_that_is_the_only_stored_row(cluster, name):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
@@ -166,3 +165,63 @@ def test_restart_keeps_a_zeroed_padding_row_that_is_the_only_stored_row(cluster,
     with cluster.connect() as client:
         client.sync()
         assert client.get_table(name).pull([0]).item() == 0
+
+
+def test_frozen_table_that_is_recreated_before_resume_gets_its_whole_initialization(cluster, name):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            if is_restart:
+                client.drop_table(f"{name} frozen")
+            frozen = Embedding.from_pretrained(torch.full((2, 1), 5.0), client=client, name=f"{name} frozen")
+            frozen.weight.data.div_(10)
+            model = build_counter(client, name)
+            for _ in resume(client, {}).iterate_batches(range(2)):
+                increment_counter(model)
+                assert frozen(IDS).flatten().tolist() == [0.5, 0.5]
+                crash_if(not is_restart)
+
+
+def test_write_to_a_table_that_another_client_has_recreated_is_not_skipped(cluster, client, name):
+    for epochs in ([0, 1], [0]):
+        with cluster.connect(name) as job_client:
+            model, job = build_counter(job_client, name), resume(job_client, {})
+            for epoch in epochs:
+                for _ in job.iterate_batches(range(1), epoch=epoch):
+                    increment_counter(model)
+            if not job.is_new:
+                client.drop_table(name)
+                model = build_counter(job_client, name)
+                model.load_state_dict({"weight": torch.ones(2, 1)})
+                model.weight.data.mul_(10)
+    assert read_counts(cluster, name) == [10, 10]
+
+
+def test_close_does_not_report_an_ignored_write_to_a_dropped_table(cluster, name):
+    with cluster.connect(name) as client:
+        model = build_counter(client, name)
+        for _ in resume(client, {}).iterate_batches(range(1)):
+            increment_counter(model)
+    with cluster.connect(name) as client:
+        model = build_counter(client, name)
+        resume(client, {})
+        model(IDS)
+        model.weight.data.fill_(7)
+        client.drop_table(name)
+
+
+def test_interrupted_write_to_a_dropped_table_does_not_block_its_successor(client, name, monkeypatch):
+    def build_loaded_counter():
+        model = build_counter(client, name)
+        model.load_state_dict({"weight": torch.ones(2, 1)})
+        return model
+
+    def raise_interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    model = build_loaded_counter()
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "_send_write", raise_interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            model.weight.data.mul_(10)
+    client.drop_table(name)
+    assert build_loaded_counter().weight.data.mul_(10).flatten().tolist() == [10, 10]

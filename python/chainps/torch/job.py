@@ -109,12 +109,13 @@ class Job:
         self.is_repeat = self.is_padding = False
         self._loaded_objects: list[object] = []
         self._foreign_object_ids: set[int] = set()
+        self._table_ids: set[int] = set()  # Of the record's `table_names`, as of this call or of a later save.
         _live_jobs.add(self)
         if self.is_new:
             encode_state(self._objects)  # A state that cannot be loaded is reported before any training.
         else:
             self._load_state()
-            client._resumed_tables.update(self._record.table_names)
+            self._mark_resumed_tables()
             if table.name in client._resumed_jobs and client._get_push_window() is None:
                 self._discard_gradients()
         client._resumed_jobs.add(table.name)
@@ -159,7 +160,7 @@ class Job:
         is_first_call, self._previous_epoch = self._previous_epoch is None, epoch
         if epoch >= self._first_epoch:
             return self._run_epoch(epoch, batches, prefetch, is_first_call)
-        self._client._skipped_tables |= self._list_table_names()
+        self._client._skipped_tables |= self._list_table_ids()
         self._resolve_ignored_writes(epoch)
         return iter(())
 
@@ -217,15 +218,15 @@ class Job:
         self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None, is_first_call: bool
     ) -> Iterator[Any]:
         self._end_abandoned_batches()
-        if self._client._resumed_tables.intersection(self._record.table_names):
+        if self._client._resumed_tables.intersection(self._table_ids):
             self._client._run_deferred_writes()  # Those to a Dense are classified only now.
         self._resolve_ignored_writes(epoch)
-        self._client._resumed_tables.difference_update(self._record.table_names)
+        self._client._resumed_tables.difference_update(self._table_ids)
         self._check_equal_batches(epoch, batches)
         self._begin_epoch(epoch, batches, is_first_call)
         is_complete, is_repeated = self._record.next_batch_index >= batches.batch_count, bool(self._record.schedules)
         has_later_stage = is_repeated and self._ranks.broadcast_result(lambda: self._has_later_stage(is_complete))
-        self._client._skipped_tables = self._list_table_names() if has_later_stage else set()
+        self._client._skipped_tables = self._list_table_ids() if has_later_stage else set()
         if is_complete:
             # The program may have been interrupted before a write that follows the epoch.
             if is_repeated and not has_later_stage:
@@ -287,11 +288,18 @@ class Job:
             write_record = functools.partial(self._store.record_later_stage, self._next_base_step)
             self._client._complete_jobs[self.name] = (set(self._record.table_names), write_record)
 
-    def _list_table_names(self) -> set[str]:
+    def _mark_resumed_tables(self) -> None:
+        """A table that has replaced a saved one may have a later stage's training, or an unfinished initialization."""
+        client, names, saved_ids = self._client, set(self._record.table_names), self._record.all_table_ids
+        self._table_ids = {table._native.get_id() for table in client.list_tables() if table.name in names}
+        client._resumed_tables.update(self._table_ids)
+        client._initialized_tables.update(self._table_ids if saved_ids is None else saved_ids)
+
+    def _list_table_ids(self) -> set[int]:
         """Returns those of the saved record, and those of the buffers that belong to them."""
-        names = set(self._record.table_names)
-        stores = {p.store for p in self._list_parameters() if isinstance(p, DenseParameter) and p.table.name in names}
-        return names | {table.name for store in stores for table in store.tables.values()}
+        parameters = [p for p in self._list_parameters() if p.table._native.get_id() in self._table_ids]
+        stores = {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}
+        return self._table_ids | {table._native.get_id() for store in stores for table in store.tables.values()}
 
     def _has_later_stage(self, is_complete: bool) -> bool:
         """Returns whether the program has trained since it left the loop, and so has made the writes that follow it."""
@@ -390,6 +398,8 @@ class Job:
         self._earlier_schedules = self._select_schedules(boundaries[0])
         self._record.next_batch_index = boundaries[0]
         self._record.table_names = sorted({parameter.table.name for parameter in self._list_parameters()})
+        self._table_ids = {parameter.table._native.get_id() for parameter in self._list_parameters()}
+        self._record.all_table_ids = sorted(self._table_ids)
         self._record.table_ids = {
             p.table.name: p.table._native.get_id()
             for p in self._list_parameters()

@@ -72,6 +72,7 @@ class JobRecord:
     load_end_index: int = 0  # The epoch's batches from this one on have loaded no state.
     client_step: int = 0  # The `last_step` of rank 0 at the save.
     table_ids: dict[str, int] = dataclasses.field(default_factory=dict)  # By name, of those that an optimizer trains.
+    all_table_ids: list[int] | None = None  # Those of `table_names`. Earlier records lack them.
 
     @classmethod
     def decode(cls, content: bytes) -> Self:

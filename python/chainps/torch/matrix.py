@@ -248,8 +248,8 @@ class TableMatrix:
     def _is_untrained(self, table: Table, stored_ids: NDArray[np.int64]) -> bool:
         """Training or a load can give one row its initial value again, so only the whole table tells."""
         client = self.table.client
-        has_rows = (stored_ids != self._padding_id).any()  # A new table already stores its padding row.
-        if has_rows and table.name in client._resumed_tables | client._skipped_tables:
+        job_table_ids = (client._resumed_tables | client._skipped_tables) & client._initialized_tables
+        if len(stored_ids) > 0 and table._native.get_id() in job_table_ids:
             return False  # A job saves after the initialization. A draft that equals its rows is a restored backup.
         parts = split_requests(len(stored_ids), table.dim)
         return all(self._has_initial_rows(table, stored_ids[part]) for part in parts)

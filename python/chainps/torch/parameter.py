@@ -30,10 +30,10 @@ class Phase(enum.IntEnum):
 
 def excuse_ambiguous_write(table: Table) -> bool:
     """Returns whether to ignore a write in the phase READING, because a resumed job may be repeating it."""
-    client = table.client
-    if table.name in client._resumed_tables and table.name not in client._skipped_tables:
+    client, table_id = table.client, table._native.get_id()
+    if table_id in client._resumed_tables and table_id not in client._skipped_tables:
         client._ignored_write_errors[table.name] = make_ambiguous_write_error(table.name)
-    return table.name in client._resumed_tables | client._skipped_tables
+    return table_id in client._resumed_tables | client._skipped_tables
 
 
 def make_ambiguous_write_error(name: str) -> ConflictError:

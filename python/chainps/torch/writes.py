@@ -81,7 +81,7 @@ def edit_rows(
     table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, operator_name: str
 ) -> None:
     """Changes `old_rows` to `rows`. An element that is equal in both keeps the value that the servers have by now."""
-    if (edit := (table.name, operator_name)) in table.client._interrupted_edits:
+    if (edit := (table._native.get_id(), operator_name)) in table.client._interrupted_edits:
         raise ConflictError(
             f"an earlier {operator_name} of {table.name!r} timed out or was interrupted, so this one could apply it "
             "twice; call client.forget_timed_out_pushes() first if it is a new write"
@@ -115,8 +115,9 @@ def follow_edit(table: Table, row_count: int) -> bool:
 
 def is_next_write_skipped(table: Table) -> bool:
     """Returns whether a job repeats the running code, and an earlier process has made its next write."""
-    window = table.client._get_push_window()
-    return table.name in table.client._skipped_tables if window is None else window.is_next_write_skipped(table.name)
+    if (window := table.client._get_push_window()) is None:
+        return table._native.get_id() in table.client._skipped_tables
+    return window.is_next_write_skipped(table.name)
 
 
 def assign_states(table: Table, ids: NDArray[np.int64], states: Rows) -> None:
