@@ -34,7 +34,9 @@ RouteTable::RouteTable(Transport& transport, ConnectionHandler& handler, const C
 }
 
 void RouteTable::adopt_map(const ClusterMap& map) {
-  const bool has_split = map.ranges.size() != routes_.size();  // Ranges never merge.
+  // Invariant: range_index_ has the arcs of map_, or requests reach ranges that lack their rows. Equal range counts do
+  // not imply equal arcs, because a rollback of etcd can undo one split before another.
+  const bool has_split = !std::ranges::equal(map.ranges, map_.ranges, {}, &RangeConfig::arc, &RangeConfig::arc);
   std::map<PeerKey, Peer> unused_peers = std::exchange(peers_, {});
   const auto obtain_peer = [&](const ServerInfo& server, uint32_t thread_index, bool is_urgent) {
     const PeerKey key{server.id, thread_index};

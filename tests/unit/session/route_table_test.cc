@@ -42,6 +42,15 @@ TEST_F(RouteTableTest, ConnectsToASpareAndKeepsTheConnectionThroughItsPromotion)
   EXPECT_EQ(routes_->select_entry_point(routes_->get_route(0)).connection, connection);
 }
 
+TEST_F(RouteTableTest, AdoptsOtherArcsOfAMapWithTheSameRangeCount) {
+  create_routes();
+  const RingPosition position = map_.ranges[0].arc.last;
+  map_.ranges[0].arc.last = position - 1;
+  map_.ranges[1].arc.first = position;
+  routes_->adopt_map(map_);
+  EXPECT_EQ(routes_->get_range_index()->find_range_index(position), 1U);
+}
+
 TEST_F(RouteTableTest, AGroupOpensNoConnectionWhenItsGatewayHeadsAnotherRange) {
   transport_.generate_random();  // Its first value, 0, would end the sharing of a connection at once.
   for (const size_t moved_index : {0, 1}) {
