@@ -31,8 +31,9 @@ std::string describe_history(const ServerHeartbeat& heartbeat, HistoryRelation r
                                        name, heartbeat.map_version, heartbeat.abandoning_recovery->base_version);
   if (relation == HistoryRelation::kAcceptedLoss) return fork + "; empty its data directory to add it";
   return fork +
-         ", so its rows may be old. To keep them, stop that server and empty its data directory. To return to the "
-         "newer map, stop all nodes, wipe etcd, and start only the servers that log this conflict";
+         ", so its rows may be old. To keep them, stop that server and move its data directory away; it may have the "
+         "only copy of a range, so keep it until the cluster is healthy. To return to the newer map, stop all nodes, "
+         "wipe etcd, and start only the servers that log this conflict";
 }
 
 }  // namespace

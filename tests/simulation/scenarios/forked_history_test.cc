@@ -48,7 +48,9 @@ TEST(ForkedHistory, NewerDisksKeepTheirFilesAndStopAClusterThatContinuedFromAnOl
     for (SimulatedServer*& server : new_servers) server = &cluster.restart_server(*server);
     scenario.scheduler.run_for(5s);
     ASSERT_TRUE(std::ranges::all_of(new_servers, is_abandoned));
-    EXPECT_EQ(cluster.get_manager(0).node.get_status().store_status.code, StatusCode::kDataLoss);
+    const Status conflict = cluster.get_manager(0).node.get_status().store_status;
+    EXPECT_EQ(conflict.code, StatusCode::kDataLoss);
+    EXPECT_NE(conflict.message.find("the only copy of a range"), std::string::npos) << conflict.message;
     const Call& pull = reader.pull({scenario.create_row()});
     scenario.scheduler.run_for(5s);
     EXPECT_FALSE(pull.status.has_value());
