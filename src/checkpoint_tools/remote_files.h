@@ -9,10 +9,12 @@ namespace chainps {
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                            const std::filesystem::path& output_directory, Duration timeout);
 
-/// Whether, for each range of the checkpoint in `directory`, one of `servers` can open the copy that was written under
-/// its name. Throws kNotFound if no server has a manifest.
+/// Whether `servers` have the manifest and a copy of each range of the checkpoint in `directory`. A copy is read in
+/// full, unless its writer has it and no server of `retired_names` has one of that range. Throws kNotFound if no
+/// reachable server has a manifest.
 bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& directory,
-                            const std::vector<ServerInfo>& servers, Duration timeout);
+                            const std::vector<ServerInfo>& servers, const std::vector<std::string>& retired_names,
+                            Duration timeout);
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories);
 

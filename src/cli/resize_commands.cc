@@ -4,12 +4,12 @@
 #include "base/error.h"
 #include "chainps/client.h"
 #include "checkpoint_tools/remote_files.h"
-#include "checkpoint_tools/save.h"
 #include "cli/commands.h"
 #include "cli/drain.h"
 #include "cli/options.h"
 #include "client/blocking_calls.h"
 #include "manager/checkpoint_scheduler.h"
+#include "os/polling.h"
 
 namespace chainps {
 namespace {
@@ -69,20 +69,41 @@ bool is_checkpoint_retained(const ClusterFile& cluster, Duration timeout) try {
   const StatusResponse status = fetch_status(cluster, timeout);
   if (cluster.checkpoint_storage == CheckpointStorage::kShared || !status.checkpoint) return true;
   std::vector<ServerInfo> retained_servers;
+  std::vector<std::string> retired_names;
   for (const ServerRecord& record : status.map.servers) {
     if (record.is_available() && !record.is_drain_requested) retained_servers.push_back(record.info);
+    if (record.is_drain_requested) retired_names.push_back(record.info.name);
   }
-  return has_copy_of_each_range(cluster, status.checkpoint->directory, retained_servers, timeout);
+  return has_copy_of_each_range(cluster, status.checkpoint->directory, retained_servers, retired_names, timeout);
 } catch (const Error& error) {
   if (error.get_code() != StatusCode::kNotFound) throw;
   return true;  // It was restored from another machine, or no reachable server has any of it.
+}
+
+/// Gives each manager time to read it from etcd, so that the next `status` does not name the retired checkpoint.
+void wait_for_reported_checkpoint(const ClusterFile& cluster, const std::string& directory) {
+  constexpr Duration kReportTimeout = 2s;
+  ClusterFile one_manager = cluster;
+  const auto is_reported = [&] {
+    try {
+      return fetch_status(one_manager, kReportTimeout).checkpoint.value_or(CheckpointStatus{}).directory == directory;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  for (const std::string& address : cluster.managers) {
+    one_manager.managers = {address};
+    poll_until(is_reported, kReportTimeout, 50ms);
+  }
 }
 
 /// Invariant: a server is reported safe to stop only if it has no last copy of the latest periodic checkpoint.
 void replace_retired_checkpoint(const ClusterFile& cluster, Duration timeout) {
   if (is_checkpoint_retained(cluster, timeout)) return;
   try {
-    take_periodic_checkpoint(cluster, make_automatic_checkpoint_path(cluster), {});
+    const std::string directory = make_periodic_checkpoint_path(cluster);
+    take_periodic_checkpoint(cluster, directory, {});
+    wait_for_reported_checkpoint(cluster, directory);
   } catch (const Error& error) {
     throw_error(error.get_code(),
                 "the servers hold no replica, but the last copy of the latest periodic checkpoint, and this command "

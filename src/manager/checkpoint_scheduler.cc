@@ -60,6 +60,14 @@ void finish_checkpoint(const ClusterFile& cluster, EtcdClient& etcd, const std::
 
 }  // namespace
 
+std::filesystem::path make_periodic_checkpoint_path(ClusterFile cluster) {
+  EtcdClient etcd(cluster, kCheckpointTimeout);
+  const auto history = read_record<CheckpointHistory>(etcd, CheckpointHistory::kKey);
+  if (!history.checkpoints.empty())
+    cluster.checkpoint_directory = std::filesystem::path(history.checkpoints.back().directory).parent_path();
+  return make_automatic_checkpoint_path(cluster);
+}
+
 void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
                               const std::stop_token& stop_token) {
   EtcdClient etcd(cluster, kCheckpointTimeout);

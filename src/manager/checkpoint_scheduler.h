@@ -9,6 +9,10 @@
 
 namespace chainps {
 
+/// Returns a new path beside the last periodic checkpoint, because `cluster` may be a copy of the managers' file in
+/// another directory. Throws Error.
+std::filesystem::path make_periodic_checkpoint_path(ClusterFile cluster);
+
 /// Takes the next periodic checkpoint at once, in the calling thread. Throws Error.
 void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
                               const std::stop_token& stop_token);

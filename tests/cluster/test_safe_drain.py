@@ -44,7 +44,6 @@ def copy_checkpoint_to_a_new_server(cluster):
     return names, directory
 
 
-@pytest.mark.xfail(reason="only a copy on the server that wrote it is known to be complete", raises=AssertionError)
 def test_drain_needs_no_etcd_credentials_if_other_servers_can_read_the_checkpoint(namespace_cluster):
     names, directory = copy_checkpoint_to_a_new_server(namespace_cluster)
     run_chainps("drain", *names, "--cluster", directory / "cluster.toml")
@@ -58,6 +57,40 @@ def test_drain_counts_no_partial_file_as_a_copy_of_the_checkpoint(namespace_clus
         else:
             path.write_bytes(path.read_bytes()[:-1])
     assert "last copy" in get_error("drain", *names, "--cluster", directory / "cluster.toml")
+
+
+@pytest.mark.parametrize("damage", ["truncated", "corrupt", "no manifest"])
+def test_drain_replaces_a_checkpoint_whose_other_copies_are_damaged(namespace_cluster, tmp_path, damage):
+    cluster = namespace_cluster
+    start_with_periodic_checkpoint(cluster, f"{OWN_DISK}/checkpoints")
+    drained_name, *other_names = cluster.servers
+    cluster.start_nodes(cluster.add_server(thread_count=1))
+    status = cluster.wait_for_status(
+        lambda status: len(list_servers(status, "serving")) == 4 and status.get("checkpoint")
+    )
+    old_directory = status["checkpoint"]["directory"]
+    for name in other_names:
+        for path in cluster.hosts[name].directory.glob("checkpoints/*/range-*"):
+            content = path.read_bytes()
+            if damage == "no manifest":
+                path.with_name("manifest.chainps").unlink(missing_ok=True)
+            else:
+                path.write_bytes(content[:-8] + (bytes(8) if damage == "corrupt" else b""))
+    run_chainps("drain", drained_name, "--cluster", cluster.source_file)
+    cluster.kill_nodes(drained_name)
+    status = cluster.wait_for_status(lambda status: status["checkpoint"]["directory"] != old_directory)
+    run_chainps(
+        "gather", status["checkpoint"]["directory"], "--cluster", cluster.file, "--output", tmp_path / "gathered"
+    )
+
+
+def test_drain_writes_its_checkpoint_to_the_directory_of_the_managers(namespace_cluster):
+    cluster = namespace_cluster
+    names, directory = copy_checkpoint_to_a_new_server(cluster)
+    shutil.rmtree(directory / "checkpoints")
+    set_key(cluster.source_file, "checkpoint_directory", "checkpoints")  # The default, which is relative to each file.
+    run_chainps("drain", *names, "--cluster", cluster.source_file)
+    assert list(directory.glob("checkpoints/*/manifest.chainps"))
 
 
 @pytest.mark.parametrize("reuses_names", [False, True])
