@@ -13,7 +13,7 @@
 #include "etcd/configuration.h"
 #include "etcd/member.h"
 #include "etcd/member_monitor.h"
-#include "launcher/cluster_directory.h"
+#include "launcher/external_server.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
 #include "os/supervisor.h"
@@ -21,6 +21,17 @@
 
 namespace chainps {
 namespace {
+
+void run_server(ServerOptions options, const TerminationSignals& signals) try {
+  while (true) {
+    ExternalServer external(options.cluster, [&] { return signals.has_pending_signal(); });
+    options.prepare_directory = std::bind_front(&ExternalServer::prepare_directory, &external);
+    ServerProcess process(options);
+    if (external.wait_for_recovery()) return stop_server_on_signal(process, options.cluster, signals);
+  }
+} catch (const Error& error) {
+  if (error.get_code() != StatusCode::kCancelled || !signals.has_pending_signal()) throw;
+}
 
 /// Makes `command` run a server until a termination signal. Returns the options for the caller to bind.
 ServerOptions& configure_server_command(CLI::App& command) {
@@ -33,9 +44,7 @@ ServerOptions& configure_server_command(CLI::App& command) {
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.
     Buffer::reserve_blocks(64 * kMiB);
-    link_external_server_directory(*cluster_file, options->data_directory);
-    ServerProcess process(*options);
-    stop_server_on_signal(process, options->cluster, signals);
+    run_server(*options, signals);
   });
   return *options;
 }

@@ -29,6 +29,14 @@ class TerminationSignals {
     return sigtimedwait(&signals_, nullptr, &no_timeout) > 0;
   }
 
+  /// Does not consume the signal.
+  [[nodiscard]] bool has_pending_signal() const {
+    sigset_t pending{};
+    sigpending(&pending);
+    sigandset(&pending, &pending, &signals_);
+    return sigisemptyset(&pending) == 0;
+  }
+
  private:
   static bool is_ignored(int signal_number) {
     struct sigaction action{};

@@ -22,6 +22,7 @@ namespace {
 
 constexpr const char* kReservedSpaceFileName = "space.reserved";
 constexpr const char* kServerLockFileName = "lock";  // Of DataDirectoryLock.
+constexpr const char* kExternalLinkPrefix = "external-";
 constexpr off_t kReservedSpaceBytes = 8 * kMiB;
 
 DataDirectoryOptions list_server_directory(const fs::path& path) {
@@ -41,26 +42,26 @@ size_t count_server_directories(const fs::path& data_directory, const ClusterRec
   });
 }
 
-/// Returns the data directories of the servers from `chainps server`.
-std::vector<fs::path> list_external_directories(const fs::path& data_directory, const ClusterRecord& record) {
-  std::error_code error;
-  std::vector<fs::path> paths(fs::directory_iterator(data_directory / kServersDirectoryName, error), {});
-  std::erase_if(paths, [&](const fs::path& path) {
-    return find_element(record.nodes, path.filename().native(), &LocalNode::name) != nullptr ||
-           !exists(path / kServerLockFileName, error);
-  });
-  return paths;
-}
-
-bool is_used_by_server(const fs::path& directory) {
-  const FileDescriptor lock(open((directory / kServerLockFileName).c_str(), O_RDONLY | O_CLOEXEC));
-  return !lock || flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+bool is_external_link(const fs::path& path) {
+  return is_symlink(path) && path.filename().native().starts_with(kExternalLinkPrefix);
 }
 
 bool has_external_server_state(const fs::path& data_directory, const ClusterRecord& record) {
   return std::ranges::any_of(list_external_directories(data_directory, record), [](const fs::path& path) {
     return is_used_by_server(path) || list_server_directory(path).has_cluster_files();
   });
+}
+
+bool has_external_server(const fs::path& data_directory, const ClusterRecord& record) {
+  if (count_server_directories(data_directory, record, &DataDirectoryOptions::has_cluster_files) == 0)
+    return has_external_server_state(data_directory, record);
+  const auto is_external = [&](const ServerRecord& server) {
+    return server.state != ServerState::kRemoved &&
+           find_element(record.nodes, server.info.name, &LocalNode::name) == nullptr;
+  };
+  return count_server_directories(data_directory, record, [&](const DataDirectoryOptions& directory) {
+           return std::ranges::any_of(load_configuration(directory, read_file_bytes).map.servers, is_external);
+         }) > 0;
 }
 
 /// The stop markers of a cluster that a restore has replaced stay in the directory, whose map is then a newer
@@ -89,6 +90,16 @@ bool has_node_files(const fs::path& path) {
          (!is_directory(symlink_status(path)) || std::ranges::any_of(fs::directory_iterator(path), has_node_files));
 }
 
+/// Whether `path` has only the files of an external server that has outlived the stop of its cluster.
+bool is_abandoned_directory(const fs::path& path, const ClusterRecord& record) {
+  const auto is_server_file = [](const fs::path& file) {
+    return is_server_state_file(file) || file.filename() == kServerLockFileName || file.filename() == "disk-id" ||
+           file.extension() == kTemporaryFileExtension;
+  };
+  return record.abandoned_directories.contains(path.filename()) && is_directory(path) &&
+         std::ranges::all_of(fs::directory_iterator(path), is_server_file);
+}
+
 }  // namespace
 
 void check_directory_unused(const fs::path& data_directory, const std::optional<ClusterRecord>& record) {
@@ -96,6 +107,11 @@ void check_directory_unused(const fs::path& data_directory, const std::optional<
   // A stopped cluster leaves its cluster file. The credentials that belong to that file are replaced with it.
   const auto is_replaceable = [&](std::string_view name) {
     if (!has_node_files(data_directory / name)) return true;
+    if (name == kServersDirectoryName && is_directory(symlink_status(data_directory / name))) {
+      return std::ranges::all_of(fs::directory_iterator(data_directory / name), [&](const fs::path& path) {
+        return !has_node_files(path) || is_abandoned_directory(path, *record);
+      });
+    }
     if (name != kEtcdDirectoryName) return name == kClusterFileName;
     return std::ranges::none_of(fs::directory_iterator(data_directory / name),
                                 [](const fs::directory_entry& entry) { return entry.is_directory(); });
@@ -113,42 +129,106 @@ size_t count_stop_markers(const fs::path& data_directory, const ClusterRecord& r
   return count_server_directories(data_directory, record, has_current_stop_marker);
 }
 
-bool has_external_server(const fs::path& data_directory, const ClusterRecord& record) {
-  if (count_server_directories(data_directory, record, &DataDirectoryOptions::has_cluster_files) == 0)
-    return has_external_server_state(data_directory, record);
-  const auto is_external = [&](const ServerRecord& server) {
-    return server.state != ServerState::kRemoved &&
-           find_element(record.nodes, server.info.name, &LocalNode::name) == nullptr;
+std::vector<fs::path> list_external_directories(const fs::path& data_directory, const ClusterRecord& record) {
+  std::error_code error;
+  std::vector<fs::path> paths(fs::directory_iterator(data_directory / kServersDirectoryName, error), {});
+  std::erase_if(paths, [&](const fs::path& path) {
+    return find_element(record.nodes, path.filename().native(), &LocalNode::name) != nullptr ||
+           !exists(path / kServerLockFileName, error);
+  });
+  return paths;
+}
+
+FileDescriptor lock_external_server_starts(const fs::path& data_directory) {
+  const fs::path path = data_directory / kServersDirectoryName;
+  FileDescriptor lock(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (lock ? TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0 : errno != ENOENT)
+    throw_errno("cannot lock {}", path.native());
+  return lock;
+}
+
+bool is_used_by_server(const fs::path& directory) {
+  const fs::path path = directory / kServerLockFileName;
+  const FileDescriptor lock(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return lock ? flock(lock.get(), LOCK_SH | LOCK_NB) != 0 : errno != ENOENT;
+}
+
+bool is_server_state_file(const fs::path& path) {
+  const std::string name = path.filename();
+  constexpr std::string_view kPrefix = "configuration-";
+  const bool is_configuration =
+      name.starts_with(kPrefix) && name.find_first_not_of("0123456789abcdef.", kPrefix.size()) == std::string::npos;
+  return is_configuration || name == "cluster.started" || DataFileName::parse_text(name);
+}
+
+bool has_unlinked_server(const fs::path& data_directory, const ClusterRecord& record, const ClusterMap& map) {
+  std::set<std::string> names;
+  for (const ServerRecord& server : map.servers) {
+    if (server.state != ServerState::kRemoved && server.state != ServerState::kCrashed) names.insert(server.info.name);
+  }
+  for (const RangeConfig& range : map.ranges) {
+    for (const ServerId server : range.list_referenced_servers()) {
+      if (!map.is_removed(server)) names.insert(map.find_server(server)->info.name);
+    }
+  }
+  for (const LocalNode& node : record.nodes) names.erase(node.name);
+  for (const fs::path& path : list_external_directories(data_directory, record)) {
+    if (!is_external_link(path)) continue;
+    const DataDirectoryOptions directory = list_server_directory(path);
+    for (const std::string& text : directory.file_names) {
+      const auto name = DataFileName::parse_text(text);
+      if (const ServerRecord* server = name ? map.find_server(name->server) : nullptr) names.erase(server->info.name);
+    }
+  }
+  return !names.empty();
+}
+
+bool can_back_up_external_servers(const fs::path& data_directory, const ClusterRecord& record) {
+  const FileDescriptor lock = lock_external_server_starts(data_directory);
+  if (record.has_unlinked_server) return false;
+  if (!has_external_server(data_directory, record)) return true;
+  const auto lists_unlinked_server = [&](const DataDirectoryOptions& directory) {
+    return has_unlinked_server(data_directory, record, load_configuration(directory, read_file_bytes).map);
   };
-  return count_server_directories(data_directory, record, [&](const DataDirectoryOptions& directory) {
-           return std::ranges::any_of(load_configuration(directory, read_file_bytes).map.servers, is_external);
-         }) > 0;
+  return count_server_directories(data_directory, record, lists_unlinked_server) == 0 &&
+         std::ranges::none_of(list_external_directories(data_directory, record), [&](const fs::path& path) {
+           return is_used_by_server(path) || lists_unlinked_server(list_server_directory(path));
+         });
 }
 
 void check_no_external_server_runs(const fs::path& data_directory, const ClusterRecord& record) {
-  for (const fs::path& path : list_external_directories(data_directory, record)) {
+  std::vector<fs::path> paths = list_external_directories(data_directory, record);
+  std::ranges::partition(paths, is_external_link);
+  for (const fs::path& path : paths) {
     // The recovery may need a server that has files.
     if (!is_used_by_server(path) || list_server_directory(path).has_cluster_files()) continue;
-    throw_error(StatusCode::kConflict,
-                "the server with data directory {:?} cannot join during a recovery; stop it, repeat 'up', and start it "
-                "once the cluster serves",
-                canonical(path).native());
+    // The managers may have admitted a linked server, and then wait for it. Its next process joins the backup.
+    throw_error(StatusCode::kConflict, "the server with data directory {:?} cannot join during a recovery; {}",
+                canonical(path).native(),
+                is_external_link(path) ? "restart it, and repeat 'up'"
+                                       : "stop it, repeat 'up', and start it once the cluster serves");
   }
 }
 
-void link_external_server_directory(const fs::path& cluster_file, const fs::path& server_directory) try {
-  if (server_directory.empty()) return;
-  const fs::path data_directory = weakly_canonical(absolute(cluster_file)).parent_path();
+bool link_external_server_directory(const fs::path& data_directory, const ClusterRecord& record,
+                                    const fs::path& server_directory) try {
   const fs::path parent = data_directory / kServersDirectoryName;
-  const fs::path target = absolute(server_directory);
   std::error_code error;
-  if (!exists(parent) || equivalent(target.parent_path(), parent, error) || !ClusterRecord::read(data_directory))
-    return;
-  const fs::path link = parent / fmt::format("external-{:016x}", hash_value(target));
+  create_directories(server_directory, error);
+  if (error) return false;  // The server reports it.
+  fs::path target = canonical(server_directory);
+  const auto is_owner = [&](const LocalNode& node) { return equivalent(target, parent / node.name, error); };
+  if (std::ranges::any_of(record.nodes, is_owner)) return false;
+  create_directory(parent);
+  // A relative link stays valid in a copy of the data directory.
+  if (equivalent(target.parent_path(), parent)) target = target.filename();
+  const fs::path link = parent / fmt::format("{}{:016x}", kExternalLinkPrefix, hash_value(target));
   if (!is_symlink(link)) create_directory_symlink(target, link);
   if (fsync(open_file(parent, O_RDONLY).get()) != 0) throw_errno("cannot sync {}", parent.native());
+  return true;
 } catch (const std::exception& error) {
   write_warning("cannot record data directory {:?} in the local cluster: {}", server_directory.native(), error.what());
+  return false;
 }
 
 bool has_unsaved_model(const fs::path& data_directory, const ClusterRecord& record) {
@@ -160,7 +240,7 @@ bool is_resumable(const fs::path& data_directory, const ClusterRecord& record) {
   return has_unsaved_model(data_directory, record) &&
          (record.options.durability == Durability::kDisk ||
           count_server_directories(data_directory, record, &DataDirectoryOptions::has_cluster_files) > 0 ||
-          has_external_server_state(data_directory, record));
+          record.has_unlinked_server || has_external_server_state(data_directory, record));
 }
 
 void reserve_space(const fs::path& data_directory) {

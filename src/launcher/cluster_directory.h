@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "launcher/cluster_record.h"
+#include "ring/cluster_map.h"
 
 // What an earlier local cluster has left in its data directory.
 namespace chainps {
@@ -24,13 +25,27 @@ void reserve_space(const std::filesystem::path& data_directory);
 void release_space(const std::filesystem::path& data_directory);
 void remove_node_data(const std::filesystem::path& data_directory);
 
-/// Whether the cluster has a server that is no node of `record`, as one that `chainps server` has added.
-bool has_external_server(const std::filesystem::path& data_directory, const ClusterRecord& record);
-/// Throws kConflict if such a server runs without files. It would join a recovery, and keep its map after a rollback.
+// An *external* server is no node of `record`: `chainps server` has added it.
+
+/// Whether a recovery backup would include every external server: each is linked, and none uses its directory yet.
+/// Call it while no node runs.
+bool can_back_up_external_servers(const std::filesystem::path& data_directory, const ClusterRecord& record);
+/// Throws kConflict if one runs without files. It would join a recovery, and keep its map after a rollback.
 void check_no_external_server_runs(const std::filesystem::path& data_directory, const ClusterRecord& record);
-/// If `cluster_file` is a local cluster's, links `server_directory` from its servers/, so that `up` and `down` find it.
-/// A failure is only logged.
-void link_external_server_directory(const std::filesystem::path& cluster_file,
+/// Creates `server_directory` and links it from servers/, so that `up` and `down` find it. Returns false if it is that
+/// of a node, or after a failure.
+bool link_external_server_directory(const std::filesystem::path& data_directory, const ClusterRecord& record,
                                     const std::filesystem::path& server_directory);
+/// Whether `map` has an external server without such a link, as one that uses a copy of the cluster file.
+bool has_unlinked_server(const std::filesystem::path& data_directory, const ClusterRecord& record,
+                         const ClusterMap& map);
+/// Returns their data directories. One inside servers/ is also listed under its link.
+std::vector<std::filesystem::path> list_external_directories(const std::filesystem::path& data_directory,
+                                                             const ClusterRecord& record);
+/// An external server holds this lock from its check for a running node until it has locked its directory.
+[[nodiscard]] FileDescriptor lock_external_server_starts(const std::filesystem::path& data_directory);
+bool is_used_by_server(const std::filesystem::path& directory);
+/// Whether a server writes its state to files of that name. Its directory may also hold files of the user.
+bool is_server_state_file(const std::filesystem::path& path);
 
 }  // namespace chainps

@@ -34,6 +34,10 @@ void to_json(nlohmann::json& json, const ClusterRecord& record) {
   json["may_lack_ranges"] = record.may_lack_ranges;
   json["is_recovering"] = record.is_recovering;
   json["unused_servers"] = record.unused_servers;
+  json["external_server_count"] = record.external_server_count;
+  json["stopped_external_count"] = record.stopped_external_count;
+  json["has_unlinked_server"] = record.has_unlinked_server;
+  json["abandoned_directories"] = record.abandoned_directories;
   json["phase"] = record.phase;
   json["boot_id"] = record.boot_id;
   json["added_server_count"] = record.added_server_count;
@@ -53,6 +57,10 @@ void from_json(const nlohmann::json& json, ClusterRecord& record) {
   record.may_lack_ranges = json.value("may_lack_ranges", false);
   record.is_recovering = json.value("is_recovering", false);
   record.unused_servers = json.value("unused_servers", std::set<std::string>());
+  record.external_server_count = json.value("external_server_count", 0U);
+  record.stopped_external_count = json.value("stopped_external_count", 0U);
+  record.has_unlinked_server = json.value("has_unlinked_server", false);
+  record.abandoned_directories = json.value("abandoned_directories", std::set<std::string>());
   record.phase = json.value("phase", record.nodes.empty() ? ClusterPhase::kStopped : ClusterPhase::kStarted);
   record.boot_id = json.value("boot_id", "");
   record.added_server_count = json.value("added_server_count", 0U);

@@ -74,6 +74,13 @@ struct ClusterRecord {
   bool may_lack_ranges = false;
   bool is_recovering = false;            // A recovery from the servers' files has begun, and has not succeeded.
   std::set<std::string> unused_servers;  // The names of those that no range needed when the cluster stopped.
+  /// The servers from `chainps server` that the ranges needed then, and how many of them had saved their replicas.
+  uint32_t external_server_count = 0;
+  uint32_t stopped_external_count = 0;
+  /// The managers have listed such a server whose directory is not linked from servers/, and may hold the model.
+  bool has_unlinked_server = false;
+  /// The entries of servers/ that such servers still used when the cluster ended. They may write there again.
+  std::set<std::string> abandoned_directories;
 
   /// Returns nothing if no cluster was ever started in `data_directory`.
   static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);

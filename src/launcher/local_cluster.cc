@@ -59,25 +59,73 @@ ProcessId ask_launcher_to_stop(const ClusterRecord& record) {
   return record.launcher;
 }
 
-/// Asks the managers which servers no range needs, if only some servers have saved their replicas.
-void record_unused_servers(const fs::path& data_directory, ClusterRecord& record) try {
+/// Returns the new value of `record.has_unlinked_server`. Only a current map can clear it.
+bool may_have_unlinked_server(const fs::path& data_directory, const ClusterRecord& record,
+                              const StatusResponse& status) {
+  const bool is_current = status.store_status.is_ok() && !status.map.ranges.empty();
+  return (record.has_unlinked_server && !is_current) || has_unlinked_server(data_directory, record, status.map);
+}
+
+/// Keeps `has_unlinked_server` current, because the managers may be dead when a command needs it.
+std::jthread monitor_unlinked_servers(const fs::path& data_directory, const ClusterFile& cluster) {
+  return start_polling_thread("record the external servers", [=](const std::stop_token&) {
+    StatusResponse status;
+    try {
+      status = fetch_status(cluster, 500ms);
+    } catch (const Error&) {
+      return;
+    }
+    std::optional<ClusterRecord> record;
+    const auto is_record_outdated = [&] {
+      record = ClusterRecord::read(data_directory);
+      return record && record->launcher == get_current_process() && record->phase != ClusterPhase::kStopped &&
+             may_have_unlinked_server(data_directory, *record, status) != record->has_unlinked_server;
+    };
+    if (!is_record_outdated()) return;
+    const FileDescriptor lock = ClusterRecord::lock(data_directory);
+    if (!is_record_outdated()) return;
+    record->has_unlinked_server = !record->has_unlinked_server;
+    record->write(data_directory);
+  });
+}
+
+/// Asks the managers which servers the ranges need. Returns how many external ones have saved their replicas.
+uint32_t record_needed_servers(const fs::path& data_directory, ClusterRecord& record) try {
   std::set<std::string> names;
   bool has_manager = false;
   for (const LocalNode& node : record.nodes) {
     if (node.role == NodeRole::kServer) names.insert(node.name);
     has_manager = has_manager || (node.role == NodeRole::kManager && is_running(node.process));
   }
+  if (!has_manager) return 0;
   const size_t saved_count = count_stop_markers(data_directory, record);
-  if (!has_manager || saved_count == 0 || names.size() - saved_count < record.options.replica_count) return;
-  const ClusterMap map = fetch_status(ClusterFile::read(data_directory / kClusterFileName), 5s).map;
-  if (map.ranges.empty()) return;
+  const bool lacks_saves = saved_count > 0 && names.size() - saved_count >= record.options.replica_count;
+  const StatusResponse status = fetch_status(ClusterFile::read(data_directory / kClusterFileName), 5s);
+  const ClusterMap& map = status.map;
+  if (map.ranges.empty()) return 0;
+  std::set<std::string> external_servers;
   for (const RangeConfig& range : map.ranges) {
-    for (const ServerId server : range.list_referenced_servers()) names.erase(map.find_server(server)->info.name);
+    for (const ServerId server : range.list_referenced_servers()) {
+      const std::string& name = map.find_server(server)->info.name;
+      names.erase(name);
+      if (find_element(record.nodes, name, &LocalNode::name) == nullptr) external_servers.insert(name);
+    }
   }
+  record.has_unlinked_server = may_have_unlinked_server(data_directory, record, status);
+  record.external_server_count = external_servers.size();
+  if (!lacks_saves && external_servers.empty()) return 0;
   record.unused_servers = std::move(names);
   record.write(data_directory);
+  // Only the newest process of each name counts. The map would also call one stopped that has ended unheard.
+  std::map<std::string, ServerId> newest_processes;
+  for (const ServerRecord& server : map.servers) newest_processes[server.info.name] = server.info.id;
+  return std::ranges::count_if(status.servers, [&](const ServerStatus& server) {
+    return external_servers.contains(server.info.name) && newest_processes[server.info.name] == server.info.id &&
+           server.stop_phase == StopPhase::kStopped;
+  });
 } catch (const Error& error) {
   write_warning("cannot record which servers the ranges need: {}", error.what());
+  return 0;
 }
 
 /// Says what became of the model of a stopped cluster that has taken no final checkpoint in this stop.
@@ -88,9 +136,11 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord
   StopOutcome outcome;
   if (is_resumable(data_directory, record)) {
     std::erase_if(record.nodes, [&](const LocalNode& node) { return record.unused_servers.contains(node.name); });
-    const size_t server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
-    const size_t saved_count =
-        record.options.durability == Durability::kDisk ? server_count : count_stop_markers(data_directory, record);
+    const size_t server_count =
+        std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role) + record.external_server_count;
+    const size_t saved_count = record.options.durability == Durability::kDisk
+                                   ? server_count
+                                   : count_stop_markers(data_directory, record) + record.stopped_external_count;
     if (record.may_lack_ranges || saved_count == 0 || server_count - saved_count >= record.options.replica_count) {
       return {.status = {StatusCode::kDataLoss,
                          "a range may be lost; the next 'chainps up' recovers the model if the "
@@ -143,6 +193,13 @@ void save_recovered_model(const fs::path& data_directory, const ClusterFile& clu
   }
   // The backup may have taken the space. The model is now as safe as before its servers stopped.
   write_warning("the recovered model is in no checkpoint, so a crash of all servers would lose it: {}", error.what());
+}
+
+void check_no_interrupted_restore(const fs::path& data_directory, const ClusterFile& cluster) {
+  if (const std::optional<std::string> restored_directory = find_interrupted_restore(cluster)) {
+    throw_error(StatusCode::kConflict, "an interrupted restore has replaced the cluster; repeat it with: {}",
+                format_local_restore_command(data_directory, *restored_directory));
+  }
 }
 
 void record_failed_recovery(const fs::path& data_directory) {
@@ -211,6 +268,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
     if (can_resume) checkpoint->verify_ranges();  // Before the servers' files are deleted.
     cluster.start_nodes(options, checkpoint);
   }
+  const ModelOrigin origin = is_resumed ? LocalModel(directory).get_origin() : ModelOrigin{};
   lock = {};
 
   cluster.cluster_file_ = std::make_unique<const ClusterFile>(ClusterFile::read(cluster.get_cluster_file_path()));
@@ -229,23 +287,22 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
     }
     throw Error(StatusCode::kDataLoss, LocalModel(directory).describe_loss());
   }
-  if (is_resumed && previous->phase == ClusterPhase::kStarted) {
-    if (const std::optional<std::string> restored_directory = find_interrupted_restore(cluster_file)) {
-      throw_error(StatusCode::kConflict, "an interrupted restore has replaced the cluster; repeat it with: {}",
-                  format_local_restore_command(directory, *restored_directory));
-    }
-  }
+  if (is_resumed && previous->phase == ClusterPhase::kStarted) check_no_interrupted_restore(directory, cluster_file);
   if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
   if (is_resumed && previous->options.durability == Durability::kMemory) {
     if (previous->phase == ClusterPhase::kOpening) finish_restore(cluster_file, kCheckpointTimeout);
     // Without a backup, the servers have already outdated their files and admitted workers.
     const ClusterRecord record = read_own_record(directory);
-    save_recovered_model(directory, cluster_file, record.nodes,
-                         /*is_required=*/!options.allows_unsaved_model && has_recovery_backup(directory, record));
+    const bool is_required = !options.allows_unsaved_model && has_recovery_backup(directory, record);
+    // If `chainps restore` has loaded the servers meanwhile, its checkpoint has the model, and no failure may undo it.
+    if (LocalModel(directory).get_origin() == origin)
+      save_recovered_model(directory, cluster_file, record.nodes, is_required);
   }
   before_serving();
   // After `before_serving`, so that the thread inherits the signal mask.
   cluster.etcd_monitor_ = monitor_etcd_members(directory, cluster_file, options.is_detached);
+  if (!options.is_temporary && cluster_file.durability == Durability::kMemory)
+    cluster.server_monitor_ = monitor_unlinked_servers(directory, cluster_file);
   cluster.complete_start(checkpoint);
   wait_for_all_managers(cluster_file);
   cluster.stops_on_destruction_ = !options.is_detached;
@@ -256,7 +313,7 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
                                 const std::function<void()>& before_serving) {
   check_original_path(data_directory_, record);
   const bool needs_backup =
-      record.options.durability == Durability::kMemory && !has_external_server(data_directory_, record);
+      record.options.durability == Durability::kMemory && can_back_up_external_servers(data_directory_, record);
   if (needs_backup) check_no_external_server_runs(data_directory_, record);
   record.launcher = get_current_process();
   record.options.is_launcher_dedicated = options.is_launcher_dedicated;
@@ -272,7 +329,8 @@ void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions&
   if (needs_backup) {
     create_recovery_backup(data_directory_, record);
   } else if (record.options.durability == Durability::kMemory) {
-    // No rollback could include that server, so the nodes will have the only copy, and must outlive a killed launcher.
+    // No rollback could include every external server, so the nodes will have the only copy, and must outlive a killed
+    // launcher.
     before_serving();
     is_detached = true;
   }
@@ -315,6 +373,7 @@ void LocalCluster::complete_start(const std::optional<CheckpointDirectory>& chec
     remove_recovery_backup(data_directory_, record);  // First, because that frees space.
     record.may_lack_ranges = false;
     record.unused_servers.clear();
+    record.external_server_count = 0;
     record.write(data_directory_);
   }
   if (!record.options.is_temporary) reserve_space(data_directory_);
@@ -456,6 +515,7 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
                                     ? record.phase == ClusterPhase::kStarted && !options.output_directory.empty()
                                     : has_unsaved_model(data_directory_, record);
   FinalCheckpoint checkpoint;
+  uint32_t stopped_external_count = 0;
   if (needs_checkpoint && !options.discards_model) {
     // The launcher waits for `lock`, and then completes the stop if this process has been killed. One that would not
     // save the model must not be asked yet.
@@ -464,12 +524,16 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
     };
     checkpoint =
         take_final_checkpoint(data_directory_, record, options.output_directory, !stops_on_destruction_, delegate_stop);
-    if (!checkpoint.directory) record_unused_servers(data_directory_, record);
+    if (!checkpoint.directory) stopped_external_count = record_needed_servers(data_directory_, record);
   }
   const ProcessId launcher = ask_launcher_to_stop(record);
   end_nodes(record, options.discards_model);
   stops_on_destruction_ = false;
   if (checkpoint.has_lost_range && !std::exchange(record.may_lack_ranges, true)) record.write(data_directory_);
+  if (stopped_external_count > 0) {  // Only now can no manager let their next processes serve.
+    record.stopped_external_count = stopped_external_count;
+    record.write(data_directory_);
+  }
   StopOutcome outcome{.checkpoint = checkpoint.directory};
   if (!outcome.checkpoint) outcome = describe_unsaved_model(data_directory_, record, options.output_directory);
   lock = {};
@@ -480,7 +544,12 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
 void LocalCluster::end_nodes(ClusterRecord& record, bool discards_model) const {
   kill_all_nodes(data_directory_, record);
   if (!discards_model && is_resumable(data_directory_, record)) return;
-  if (record.phase != ClusterPhase::kStopped) remove_node_data(data_directory_);
+  if (record.phase != ClusterPhase::kStopped) {
+    for (const fs::path& path : list_external_directories(data_directory_, record)) {
+      if (!is_symlink(path) && is_used_by_server(path)) record.abandoned_directories.insert(path.filename());
+    }
+    remove_node_data(data_directory_);
+  }
   LocalModel model(data_directory_);
   if (discards_model) {
     model.discard_model();

@@ -95,8 +95,9 @@ class LocalCluster {
   std::unique_ptr<NodePlanner> planner_;  // Null once moved from.
   FileDescriptor launched_directory_;     // Open only in the launcher.
   bool stops_on_destruction_ = false;
-  std::unique_ptr<const ClusterFile> cluster_file_;  // This and the next member are set only in the launcher.
+  std::unique_ptr<const ClusterFile> cluster_file_;  // This and the next members are set only in the launcher.
   std::jthread etcd_monitor_;
+  std::jthread server_monitor_;
 };
 
 }  // namespace chainps

@@ -24,6 +24,9 @@ struct ModelRecord {
   std::set<std::string> automatic_checkpoints;
 };
 
+/// The checkpoint that a serving model was loaded from, and the Unix time of that load in seconds.
+using ModelOrigin = std::pair<std::string, int64_t>;
+
 /// Carries a local cluster's model from one start to the next, through a record in the data directory of where the
 /// model is. Methods throw Error.
 class LocalModel {
@@ -40,6 +43,7 @@ class LocalModel {
   /// Call it before the record of a cluster that had no final checkpoint is replaced.
   void mark_lost(Durability durability);
   [[nodiscard]] ModelState get_state() const { return record_.state; }
+  [[nodiscard]] ModelOrigin get_origin() const { return {record_.checkpoint, record_.start_unix_time_s}; }
   /// That of the last cluster that was not temporary.
   [[nodiscard]] Durability get_durability() const;
   /// Only in state kSaved.

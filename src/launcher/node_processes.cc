@@ -72,6 +72,11 @@ void check_nodes_visible(const std::filesystem::path& data_directory, const Clus
               data_directory.string());
 }
 
+bool is_current_process_a_node(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  return equivalent(data_directory / kNodeLockFileName, "/proc/self/fd/0", error);
+}
+
 bool is_running_server(const LocalNode& node) { return node.role == NodeRole::kServer && is_running(node.process); }
 
 void spawn_node(const std::filesystem::path& data_directory, ClusterRecord& record, LocalNode& node, bool is_detached) {
@@ -83,6 +88,7 @@ void spawn_node(const std::filesystem::path& data_directory, ClusterRecord& reco
   if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_SH)) != 0) throw_errno("cannot lock '{}'", data_directory.string());
   node.process =
       spawn_process(node.spec, is_detached ? ProcessLifetime::kDetached : ProcessLifetime::kEndsWithCaller, lock.get());
+  record.stopped_external_count = 0;  // With a manager, their next processes can outdate their files.
   try {
     record.write(data_directory);
   } catch (const Error&) {

@@ -35,5 +35,7 @@ void kill_all_nodes(const std::filesystem::path& data_directory, const ClusterRe
 /// Throws kConflict if the recorded cluster runs. Otherwise kills what remains of it: a launcher without nodes, which
 /// still holds their ports, or the nodes of an interrupted start or of a model that has its final checkpoint.
 void kill_leftover_processes(const std::filesystem::path& data_directory, const ClusterRecord& record);
+/// Whether spawn_node() has started this process.
+bool is_current_process_a_node(const std::filesystem::path& data_directory);
 
 }  // namespace chainps

@@ -22,4 +22,12 @@ void roll_back_recovery(const std::filesystem::path& data_directory, const Clust
 /// Lets the nodes admit workers.
 void remove_recovery_backup(const std::filesystem::path& data_directory, const ClusterRecord& record);
 
+// An external server calls these, without the lock of the record. See ExternalServer.
+
+/// Returns the id of the recovery, or an empty string if there is no backup. Needs lock_external_server_starts().
+std::string add_to_recovery_backup(const std::filesystem::path& data_directory,
+                                   const std::filesystem::path& server_directory);
+/// Whether the backup of that recovery still exists.
+[[nodiscard]] bool is_recovery_pending(const std::filesystem::path& data_directory, const std::string& recovery_id);
+
 }  // namespace chainps

@@ -19,6 +19,7 @@ from harness import (
     kill_processes,
     list_pids,
     list_servers,
+    read_cluster_file,
     run_chainps,
     wait_until,
 )
@@ -227,24 +228,32 @@ def test_recovery_without_enough_memory_ends_on_a_signal(cluster, start_process,
         assert (client.get_table("item").pull(ids) == 1).all()
 
 
-def start_external_server(cluster, start_process, name="external", *arguments):
+def start_external_server(cluster, start_process, name="external", *arguments, cluster_file=None):
     options = [*arguments, "--name", name, "--threads", 1, "--listen", "127.0.0.1:0"]
-    return start_process("chainps", "server", "--cluster", cluster.file, *options)
+    return start_process("chainps", "server", "--cluster", cluster_file or cluster.file, *options)
 
 
-def pause_recovery_with_external_server(cluster, start_process):
+def copy_cluster_file(cluster):
+    directory = cluster.data_directory.with_name("copy")
+    directory.mkdir()
+    shutil.copy(cluster.data_directory / read_cluster_file(cluster.file)["secret_file"], directory)
+    return shutil.copy(cluster.file, directory)
+
+
+def pause_recovery_with_external_server(cluster, start_process, copies_cluster_file=False):
     cluster.start("--threads", 1, ranges=4)
-    server = start_external_server(cluster, start_process)
+    cluster_file = copy_cluster_file(cluster) if copies_cluster_file else None
+    server = start_external_server(cluster, start_process, cluster_file=cluster_file)
     cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
     push_row(cluster)
     stop_servers(cluster)
     server.wait(TIMEOUT_S)
-    start_external_server(cluster, start_process)
+    start_external_server(cluster, start_process, cluster_file=cluster_file)
     return pause_recovery(cluster, start_process)
 
 
 def test_killed_recovery_of_a_cluster_with_an_external_server_loses_nothing(cluster, start_process):
-    up = pause_recovery_with_external_server(cluster, start_process)
+    up = pause_recovery_with_external_server(cluster, start_process, copies_cluster_file=True)
     up.kill()
     up.wait()
     assert "already running" in get_error("up", "--detach", "--data-dir", cluster.data_directory, timeout=TIMEOUT_S)
@@ -253,7 +262,6 @@ def test_killed_recovery_of_a_cluster_with_an_external_server_loses_nothing(clus
     assert push_row(cluster) == 2
 
 
-@pytest.mark.xfail(reason="no recovery backup includes the external server", raises=AssertionError)
 def test_crash_during_a_recovery_with_an_external_server_keeps_the_model_of_the_stop(cluster, start_process):
     pause_recovery_with_external_server(cluster, start_process)
     crash_cluster(cluster)
@@ -262,19 +270,29 @@ def test_crash_during_a_recovery_with_an_external_server_keeps_the_model_of_the_
     assert push_row(cluster) == 2
 
 
+@pytest.mark.xfail(reason="no recovery backup includes a server with a copy of the cluster file", raises=AssertionError)
+def test_crash_during_a_recovery_with_a_copied_cluster_file_keeps_the_model_of_the_stop(cluster, start_process):
+    pause_recovery_with_external_server(cluster, start_process, copies_cluster_file=True)
+    crash_cluster(Cluster(cluster.data_directory.parent))  # Includes the external server.
+    start_external_server(
+        cluster, start_process, cluster_file=cluster.data_directory.with_name("copy") / "cluster.toml"
+    )
+    run_chainps("up", "--detach", "--data-dir", cluster.data_directory, timeout=TIMEOUT_S)
+    assert push_row(cluster) == 2
+
+
 @pytest.mark.parametrize("state", ["serving", "managers paused", "managers killed", "stopped"])
-@pytest.mark.parametrize("has_data_dir_option", [False, True])
-def test_down_keeps_a_model_that_only_external_servers_have(
-    cluster, start_process, tmp_path, state, has_data_dir_option
-):
+@pytest.mark.parametrize("location", ["default", "option", "copied cluster file"])
+def test_down_keeps_a_model_that_only_external_servers_have(cluster, start_process, tmp_path, state, location):
     def start_server(name):
-        options = ["--data-dir", tmp_path / name] if has_data_dir_option else []
-        return start_external_server(cluster, start_process, name, *options)
+        options = ["--data-dir", tmp_path / name] if location == "option" else []
+        return start_external_server(cluster, start_process, name, *options, cluster_file=cluster_file)
 
     def start_servers():
         return [start_server(f"external-{index}") for index in range(3)]
 
     cluster.start("--threads", 1, ranges=6)
+    cluster_file = copy_cluster_file(cluster) if location == "copied cluster file" else None
     servers = start_servers()
     cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 6 and status["settled"])
     cluster.run_command("drain", "server-0", "server-1", "server-2")
@@ -284,17 +302,22 @@ def test_down_keeps_a_model_that_only_external_servers_have(
     )
     push_row(cluster)
     if state == "managers killed":
+        if cluster_file:  # The launcher polls the managers.
+            wait_until(
+                lambda: '"has_unlinked_server": false' not in (cluster.data_directory / "processes.json").read_text()
+            )
         cluster.control_nodes("kill", "manager-0", "manager-1", "manager-2")
     elif state == "managers paused":
         cluster.control_nodes("pause", "manager-0", "manager-1", "manager-2")
     elif state == "stopped":
         cluster.run_command("stop")
-    run_chainps("down", "--data-dir", cluster.data_directory, expect_success=state in ("serving", "managers paused"))
+    run_chainps("down", "--data-dir", cluster.data_directory, expect_success=state != "managers killed")
     if state != "managers killed":
         for server in servers:
             server.kill()
             server.wait()
     if state == "stopped":
+        cluster.stop()  # A repetition succeeds too.
         start_servers()
     cluster.start("--threads", 1)
     assert push_row(cluster) == 2
@@ -334,11 +357,31 @@ def test_recovery_refuses_to_start_beside_a_new_external_server(cluster, start_p
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
     stop_servers(cluster)
-    server = start_external_server(cluster, start_process)
+    options = ["--data-dir", cluster.data_directory / "servers/external"]
+    # With the cluster's own file, it would wait for the recovery's backup.
+    server = start_external_server(
+        cluster, start_process, "external", *options, cluster_file=copy_cluster_file(cluster)
+    )
     wait_until(lambda: len(list(cluster.data_directory.glob("servers/external/*"))) > 1)
     assert "cannot join during a recovery" in get_error("up", "--detach", "--data-dir", cluster.data_directory)
     server.terminate()
     server.wait(TIMEOUT_S)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_recovery_asks_for_a_restart_of_a_server_that_has_joined_after_the_stop(cluster, start_process):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.run_command("stop")
+    wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
+    server = start_external_server(cluster, start_process)
+    wait_until(lambda: "admitted" in server.log_file.read_text())
+    cluster.stop()
+    assert "restart it" in get_error("up", "--detach", "--data-dir", cluster.data_directory)
+    server.terminate()
+    server.wait(TIMEOUT_S)
+    start_external_server(cluster, start_process)
     cluster.start()
     assert push_row(cluster) == 2
 
@@ -356,7 +399,6 @@ def test_later_clusters_keep_the_recovery_checkpoint_of_one_that_crashed(cluster
     assert manifest.exists()
 
 
-@pytest.mark.xfail(reason="the server creates its directory again", raises=AssertionError)
 def test_up_starts_after_an_external_server_was_stopped_after_down(cluster, start_process):
     cluster.start("--threads", 1, ranges=4)
     server = start_external_server(cluster, start_process)
@@ -367,19 +409,20 @@ def test_up_starts_after_an_external_server_was_stopped_after_down(cluster, star
     cluster.start()
 
 
-@pytest.mark.xfail(reason="the rollback of the recovery undoes the restore", raises=AssertionError)
 def test_restore_that_completes_during_a_failed_recovery_needs_no_repetition(cluster, start_process, tmp_path):
     cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
     cluster.run_command("checkpoint", "--output", tmp_path / "saved")
+    push_row(cluster)
     cluster.run_command("stop")
     wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
     restore = start_process("chainps", "restore", tmp_path / "saved", "--cluster", cluster.file)
     wait_until(lambda: "Start the servers" in restore.log_file.read_text())
     cluster.stop()
     (cluster.data_directory / "checkpoints").touch()
-    run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False)
-    (cluster.data_directory / "checkpoints").unlink()
-    cluster.start()
+    cluster.start()  # The restored checkpoint has the model, so it needs no other.
+    assert restore.wait(TIMEOUT_S) == 0
+    assert push_row(cluster) == 2
 
 
 def test_failed_recovery_keeps_the_files_that_were_moved_back_during_it(cluster, start_process, tmp_path):
@@ -435,7 +478,6 @@ def test_old_and_empty_directory_of_a_synced_range_serve_no_old_rows(cluster, st
     assert "is serving" not in up.log_file.read_text() or push_row(cluster) == 3
 
 
-@pytest.mark.xfail(reason="a running external server may have the model", raises=subprocess.TimeoutExpired)
 def test_up_reports_a_lost_model_promptly_beside_an_external_server(cluster, start_process):
     cluster.start("--threads", 1, ranges=4)
     push_row(cluster)
@@ -444,4 +486,30 @@ def test_up_reports_a_lost_model_promptly_beside_an_external_server(cluster, sta
         shutil.rmtree(member_directory.parent)
     start_external_server(cluster, start_process)
     wait_until((cluster.data_directory / "servers" / "external").exists)
-    assert "lost" in get_error("up", "--detach", "--data-dir", cluster.data_directory, timeout=10)
+    result = run_chainps("up", "--detach", "--data-dir", cluster.data_directory, timeout=10, expect_success=False)
+    assert "lost" in result.stderr
+
+
+def test_stop_during_a_recovery_loses_nothing_on_disks_that_hold_one_save(namespace_cluster, start_process, tmp_path):
+    """The hard links of the recovery backup keep the replaced snapshots allocated, so this stop cannot save."""
+    cluster = Cluster(tmp_path / "small")
+    directories = [cluster.data_directory / f"servers/server-{index}" for index in range(3)]
+    ids = np.arange(40_000)
+    with contextlib.ExitStack() as stack:
+        stack.callback(crash_cluster, cluster)
+        cluster.start("--threads", 1, ranges=3)
+        with chainps.connect(cluster.file) as client:
+            client.create_table("item", 64).assign(ids, np.ones((len(ids), 64), np.float32))
+        stop_servers(cluster)
+        for directory in directories:
+            original = directory.rename(tmp_path / directory.name)
+            directory.mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", directory], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+            shutil.copytree(original, directory, dirs_exist_ok=True)
+        pause_recovery(cluster, start_process)
+        assert "cannot save" in get_error("stop", "--cluster", cluster.file)
+        crash_cluster(cluster)
+        cluster.start()
+        with chainps.connect(cluster.file) as client:
+            assert (client.get_table("item").pull(ids) == 1).all()

@@ -1,0 +1,24 @@
+# The recovery backup omitted servers from `chainps server`
+
+- **Found by:** an independent, model-run check of the [recovery backup](bug-crash-during-recovery.md).
+- **Symptom:** A local cluster with such a server had stopped into its servers' files. A crash of all servers during the next `up` lost the model.
+- **Cause:** `up` may not kill that server, and cannot replace the files of a running one, so it made no backup at all.
+- **Fix:** The server cooperates. It links its directory from `servers/`, and does not use it until a node of the cluster runs. If there is a
+  backup then, it hard-links its own files under the id of that recovery, and refuses workers. If all nodes end while the backup exists, it
+  releases its directory and waits again, so that the rollback can replace its files. Only files with a server's names are touched.
+- **Also fixed:** A waiting server no longer looks as if it held the model, so `up` reports a loss at once instead of after 120 s. `up` advised
+  stopping a server that the managers had admitted after `stop`, and then waited for it; it now advises a restart.
+- **Rejected:** Refusing every rollback until the operator has stopped those servers. A supervisor restarts them at once.
+- **Cost:** Such a server serves no metrics until `up` runs. It exits with 1 if the cluster is discarded or replaced meanwhile. The nodes of
+  such a recovery now end with a foreground `up`, like those of any other.
+- **What remains:** There is no backup if a server uses a copy of the cluster file, which has no path to the data directory, or has kept running since
+  before the nodes ended, when its memory may have the only copy. A cluster on several machines has none either.
+- **Test:** tests/cluster/test_external_servers.py; tests/cluster/test_local_recovery.py:
+  `test_crash_during_a_recovery_with_an_external_server_keeps_the_model_of_the_stop`, `test_up_reports_a_lost_model_promptly_beside_an_external_server`
+  (which had wrongly expected an error of one line). The tests of the recovery without a backup and of the refusal beside a new server now use a copy of
+  the cluster file. `test_crash_during_a_recovery_with_a_copied_cluster_file_keeps_the_model_of_the_stop` is an expected failure.
+
+## Ruled out
+
+The backup's hard links keep replaced snapshots allocated, so a stop during a recovery fails on disks that hold one save. It loses nothing:
+`stop` reports the error, and the next `up` returns to the backup (`test_stop_during_a_recovery_loses_nothing_on_disks_that_hold_one_save`).

@@ -1,0 +1,120 @@
+"""The recovery backup of a local cluster includes the servers that `chainps server` has added."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import TIMEOUT_S, get_error, has_exited, kill_processes, list_servers, run_chainps, wait_until
+from test_lifecycle import push_row
+from test_local_model import crash_cluster, read_node_pids, run_down
+from test_local_recovery import BACKUP_NAME, pause_recovery, start_external_server, stop_servers
+
+import chainps
+
+
+def replace_own_servers(cluster, start_process, directory, first_port):
+    """Returns the three external servers that have the model, and a function that starts them again."""
+
+    def start_servers():
+        return [
+            start_process(
+                *("chainps", "server", "--cluster", cluster.file, "--threads", 1),
+                *("--listen", f"127.0.0.1:{first_port + index}", "--data-dir", directory / f"external-{index}"),
+            )
+            for index in range(3)
+        ]
+
+    cluster.start("--threads", 1, ranges=6)
+    servers = start_servers()
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 6 and status["settled"])
+    cluster.run_command("drain", "server-0", "server-1", "server-2")
+    cluster.control_nodes("kill", "server-0", "server-1", "server-2")
+    cluster.wait_for_status(
+        lambda status: {server["state"] for server in status["servers"]} <= {"serving", "crashed", "removed"}
+    )
+    return servers, start_servers
+
+
+@pytest.mark.parametrize("fault", ["crash of all", "killed up", "failed checkpoint"])
+def test_interrupted_recovery_keeps_a_model_that_only_external_servers_have(
+    cluster, start_process, tmp_path, reserve_ports, fault
+):
+    servers, start_servers = replace_own_servers(cluster, start_process, tmp_path, reserve_ports(3))
+    push_row(cluster)
+    notes_file = tmp_path / "external-0" / "notes.txt"
+    with ThreadPoolExecutor() as executor, chainps.connect(cluster.file, "trainer", timeout=3 * TIMEOUT_S) as client:
+        table = client.get_table("item")
+        stop_servers(cluster)
+        assert [server.wait(TIMEOUT_S) for server in servers] == [0, 0, 0]
+        push = executor.submit(table.push, [7], [[-1]])
+        start_servers()
+        for _ in range(2):
+            if fault == "failed checkpoint":
+                (cluster.data_directory / "checkpoints").touch()
+                notes_file.touch()
+                result = run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False)
+                assert "files are kept" in result.stderr
+                (cluster.data_directory / "checkpoints").unlink()
+                continue
+            up = pause_recovery(cluster, start_process)
+            notes_file.touch()
+            if fault == "crash of all":
+                crash_cluster(cluster)
+                start_servers()
+            up.kill()
+            up.wait()
+        assert not push.done()
+        cluster.start()
+        push.result()
+    assert push_row(cluster) == 3
+    assert notes_file.exists()
+    assert not list(tmp_path.rglob(BACKUP_NAME + "*"))
+
+
+@pytest.mark.parametrize("ending", ["signal", "discard"])
+def test_server_that_waits_for_up_exits(cluster, start_process, ending):
+    cluster.start("--threads", 1, ranges=3)
+    stop_servers(cluster)
+    server = start_external_server(cluster, start_process)
+    wait_until(lambda: "waiting for: chainps up" in server.log_file.read_text())
+    server.send_signal(signal.SIGTERM) if ending == "signal" else cluster.stop("--discard")
+    assert server.wait(TIMEOUT_S) == (0 if ending == "signal" else 1)
+
+
+@pytest.mark.parametrize("stops_before_up", [True, False])
+def test_server_that_has_outlived_down_joins_the_next_cluster_after_a_restart(cluster, start_process, stops_before_up):
+    def add_server():
+        server = start_external_server(cluster, start_process)
+        cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+        return server
+
+    cluster.start("--threads", 1, ranges=4)
+    server = add_server()
+    push_row(cluster)
+    cluster.stop()
+    if not stops_before_up:
+        cluster.start("--threads", 1, ranges=4)
+    server.terminate()
+    server.wait(TIMEOUT_S)
+    if stops_before_up:
+        notes_file = cluster.data_directory / "servers/external/notes.txt"
+        notes_file.touch()
+        assert "move it away" in get_error("up", "--detach", "--data-dir", cluster.data_directory)
+        notes_file.unlink()
+        cluster.start("--threads", 1, ranges=4)
+    add_server()
+    assert push_row(cluster) == 2
+
+
+def test_down_fails_if_three_external_servers_crashed_beside_stopped_own_ones(cluster, start_process):
+    cluster.start("--threads", 1, ranges=12)
+    servers = [start_external_server(cluster, start_process, f"external-{index}") for index in range(3)]
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 6 and status["settled"])
+    own_pids = [pid for name, pid in read_node_pids(cluster).items() if "server" in name]
+    cluster.control_nodes("pause", "manager-0", "manager-1", "manager-2")  # Prevents a repair.
+    kill_processes([server.pid for server in servers])
+    for pid in own_pids:
+        os.kill(pid, signal.SIGINT)
+    wait_until(lambda: all(map(has_exited, own_pids)))
+    assert "may be lost" in run_down(cluster, expect_success=False).stderr
