@@ -11,6 +11,7 @@
 
 #include "chainps/client.h"
 #include "client/arguments.h"
+#include "client/client_core.h"
 #include "gil.h"
 #include "logging.h"
 #include "net/openssl_setup.h"
@@ -190,13 +191,16 @@ Client connect_client(const std::string& cluster_file, const std::string& worker
                                         .check_interrupt = check_signals});
 }
 
-void set_python_error(const Error& error, std::unique_ptr<OwningFuture> future) {
+/// Returns false if the exception of a signal handler has replaced `error`.
+bool set_python_error(const Error& error, std::unique_ptr<OwningFuture> future) {
   try {
     const py::object make_error = py::module_::import("chainps.errors").attr("make_error");
     const py::object exception = make_error(error.get_code(), py::bytes(error.what()), std::move(future));
     PyErr_SetObject(py::type::handle_of(exception).ptr(), exception.ptr());
+    return true;
   } catch (py::error_already_set& interrupt) {
     interrupt.restore();  // The handler of a pending signal has raised it inside make_error.
+    return false;
   }
 }
 
@@ -205,6 +209,8 @@ void translate_exception(std::exception_ptr exception) {
     if (exception) std::rethrow_exception(std::move(exception));
   } catch (const PushTimeoutError& error) {
     set_python_error(error, std::make_unique<OwningFuture>(error.get_future()));
+  } catch (const FlushError& error) {
+    if (!set_python_error(error, nullptr)) error.get_future().mark_interrupted();
   } catch (const Error& error) {
     set_python_error(error, nullptr);
   }

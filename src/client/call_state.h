@@ -23,8 +23,9 @@ struct CallState {
   // Written by StepTracker, under the client's mutex.
   bool is_blocking = false;  // A call that submitted or repeated the push waits for it, or is about to.
   uint32_t waiter_count = 0;
-  uint64_t report_count = 0;  // How often the caller has received the outcome.
-  bool is_aborted = false;    // The push has completed without a commit.
+  uint64_t report_count = 0;                                  // How often the caller has received the outcome.
+  bool is_aborted = false;                                    // The push has completed without a commit.
+  std::vector<std::shared_ptr<CallState>> reported_failures;  // For a flush, the pushes whose errors `status` has.
 
   // Written by the I/O thread, under the client's mutex.
   Status status;

@@ -186,7 +186,11 @@ void ClientCore::await_or_cancel_call(const Call& call, std::string_view name, c
     if (Lock lock = lock_state(); wait_until(lock, deadline, [&] { return call->is_ready; })) return;
     cancel_call(call, make_status(StatusCode::kTimeout, "{} timed out after {} s", name, to_seconds(deadline.timeout)));
   };
-  clean_up_on_exception(await_outcome, [&] { cancel_call(call, {StatusCode::kCancelled, "interrupted"}); });
+  clean_up_on_exception(await_outcome, [&] {
+    cancel_call(call, {StatusCode::kCancelled, "interrupted"});
+    mark_interrupted(call);  // The call may have completed before the cancellation.
+  });
+  if (call->is_flush && !call->status.is_ok()) throw FlushError(call->status, {shared_from_this(), call});
   throw_if_error(call->status);
 }
 
@@ -206,8 +210,9 @@ void ClientCore::cancel_call(const Call& call, const Status& reason) {
 }
 
 void ClientCore::mark_interrupted(const Call& call) {
-  if (!call->is_push() || io_thread_.is_inherited()) return;
+  if (io_thread_.is_inherited()) return;
   const Lock lock(mutex_);
+  if (!call->is_push()) return steps_.restore_unreported_failures(*call);
   steps_.mark_interrupted(get_original(call));
 }
 
@@ -295,7 +300,7 @@ void ClientCore::run_tasks() {
 
 void ClientCore::complete_call(const Call& call, const Status& status) {
   Lock lock(mutex_);
-  call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failures() : status;
+  call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failures(call.get()) : status;
   pending_bytes_ -= call->byte_count;
   if (call->is_push()) steps_.complete_push(call, session_->get_commit().step >= call->step);
   if (range_index_) {

@@ -20,6 +20,17 @@ struct Deadline {
   bool is_blocking = false;  // The caller waits for the call's outcome, and not only for its submission.
 };
 
+/// The error of a blocking flush. A language binding that cannot deliver it calls mark_interrupted() on the future.
+class FlushError : public Error {
+ public:
+  FlushError(const Status& status, Future future) : Error(status), future_(std::move(future)) {}
+
+  [[nodiscard]] const Future& get_future() const { return future_; }
+
+ private:
+  Future future_;
+};
+
 /// Connects the callers' threads with the Session on the I/O thread. Shared by a Client and its futures, and
 /// thread-safe. close() must be called before it is destroyed.
 class ClientCore : public std::enable_shared_from_this<ClientCore> {

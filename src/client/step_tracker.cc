@@ -122,13 +122,21 @@ void StepTracker::add_unreported_failure(const Push& push) {
   if (std::none_of(begin, end, is_push)) unreported_failures_.emplace(push->step, push);
 }
 
-Status StepTracker::take_unreported_failures() {
+Status StepTracker::take_unreported_failures(CallState* flush) {
   std::vector<Push> pushes;
   for (const auto& [step, push] : unreported_failures_) {
     if (!push->is_blocking && push->waiter_count == 0) pushes.push_back(push);
   }
   for (const Push& push : pushes) mark_reported(push);
+  if (flush != nullptr) flush->reported_failures = pushes;
   return pushes.empty() ? Status{} : describe_failures(pushes);
+}
+
+void StepTracker::restore_unreported_failures(CallState& flush) {
+  for (const Push& push : std::exchange(flush.reported_failures, {})) {
+    if (push->report_count > 0) --push->report_count;
+    if (push->report_count == 0) add_unreported_failure(push);
+  }
 }
 
 StepTracker::Push StepTracker::find_push(uint64_t step) const {

@@ -43,7 +43,10 @@ class StepTracker {
   /// Permits pushes without a step again, for a caller who has learned the outcomes in another way.
   void forget_timed_out_pushes() { timed_out_pushes_.clear(); }
   /// Returns the errors of the failed pushes that nothing else reports, under the code of the first, or kOk.
-  Status take_unreported_failures();
+  /// Records those pushes in `flush`.
+  Status take_unreported_failures(CallState* flush = nullptr);
+  /// The status of `flush` has not reached the caller, so the next flush reports the same pushes.
+  void restore_unreported_failures(CallState& flush);
 
  private:
   /// The highest step that is pending or acknowledged.

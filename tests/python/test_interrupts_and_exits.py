@@ -267,3 +267,22 @@ def test_interrupt_during_the_conversion_of_an_error_is_raised(client, name, mon
     monkeypatch.setattr("chainps.errors.make_error", raise_interrupt)
     with pytest.raises(KeyboardInterrupt):
         client.get_table(name)
+
+
+@pytest.mark.parametrize("method", ["flush", "sync", "count_rows"])
+def test_failed_push_is_reported_after_an_interrupt_has_replaced_its_error(client, table, monkeypatch, method):
+    def raise_interrupt(*_):
+        raise KeyboardInterrupt
+
+    dropped_table = client.create_table(f"{table.name} dropped", 1)
+    with chainps.connect(client.cluster_file) as other_client:
+        other_client.drop_table(dropped_table.name)
+    dropped_table.push_async([0], [[1]])
+    with monkeypatch.context() as patch:
+        patch.setattr("chainps.errors.make_error", raise_interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            getattr(table if method == "count_rows" else client, method)()
+    with pytest.raises(chainps.NotFoundError):
+        client.flush()
+    client.flush()
+    table.push([0], [[1, 1]])
