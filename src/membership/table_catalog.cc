@@ -176,10 +176,11 @@ const TableRecord* TableCatalog::find_requested_table(const TableRequest& reques
 }
 
 // The id derives from the definition, so a creation that is repeated after an undetected rollback of the store finds
-// its own rows, and the creation of another table does not.
-TableId TableCatalog::select_table_id(const TableSpec& spec) const {
-  for (uint64_t seed = 0;; ++seed) {
-    const auto id = static_cast<TableId>(1 + hash_encoded_value(spec, seed) % INT32_MAX);
+// its own rows, and the creation of another table does not. A checkpoint omits the dropped tables, whose ids the record
+// of a job may still hold, so each restore generation has other ids.
+TableId TableCatalog::select_table_id(const TableRequest& request) const {
+  for (uint64_t seed = request.restore_generation << 32U;; ++seed) {
+    const auto id = static_cast<TableId>(1 + hash_encoded_value(request.spec, seed) % INT32_MAX);
     if (!registry_.has_change({{id}})) return id;
   }
 }
@@ -191,7 +192,7 @@ std::optional<CatalogChange> TableCatalog::plan_change(const TableRequest& reque
   const bool exists = table != nullptr && !is_dropped(*table);
   if (request.action == TableAction::kCreate && !exists &&
       (count_drops(request.spec.name) <= request.drop_count || is_bug_seeded("creation_ignores_drops"))) {
-    return CatalogChange{{select_table_id(request.spec), request.spec}};
+    return CatalogChange{{select_table_id(request), request.spec}};
   }
   if (request.action == TableAction::kDrop && exists) return CatalogChange{.table = *table, .is_drop = true};
   return std::nullopt;

@@ -54,7 +54,7 @@ class TableCatalog {
   /// Returns the table called `name`, else the last dropped one, else null.
   [[nodiscard]] const TableRecord* find_table(const std::string& name) const;
   [[nodiscard]] const TableRecord* find_requested_table(const TableRequest& request) const;
-  [[nodiscard]] TableId select_table_id(const TableSpec& spec) const;
+  [[nodiscard]] TableId select_table_id(const TableRequest& request) const;
   [[nodiscard]] std::optional<CatalogChange> plan_change(const TableRequest& request) const;
   [[nodiscard]] TableResponse make_response(const TableRequest& request) const;
 

@@ -973,3 +973,23 @@ def test_job_resumes_after_a_table_that_it_never_pushed_to_was_recreated(cluster
                 if batch == 5 and not is_restart:
                     raise SimulatedCrashError
     assert read_counts(cluster, name) == [1] * BATCH_COUNT
+
+
+def test_job_whose_table_was_dropped_before_a_restore_does_not_skip_its_batches(tmp_path):
+    def train(client):
+        model, _ = build_counter(client, "counter", is_dense=False)
+        for _ in resume(client, {}).iterate_batches(range(2)):
+            increment_counter(model)
+
+    with chainps.LocalCluster(ranges=4) as cluster, cluster.connect("worker") as client:
+        train(client)
+        client.drop_table("counter")
+        client.save_checkpoint(tmp_path / "0")
+    for index in range(2):  # The second checkpoint follows the drop of a table that a restored cluster has created.
+        with chainps.LocalCluster(restore=tmp_path / str(index)) as cluster, cluster.connect("worker") as client:
+            with pytest.raises(chainps.ConflictError, match="was dropped"):
+                train(client)
+            client.drop_table("chainps.job/worker")
+            train(client)
+            client.drop_table("counter")
+            client.save_checkpoint(tmp_path / str(index + 1))
