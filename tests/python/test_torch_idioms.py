@@ -504,3 +504,22 @@ def test_collection_accepts_the_batches_of_a_data_loader(client, name):
     samples = [{"tags": (torch.arange(id_count), torch.arange(4)), "item": (ALL_IDS,)} for id_count in (8, 4)]
     for sample, batch in zip(samples, torch.utils.data.DataLoader(samples, batch_size=None), strict=True):
         assert_close(collection(batch), {"tags": bag(*sample["tags"]), "item": embedding(ALL_IDS)})
+
+
+@pytest.mark.parametrize("overflow_index", [0, 1])
+def test_overflow_before_common_clipping_skips_both_optimizers(client, name, overflow_index):
+    embedding = chainps.torch.Embedding(1, 1, client=client, name=name, initializer=chainps.Zeros())
+    model = torch.nn.ModuleList([embedding, torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)])
+    optimizers = [chainps.torch.Optimizer(model, lr=1), torch.optim.SGD(model[1].parameters(), lr=1)]
+    scaler = torch.amp.GradScaler("cpu")
+    for factor in (float("nan"), 1):
+        model.zero_grad()
+        outputs = [layer(torch.tensor(0)) for layer in model]
+        scaler.scale(outputs[overflow_index] * factor + outputs[1 - overflow_index]).backward()
+        for optimizer in optimizers:
+            scaler.unscale_(optimizer)
+        torch.nn.utils.clip_grad_norm_(model.parameters(), 10)
+        for optimizer in optimizers:
+            scaler.step(optimizer)
+        scaler.update()
+    assert [layer.weight.item() for layer in model] == [-1, -1]

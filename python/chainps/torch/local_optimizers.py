@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 import torch
+from torch.amp.grad_scaler import OptState
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from chainps.errors import UnsupportedOperationError
@@ -18,6 +19,7 @@ _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.T
     weakref.WeakKeyDictionary()
 )
 _load_local_state = torch.optim.Optimizer.load_state_dict
+_unscale_gradients = torch.amp.GradScaler.unscale_
 
 
 @run_eagerly
@@ -41,6 +43,25 @@ def _load_state_dict(self: torch.optim.Optimizer, state_dict: dict[str, Any]) ->
     if not isinstance(self, Optimizer) and list_server_parameters(self):
         _refuse_server_state(self, state_dict)
     _load_local_state(self, state_dict)
+
+
+@functools.wraps(_unscale_gradients)
+def _unscale_and_share_overflow(self: torch.amp.GradScaler, optimizer: torch.optim.Optimizer) -> None:
+    """Optimizers that are unscaled together with a `chainps.torch.Optimizer` skip an overflow together.
+
+    They replace one optimizer of a torch.nn program, and clipping by their common norm spreads a NaN to all of them.
+    """
+    _unscale_gradients(self, optimizer)
+    if not self.is_enabled():
+        return
+    if isinstance(optimizer, Optimizer):
+        self._per_optimizer_states[id(optimizer)]["has_server_parameters"] = True
+    states = [state for state in self._per_optimizer_states.values() if state["stage"] is OptState.UNSCALED]
+    if any("has_server_parameters" in state for state in states):
+        flags = [flag for state in states for flag in state["found_inf_per_device"].values()]
+        if any(flags):
+            for flag in flags:
+                flag.fill_(1)
 
 
 def _refuse_server_state(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:
@@ -104,5 +125,6 @@ def _finish_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
 
 
 torch.optim.Optimizer.load_state_dict = _load_state_dict  # type: ignore[method-assign]
+torch.amp.GradScaler.unscale_ = _unscale_and_share_overflow  # type: ignore[method-assign]
 register_optimizer_step_pre_hook(_prepare_step)
 register_optimizer_step_post_hook(_finish_step)

@@ -1,0 +1,8 @@
+# An overflow skipped only one of two optimizers
+
+- **Found by** an independent, model-run check of the clients.
+- **Symptom.** With `GradScaler` and clipping of all parameters, an overflow of the rows made the local layers NaN. One of those layers made the push raise.
+- **Cause.** `GradScaler` has a flag per optimizer, and chainps needs a second one. Clipping spread the NaN after `unscale_` had set the flags.
+- **Fix.** `unscale_` shares the flag among the unscaled optimizers that have not stepped, if one is a `chainps.torch.Optimizer`.
+- **Cost.** `chainps.torch` wraps `GradScaler.unscale_`. An unrelated optimizer that is unscaled at the same time also skips that step.
+- **Test.** `test_overflow_before_common_clipping_skips_both_optimizers`.
