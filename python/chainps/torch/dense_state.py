@@ -2,7 +2,7 @@
 
 import functools
 import weakref
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
 import torch
@@ -14,6 +14,8 @@ from chainps.torch.load_policy import WorkerSteps, check_whole_load, entry_check
 # The store of each layer inside a `Dense`. A copy of a layer has the hook too, but is local.
 _layers: weakref.WeakKeyDictionary[torch.nn.Module, weakref.ref[DenseStore]] = weakref.WeakKeyDictionary()
 _load_local_entries = torch.nn.Module._load_from_state_dict
+
+load_listeners: list[Callable[[torch.nn.Module], None]] = []  # Each receives every layer that loads a state.
 
 
 def register_load_hooks(module: torch.nn.Module, store: DenseStore) -> None:
@@ -39,6 +41,8 @@ def _load_from_state_dict(
     self: torch.nn.Module, state_dict: dict[str, Any], prefix: str, local_metadata: Any, *args: Any, **kwargs: Any
 ) -> None:
     """PyTorch has no global hook for a load, and any local layer may share a parameter of a `Dense`."""
+    for listener in load_listeners:
+        listener(self)
     if not _is_inside_dense(self):
         _load_layer(self, state_dict, prefix, local_metadata)
     _load_local_entries(self, state_dict, prefix, local_metadata, *args, **kwargs)

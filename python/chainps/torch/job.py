@@ -16,6 +16,8 @@ from chainps.client import Client
 from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentError, UnsupportedOperationError
 from chainps.torch.batches import EpochBatches, prefetch_batches
 from chainps.torch.dense_parameter import DenseParameter
+from chainps.torch.dense_state import load_listeners
+from chainps.torch.job_prologue import are_factors_repeated, compute_rate_factors, list_learning_rates, undo_prologue
 from chainps.torch.job_record import JobRecord, Schedule, find_applied_offsets
 from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state
 from chainps.torch.job_store import JOB_PREFIX, JobStore, list_training_jobs, make_progress_assignment
@@ -110,6 +112,7 @@ class Job:
         self._loaded_objects: list[object] = []
         self._foreign_object_ids: set[int] = set()
         self._table_ids: set[int] = set()  # Of the record's `table_names`, as of this call or of a later save.
+        self._has_later_load = False  # Whether any of the modules has loaded a state since this job's.
         _live_jobs.add(self)
         if self.is_new:
             encode_state(self._objects)  # A state that cannot be loaded is reported before any training.
@@ -118,6 +121,7 @@ class Job:
             self._mark_resumed_tables()
             if table.name in client._resumed_jobs and client._get_push_window() is None:
                 self._discard_gradients()
+        self._saved_rates = list_learning_rates(self._objects)
         client._resumed_jobs.add(table.name)
 
     def iterate_batches(
@@ -169,8 +173,13 @@ class Job:
         if epoch > self.epoch or not self._record.schedules:
             self.epoch, self._earlier_schedules = epoch, []
             self._record = JobRecord(epoch, 0, batches.describe_batching())
+            self._record.rate_factors = compute_rate_factors(self._objects, self._saved_rates)
         elif epoch == self.epoch and (not is_first_call or self._has_foreign_state()):
             self._load_state()  # Undoes what the program did after each complete epoch, such as stepping a scheduler.
+        elif epoch == self.epoch and not self._has_later_load:
+            factors = compute_rate_factors(self._objects, self._saved_rates)
+            has_repeated_factors = are_factors_repeated(factors, self._record.rate_factors)
+            undo_prologue(self._objects, decode_state(self._saved_state), has_repeated_factors)
         self._saved_state = b""
         self._check_current_epoch(epoch)
 
@@ -405,6 +414,7 @@ class Job:
             for p in self._list_parameters()
             if p.requires_grad and p.has_optimizer
         }
+        self._saved_rates = list_learning_rates(self._objects)
         self._record.client_step = self._client._native.get_last_step()
         self._record.schedules = [*self._earlier_schedules, schedule]
         self._ranks.broadcast_result(self._write_snapshot)
@@ -492,6 +502,7 @@ class Job:
         for job in _live_jobs:
             job._foreign_object_ids.update(map(id, self._loaded_objects))
         self._foreign_object_ids.clear()
+        self._has_later_load = False
 
     def _has_foreign_state(self) -> bool:
         """Returns whether another job has loaded its state into any of the objects since this one did."""
@@ -521,6 +532,15 @@ class _Ranks:
             distributed.broadcast_object_list(results, source, self._group)
         result: _Value = results[0]
         return result
+
+
+def _record_load(layer: torch.nn.Module) -> None:
+    for job in list(_live_jobs):
+        if job._saved_state and not job._has_later_load:
+            job._has_later_load = id(layer) in map(id, job._loaded_objects)
+
+
+load_listeners.append(_record_load)
 
 
 def _check_objects(objects: Mapping[str, Any]) -> dict[str, Any]:

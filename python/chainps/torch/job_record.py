@@ -73,6 +73,8 @@ class JobRecord:
     client_step: int = 0  # The `last_step` of rank 0 at the save.
     table_ids: dict[str, int] = dataclasses.field(default_factory=dict)  # By name, of those that an optimizer trains.
     all_table_ids: list[int] | None = None  # Those of `table_names`. Earlier records lack them.
+    # By which the program has multiplied each learning rate between the previous epoch and this one, if it has.
+    rate_factors: list[float] = dataclasses.field(default_factory=list)
 
     @classmethod
     def decode(cls, content: bytes) -> Self:

@@ -1,0 +1,11 @@
+# A restart applied the code before an epoch to the local state twice
+
+- **Found by** an independent, model-run check of the clients.
+- **Symptom.** With `range(job.epoch, N)` and a kill inside an epoch, `lr *= 0.1` or `mul_` at the top of the epoch counted twice, and `nn.init` after `resume` erased the local layers.
+- **Cause.** The saved epoch loaded the state again only if an earlier epoch had been requested.
+- **Fix.** It loads it in any case, with three exceptions for changed programs: a module has loaded another state; a module has other layers; and optimizers and schedulers.
+  Those are loaded if a scheduler has stepped, or if the learning rates have changed by the factors that the job has recorded for the start of that epoch.
+- **Rejected.** An unconditional load would undo a new learning rate that is set after `resume`. Raising at any difference would refuse that program, and every automatic restart of the others.
+- **Cost.** A second decoding of the state per restart, and an optional field in the record. A deliberate change by exactly the recorded factors is undone.
+- **Limit.** A scaling at the top of the epoch still counts twice if other code has also changed the rate since the previous epoch.
+- **Tests.** `tests/python/test_job_prologue.py`.

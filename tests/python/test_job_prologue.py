@@ -1,0 +1,100 @@
+"""A restart runs the code between `resume` and the saved epoch's first batch again."""
+
+import contextlib
+
+import pytest
+import torch
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Embedding, Optimizer, resume
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+
+class SimulatedCrashError(Exception):
+    pass
+
+
+@pytest.fixture
+def run_program(cluster, name):
+    """Each of six batches adds the learning rate to a row and to a local weight. Returns both."""
+
+    def run_attempt(prologue, has_crash):
+        with contextlib.suppress(SimulatedCrashError), cluster.connect(name) as client:
+            embedding = Embedding(1, 1, client=client, name=name, initializer=chainps.Zeros())
+            model = torch.nn.ModuleList([embedding, torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), False)])
+            rows, tower = Optimizer(model, lr=1), torch.optim.SGD(model[1].parameters(), lr=1)
+            scheduler = torch.optim.lr_scheduler.LambdaLR(tower, lambda index: index + 1)
+            objects = {"model": model, "rows": rows, "tower": tower, "scheduler": scheduler}
+            job = resume(client, objects)
+            for index, epoch in enumerate(range(job.epoch, 3)):
+                prologue(objects, is_first_epoch=index == 0)
+                for _ in job.iterate_batches(range(2), epoch=epoch):
+                    model.zero_grad()
+                    sum(layer(torch.tensor(0)) for layer in model).neg().backward()
+                    rows.step()
+                    tower.step()
+                    if has_crash and epoch == 1:
+                        raise SimulatedCrashError
+            return [layer.weight.item() for layer in model]
+
+    return run_attempt
+
+
+def list_groups(objects):
+    return objects["rows"].param_groups + objects["tower"].param_groups
+
+
+def halve_rates(objects, is_first_epoch):
+    for group in list_groups(objects):
+        group["lr"] *= 0.5
+
+
+def halve_parameters(objects, is_first_epoch):
+    for parameter in objects["model"].parameters():
+        parameter.data.mul_(0.5)
+
+
+def initialize_parameters(objects, is_first_epoch):
+    for parameter in objects["model"].parameters() if is_first_epoch else ():
+        torch.nn.init.ones_(parameter)
+
+
+def step_scheduler(objects, is_first_epoch):
+    objects["scheduler"].step()
+
+
+@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.parametrize(
+    ("prologue", "expected"),
+    [
+        (halve_rates, [1.75] * 2),
+        (halve_parameters, [3.5] * 2),
+        (initialize_parameters, [7] * 2),
+        (step_scheduler, [6, 18]),
+    ],
+)
+def test_code_before_the_saved_epoch_changes_the_local_state_once(run_program, prologue, expected):
+    run_program(prologue, has_crash=True)
+    assert run_program(prologue, has_crash=False) == expected
+
+
+def test_new_learning_rate_after_resume_is_kept(run_program):
+    def set_rates(objects, is_first_epoch):
+        for group in list_groups(objects) if is_first_epoch else ():
+            group["lr"] = 10
+
+    run_program(halve_rates, has_crash=True)
+    assert run_program(set_rates, has_crash=False) == [31.25, 41]  # The row keeps the repeated batch's push.
+
+
+def test_load_after_resume_reaches_the_rows_and_the_local_layers(run_program):
+    def load_model(objects, is_first_epoch):
+        with chainps.torch.overwrite_server_rows():
+            if is_first_epoch:
+                objects["model"].load_state_dict(dict.fromkeys(["0.weight", "1.weight"], torch.full((1, 1), 10.0)))
+
+    run_program(initialize_parameters, has_crash=True)
+    assert run_program(load_model, has_crash=False) == [13, 14]  # The push of the repeated batch is skipped.
