@@ -1,12 +1,10 @@
-# A manual average of concatenated gradients is pushed by every rank
+# A manual average of concatenated gradients was pushed by every rank
 
-**Found by.** An independent, model-run check of the clients. The bug is **open**, and no fix was tried.
-
-**Symptom.** Without DDP, the ranks concatenate their gradients, call `all_reduce`, and copy the average back. Each pushes it, and nothing raises.
-
-**Cause.** Only a collective on the gradient itself is refused. A concatenation is an ordinary tensor.
-
-**Options.** A refusal has to follow the result through arithmetic and views, because reducing a copy for a norm is legitimate. Refusing every
-`copy_` into a gradient would break gradient surgery.
-
-**Test.** `test_manual_average_of_concatenated_gradients_is_applied_once_or_refused` is an expected failure.
+- **Found by** an independent, model-run check of the clients.
+- **Symptom.** Without DDP, the ranks concatenated their gradients, called `all_reduce`, and copied the average back. Each pushed it, and nothing raised.
+- **Cause.** Only a collective on the gradient itself was refused. A flat view or a concatenation was an ordinary tensor.
+- **Fix.** With several ranks, those remain server gradients through elementwise operations, as they already did under DDP, and refuse `all_reduce`.
+  Refusing every `copy_` into a gradient would break gradient surgery.
+- **Cost.** A program that reduces the concatenation only for a statistic is refused too. Gathering it, and reducing its norm, work.
+- **Limit.** Values that the program copies into its own buffer, or gathers, are not tracked.
+- **Tests.** `test_manual_average_of_concatenated_gradients_is_applied_once_or_refused`, `test_flat_gradients_of_independent_ranks_refuse_only_all_reduce`.

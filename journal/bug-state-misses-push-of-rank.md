@@ -9,8 +9,11 @@ model had two optimizers. The servers kept the push.
 
 **Fix.** A rank counts the optimizer steps that it shares with each other rank, and waits up to the last one with a gradient. The first version waited for all, and so timed out if a rank omitted a last step without a gradient. A write exchanges the ranks' steps, because in a job it takes one.
 
-**Limit.** A rank's own `client.push` between the backward pass and its step still counts as that step.
+**Second fix.** Counting failed if the ranks made different pushes. A rank's own `client.push` counted as its step, and an omitted step without a gradient made the read
+time out. Unless its first push after the backward pass is a step of all its tables, a rank now lists its pending tables in the group's key-value store, which takes precedence over the count.
 
-**Cost.** If a rank omits the step of an earlier optimizer, the read now times out; it cannot be told from a slow rank. The last barrier of a collective write is an all-gather.
+**Limit.** A `push_async` that is in flight during the backward pass, or a step that raises, leaves only the count.
 
-**Test.** `test_state_has_all_pushes_after_a_write_or_a_second_optimizer`.
+**Cost.** With several optimizers or own pushes, each takes a round trip to that store, and the first takes two; not measured. The last barrier of a collective write is an all-gather.
+
+**Tests.** `test_state_has_all_pushes_after_a_write_or_a_second_optimizer`, `test_other_push_of_a_rank_does_not_count_as_its_step`, `test_read_does_not_wait_for_a_first_step_without_a_gradient`.

@@ -10,7 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NoReturn, Self, TypeAlias
+from typing import TYPE_CHECKING, NoReturn, Self, TypeAlias
 
 from numpy.typing import ArrayLike
 
@@ -33,6 +33,9 @@ from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
 from chainps.table import Ids, Rows, Table
+
+if TYPE_CHECKING:
+    from chainps.torch.pending_gradients import PendingGradients
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
@@ -100,6 +103,7 @@ class Client:
         self._shared_step_counts: collections.Counter[int] = collections.Counter()
         self._rank_step_counts: dict[int, int] = {}  # Those numbers as of each rank's last step with a gradient.
         self._has_rank_stepped = False  # Whether pulls may lack any of those steps.
+        self._pending_gradients: PendingGradients | None = None  # Of that backward pass.
         self._is_bfloat16 = False
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
         self._sync_count = 0
@@ -425,6 +429,8 @@ class Client:
             self._skipped_tables = set()  # The program has passed the code that it repeats.
         if not is_write:
             self._interrupted_edits.clear()
+        if self._pending_gradients is not None:
+            self._pending_gradients.prepare_push()
         return True
 
     def _mark_repeating_thread(self) -> None:

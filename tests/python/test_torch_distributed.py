@@ -956,9 +956,36 @@ def average_flat_gradients(client, rank, name):
     return read_rows_of_all_ranks(embedding.table, [0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a concatenation of gradients is an ordinary tensor")
 def test_manual_average_of_concatenated_gradients_is_applied_once_or_refused(run_ranks, name):
     assert run_ranks(average_flat_gradients, name)[0] in (None, [1])
+
+
+def use_flat_gradients_without_wrapper(client, rank, name):
+    models = build_models(client, name, chainps.SGD(1), nn.Linear(DIM, DIM), nn.Linear(DIM, 1))
+    results = []
+    for model in models:
+        model(torch.tensor([rank]))["scores"].sum().backward()
+        gradients = [parameter.grad for parameter in model.parameters()]
+        flat = torch.cat([gradient.flatten() for gradient in gradients])
+        distributed.all_reduce(norm_sum := flat.norm())
+        distributed.all_gather(gathered := [torch.empty(flat.shape) for _ in range(RANK_COUNT)], flat)
+        parts = flat.split([gradient.numel() for gradient in gradients])
+        scaled = flat / norm_sum
+        flat.zero_()
+        assert not any(part.any() for part in parts)
+        flat.copy_(scaled)
+        for gradient, part in zip(gradients, parts, strict=True):
+            gradient.view(-1).copy_(part)
+        results.append([gathered, flat.numpy(), flat.mean(), flat.dot(flat), [g.tolist() for g in gradients]])
+    assert_close(*results)
+    gradients = [parameter.grad for parameter in models[0].parameters()]
+    for flat in (gradients[0].view(-1), nn.utils.parameters_to_vector(gradients).div_(RANK_COUNT).half()):
+        with pytest.raises(chainps.UnsupportedOperationError, match="DistributedDataParallel"):
+            distributed.all_reduce(flat)
+
+
+def test_flat_gradients_of_independent_ranks_refuse_only_all_reduce(run_ranks, name):
+    run_ranks(use_flat_gradients_without_wrapper, name)
 
 
 def omit_step_without_gradient(client, rank, name):
@@ -993,8 +1020,49 @@ def omit_first_step_without_gradient(anonymous_client, rank, name):
             distributed.barrier()
 
 
-@pytest.mark.xfail(strict=True, reason="a read counts a rank's pushes, whatever their tables", raises=AssertionError)
 def test_read_does_not_wait_for_a_first_step_without_a_gradient(run_ranks, name):
     values = run_ranks(omit_first_step_without_gradient, name)
     assert None not in values
     assert len(set(values)) == 1
+
+
+def save_after_an_unshared_push(anonymous_client, rank, name, is_own_push):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        rare, common = (build_counters(client, f"{name} {index}", 2) for index in range(2))
+        tower, ids = nn.Linear(1, 1), torch.tensor([rank])
+        nn.init.ones_(tower.weight)
+        optimizers, wrapper = [Optimizer(rare), Optimizer(common)], DistributedDataParallel(tower)
+        values = []
+        for _ in range(2):
+            nn.ModuleList([rare, common]).zero_grad()
+            wrapper(common(ids) + (rare(ids) if rank and not is_own_push else 0)).mul(-2).sum().backward()
+            if is_own_push:
+                client.push({})
+            elif rank == 1:
+                optimizers[0].step()
+            time.sleep(0.5 * rank)
+            optimizers[1].step()
+            values.append(common.state_dict()["weight"].flatten().tolist())
+        distributed.barrier()
+    return values
+
+
+@pytest.mark.parametrize("is_own_push", [False, True])
+def test_other_push_of_a_rank_does_not_count_as_its_step(run_ranks, name, is_own_push):
+    assert run_ranks(save_after_an_unshared_push, name, is_own_push) == [[[1, 1], [2, 2]]] * RANK_COUNT
+
+
+def load_tied_weights(client, rank, name, loading_ranks):
+    model = nn.Sequential(build_counters(client, name, 2), nn.Linear(1, 2, bias=False))
+    model[1].weight = model[0].weight
+    wrapper = DistributedDataParallel(model)
+    Optimizer(model).step(lambda: wrapper(torch.tensor([rank])).sum().backward())
+    if rank in loading_ranks:
+        model.load_state_dict({key: torch.full((2, 1), 7.0) for key in ("0.weight", "1.weight")})
+    model[1].weight.data.mul_(2)
+    return read_rows_of_all_ranks(model[0].table, [0, 1])
+
+
+@pytest.mark.parametrize("loading_ranks", [[0, 1], [0], [1]])
+def test_load_of_tied_weights_is_not_collective(run_ranks, name, loading_ranks):
+    assert run_ranks(load_tied_weights, name, loading_ranks) == [[14, 14]] * RANK_COUNT

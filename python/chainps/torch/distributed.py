@@ -8,6 +8,7 @@ The ranks then compute the norms of that average, so that they clip by the same 
 import collections
 import dataclasses
 import functools
+import os
 import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias
@@ -26,6 +27,7 @@ from chainps.torch.average_norms import GradientLayout, compute_average_norms
 from chainps.torch.gradient import GradientRows, ServerGradient, sum_rows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters, select_server_parameters
+from chainps.torch.pending_gradients import PendingGradients
 
 # Identifies a parameter on all ranks: its table's name, and its index among the parameters of that table.
 _Key: TypeAlias = tuple[str, int]
@@ -42,6 +44,7 @@ class _Report:
     last_steps: dict[_Key, tuple[int, int]] = dataclasses.field(default_factory=dict)
     keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
     frozen_keys: list[_Key] = dataclasses.field(default_factory=list)  # Of all that need no gradient.
+    pass_id: str = dataclasses.field(default_factory=lambda: os.urandom(8).hex())
 
 
 class _GradientExchange:
@@ -125,6 +128,7 @@ class _GradientExchange:
         reports = self._gather_reports(report)
         norms_by_key = self._compute_norms(reports, own_gradients)
         _expect_rank_pushes(other_parameters, reports)
+        _track_pending_gradients(other_parameters, reports, self._wrapper.process_group)
         for key, parameter in self._wrapped_parameters.items():
             if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
                 _set_average_gradient(parameter, gradients, len(reports))
@@ -181,6 +185,19 @@ def _expect_rank_pushes(parameters: Mapping[_Key, ServerParameter], reports: lis
         parameter.pushing_workers = frozenset(
             report.last_steps[key][0] for report in reports if key in report.last_steps and key in report.layouts
         )
+
+
+def _track_pending_gradients(
+    parameters: Mapping[_Key, ServerParameter], reports: list[_Report], group: "distributed.ProcessGroup"
+) -> None:
+    own_report = reports[group.rank()]
+    pass_ids = {worker: report.pass_id for report in reports for worker, _ in report.last_steps.values()}
+    tables = {key: parameters[key].table for key in own_report.last_steps}
+    for client in {parameter.table.client for parameter in parameters.values()}:
+        table_ids = {key: table._native.get_id() for key, table in tables.items() if table.client is client}
+        gradient_ids = {table_ids[key] for key in table_ids if key in own_report.layouts}
+        worker = client._native.get_worker_hash()
+        client._pending_gradients = PendingGradients(group, worker, pass_ids, set(table_ids.values()), gradient_ids)
 
 
 def _can_await_push(client: Client) -> bool:

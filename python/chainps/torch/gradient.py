@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch import distributed
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from chainps._native import find_distinct_ids, sum_rows_by_index
@@ -43,6 +44,7 @@ class GradientRows:
     is_unscaled: bool = False
     is_pushed: bool = False
     is_flattened: bool = False  # Whether it derives from a flat view or a concatenation of gradients.
+    is_independent: bool = False  # Whether each of several ranks pushes any of those as its own, undivided step.
     is_averaged: bool = False  # Whether all ranks hold this gradient, so that only one may push it.
     # If each of several ranks pushes its own gradient: their number, and the results of reductions over all of them, by
     # norm order, "sum" or "max". Clipping by a rank's own norm would make the replicas of the local layers diverge.
@@ -111,7 +113,8 @@ class ServerGradient(VirtualTensor):
             return _alias(operator, *args)
         if operator.namespace == "c10d":
             gradients = [leaf for leaf in tree_leaves(args) if isinstance(leaf, ServerGradient)]
-            if all(gradient.rows.is_flattened for gradient in gradients):
+            is_manual_average = "allreduce" in operator.name() and any(g.rows.is_independent for g in gradients)
+            if all(gradient.rows.is_flattened for gradient in gradients) and not is_manual_average:
                 for gradient in gradients if "gather" not in operator.name() else ():  # It becomes the program's own.
                     gradient.base_rows = gradient.rows.global_reductions = None
                 return _apply_densely(operator, args, kwargs)
@@ -120,6 +123,8 @@ class ServerGradient(VirtualTensor):
                 "DistributedDataParallel, or skip each chainps.torch.ServerParameter, whose pushes the servers combine"
             )
         result = NotImplemented
+        if isinstance(args[0], ServerGradient) and args[0].rows.is_independent and operator._schema.is_mutable:
+            return _apply_densely(operator, args, kwargs)  # The write must reach the slices of a concatenation.
         if isinstance(args[0], ServerGradient) and args[0].base_rows is not None:
             if operator._schema.is_mutable:
                 return _apply_densely(operator, args, kwargs)
@@ -163,21 +168,40 @@ def _apply_densely(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, 
     dense_args, kwargs = tree_map_only(ServerGradient, ServerGradient.materialize, (args, kwargs))
     result = operator(*dense_args, **kwargs)
     # A hand-written norm flattens and concatenates the gradients, and must still be equal on all ranks.
-    if operator is aten.view.default and result.dim() == 1 and _get_reductions(args[0]) is not None:
+    # A hand-written average does the same, and must be refused.
+    if operator is aten.view.default and result.dim() == 1 and _differs_between_ranks(args[0]):
+        rows = GradientRows(None, result, is_flattened=True, is_independent=_is_independent(args[0]))
         with torch._C._InferenceMode(args[0].is_inference()):
-            view = ServerGradient(GradientRows(None, result, is_flattened=True), result.shape)
+            view = ServerGradient(rows, result.shape)
         view.base_rows = args[0].base_rows or args[0].rows
         return view
-    if operator is aten.cat.default and any(_get_reductions(part) is not None for part in args[0]):
-        rows = GradientRows(None, result, is_flattened=True, global_reductions=_combine_norms(args[0]))
+    if operator is aten.cat.default and any(map(_differs_between_ranks, args[0])):
+        rows = GradientRows(None, result, is_flattened=True, is_independent=any(map(_is_independent, args[0])))
+        if any(_get_reductions(part) is not None for part in args[0]):
+            rows.global_reductions = _combine_norms(args[0])
         return ServerGradient(rows, result.shape)
     return result
+
+
+def _differs_between_ranks(tensor: torch.Tensor) -> bool:
+    return _get_reductions(tensor) is not None or _is_independent(tensor)
+
+
+def _is_independent(tensor: torch.Tensor) -> bool:
+    """Returns whether there are several ranks, and DistributedDataParallel has not combined this server gradient."""
+    if not isinstance(tensor, ServerGradient):
+        return False
+    if (rows := tensor.rows).is_averaged or rows.rank_count > 1:
+        return False
+    if rows.is_flattened:
+        return rows.is_independent
+    return distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1
 
 
 def _get_reductions(tensor: torch.Tensor) -> dict[float | str, float] | None:
     if not isinstance(tensor, ServerGradient):
         return None
-    if tensor.base_rows is None:
+    if tensor.base_rows is None or tensor.rows.is_independent:
         return tensor.rows.global_reductions
     is_current = tensor.base_rows.values.data_ptr() == tensor.rows.values.data_ptr()
     return tensor.base_rows.global_reductions if is_current else {}
@@ -344,7 +368,12 @@ def _allocate(operator: Operator, gradient: ServerGradient, shape: Sequence[int]
 
 
 def _copy(operator: Operator, gradient: ServerGradient, source: Any, *_: Any) -> Any:
-    if not isinstance(source, ServerGradient) or source.shape != gradient.shape or source.rows.fill_value:
+    if (
+        not isinstance(source, ServerGradient)
+        or source.shape != gradient.shape
+        or source.rows.fill_value
+        or source.rows.is_independent
+    ):
         gradient.rows.start_reuse()
         return NotImplemented
     values = source.rows.values.to(gradient.rows.values, copy=True)

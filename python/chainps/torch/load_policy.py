@@ -74,6 +74,15 @@ def find_loading_steps() -> WorkerSteps | None:
     return dict(collections.ChainMap(*(module_metadata.get(_STEPS_KEY, {}) for module_metadata in metadata.values())))
 
 
+def is_loading_tied_entries(is_tied: Callable[[torch.nn.Parameter], bool]) -> bool:
+    """Returns whether this thread loads a state with several entries for one parameter, all of which are equal."""
+    if (frame := _find_load_frame()) is None:
+        return False
+    state, parameters = frame.f_locals["state_dict"], frame.f_locals["self"].named_parameters(remove_duplicate=False)
+    entries = [state[key] for key, parameter in parameters if is_tied(parameter) and torch.is_tensor(state.get(key))]
+    return len(entries) > 1 and all(entry is entries[0] or torch.equal(entry, entries[0]) for entry in entries)
+
+
 def _find_load_frame() -> FrameType | None:
     frame = inspect.currentframe()
     while frame is not None and frame.f_code is not torch.nn.Module.load_state_dict.__code__:
@@ -184,6 +193,8 @@ def await_rank_pushes(client: Client) -> None:
 
 
 def _has_pushed(client: Client, worker: int, last_steps: WorkerSteps) -> bool:
+    if client._pending_gradients is not None and (result := client._pending_gradients.has_pushed(worker)) is not None:
+        return result
     previous_step = client._rank_steps[worker]
     if worker in last_steps or not worker & _ANONYMOUS_WORKER_BIT:
         return last_steps.get(worker, 0) >= previous_step + client._rank_step_counts[worker]

@@ -171,13 +171,13 @@ class Optimizer(torch.optim.Optimizer):
         try:
             with self._order_ranks(averaged_parameters), self._refresh_dense_parameters(parameters):
                 try:
-                    with collect_receipts(receipts):
+                    with collect_receipts(receipts), self._track_step():
                         push_counted(
                             self.client,
                             updates,
                             functools.partial(_await_push_outcome, push) if is_collective else push,
                         )
-                    is_pushed = self.client._has_rank_stepped = True
+                        is_pushed = self.client._has_rank_stepped = True
                     self._count_rank_steps()
                 except BaseException as error:
                     pending_step = get_interrupted_step(error)
@@ -200,6 +200,11 @@ class Optimizer(torch.optim.Optimizer):
             if is_pushed and receipts:
                 receipts[-1].mark_interrupted()
             raise
+
+    def _track_step(self) -> contextlib.AbstractContextManager[None]:
+        if (pending_gradients := self.client._pending_gradients) is None:
+            return contextlib.nullcontext()
+        return pending_gradients.track_step({p.table._native.get_id() for p in list_server_parameters(self)})
 
     def _count_rank_steps(self) -> None:
         """A read waits for another rank's steps up to the last one that has a gradient."""

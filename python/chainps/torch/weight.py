@@ -16,7 +16,7 @@ from chainps.client import Client
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
-from chainps.torch.load_policy import await_rank_pushes, find_loading_steps, is_keeping_rows
+from chainps.torch.load_policy import await_rank_pushes, find_loading_steps, is_keeping_rows, is_loading_tied_entries
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import Phase, ServerParameter
@@ -330,6 +330,8 @@ def _edit_rows(
 ) -> Iterator[torch.Tensor]:
     # Under DistributedDataParallel every rank makes the same write, which must be applied once.
     group = view.matrix.writer_group if view.matrix.phase == Phase.TRAINING else None
+    if group is not None and is_loading_tied_entries(lambda p: isinstance(p, WeightView) and p.matrix is view.matrix):
+        group = None  # As for an untied embedding, any subset of the ranks may load.
     if group is not None:
         view.matrix.table.client.flush()
         _check_equal_writes(view, operator, (args, kwargs), group)  # The rows now include every rank's pushes.
