@@ -17,3 +17,6 @@ time out. Unless its first push after the backward pass is a step of all its tab
 **Cost.** With several optimizers or own pushes, each takes a round trip to that store, and the first takes two; not measured. The last barrier of a collective write is an all-gather.
 
 **Tests.** `test_state_has_all_pushes_after_a_write_or_a_second_optimizer`, `test_other_push_of_a_rank_does_not_count_as_its_step`, `test_read_does_not_wait_for_a_first_step_without_a_gradient`.
+
+**Loads.** Another such check found that a slower rank's last push was applied to the rows that rank 0 had just loaded. A load now waits like a read. After the client's timeout it
+logs a warning and continues, because it may be the rollback of a step that the other rank has omitted. See `test_load_follows_the_push_of_a_slower_rank`.

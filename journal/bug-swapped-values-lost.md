@@ -27,6 +27,9 @@ Substituting lookups too would give a restart that omits the load an evaluation 
 the written ones are right depends on what the program does later. Saving the best weights is more common than swapping, and a swap has a safe
 alternative, so the old bug was judged the lesser one.
 
+**A refusal, not implemented.** `resume` could raise if the last write followed a copy and was not undone. `weight.copy_(normalize(weight.clone()))` and
+"save, then load the best" leave the same record, and would no longer restart.
+
 For the write after an epoch, which only the first fix covered, see bug-write-after-epoch-repeated.md.
 
 **Tests.** `tests/python/test_job_swaps.py` has the expected failure, and the programs that the two fixes broke.

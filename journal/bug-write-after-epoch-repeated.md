@@ -18,6 +18,9 @@ equal write unless the rows were as before it, and refused one with other operan
 a load between `resume` and the complete epoch left the log valid, so the `mul_` of the loaded values was skipped (7 instead of 70). That case
 could be repaired, but a load by any other process would do the same. A doubled write has a documented alternative, so the log was removed.
 
+**A refusal, not implemented.** A restart could refuse a scaling that an earlier process has made after the saved epoch. That includes a normalization with `div_`, a temporary
+scaling, and a scaling after a load, all of which are safe to repeat. Telling them apart needs the log that was withdrawn.
+
 **Kept.** The tests showed that an in-place operation directly after the load of a `Dense` was sent only later, as an assignment. It is now sent at once:
 `test_scaling_after_the_load_of_a_dense_keeps_a_simultaneous_push`.
 

@@ -993,3 +993,23 @@ def test_job_whose_table_was_dropped_before_a_restore_does_not_skip_its_batches(
             train(client)
             client.drop_table("counter")
             client.save_checkpoint(tmp_path / str(index + 1))
+
+
+def test_accumulation_that_a_restart_shifts_is_refused(cluster, name):
+    def train(crash_index=None, uses_batch_index=False):
+        with open_attempt(cluster, name) as client:
+            model = Embedding(BATCH_COUNT, 1, client=client, name=name, **COUNTER_OPTIONS)
+            optimizer = Optimizer(model)
+            for iteration, batch in enumerate(resume(client, {}, save_interval=5).iterate_batches(BATCHES)):
+                if batch == crash_index:
+                    raise SimulatedCrashError
+                model([batch]).neg().sum().backward()
+                if (batch if uses_batch_index else iteration) % 4 == 0 or batch == BATCH_COUNT - 1:
+                    optimizer.step()
+                    optimizer.zero_grad()
+
+    train(crash_index=9)
+    with pytest.raises(chainps.ConflictError, match="batch_index"):
+        train()
+    train(uses_batch_index=True)
+    assert read_counts(cluster, name) == [1] * BATCH_COUNT

@@ -225,3 +225,45 @@ def test_interrupted_write_to_a_dropped_table_does_not_block_its_successor(clien
             model.weight.data.mul_(10)
     client.drop_table(name)
     assert build_loaded_counter().weight.data.mul_(10).flatten().tolist() == [10, 10]
+
+
+@pytest.mark.parametrize("is_new_job", [False, True])
+def test_scaling_of_trained_rows_before_new_batches_is_refused(cluster, name, is_new_job):
+    with cluster.connect(name) as client:
+        model = build_counter(client, name)
+        for _ in resume(client, {}).iterate_batches(range(2)):
+            increment_counter(model)
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            model, job = build_counter(client, name), resume(client, {}, name=f"{name} next" if is_new_job else None)
+            with pytest.raises(chainps.ConflictError, match=r"Table\.assign"):
+                model.weight.data.mul_(0.5)
+                next(job.iterate_batches(range(2), epoch=1))
+    assert read_counts(cluster, name) == [2, 2]
+
+
+def test_scaling_of_rows_that_an_anonymous_worker_has_trained_is_refused_after_a_restore(tmp_path):
+    with chainps.LocalCluster(ranges=4) as cluster, cluster.connect() as client:
+        with cluster.connect() as trainer:
+            increment_counter(build_counter(trainer, "counter"))
+        client.save_checkpoint(tmp_path / "checkpoint")
+    with chainps.LocalCluster(restore=tmp_path / "checkpoint") as cluster, cluster.connect() as client:
+        model = build_counter(client, "counter")
+        with pytest.raises(chainps.ConflictError, match="is trained"):
+            model.weight.data.mul_(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load outside the loop saves no local state")
+def test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_layers(cluster, name):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            local_layer = torch.nn.Embedding.from_pretrained(torch.zeros(2, 1), freeze=False)
+            model = torch.nn.ModuleList([build_counter(client, name), local_layer])
+            for _ in resume(client, {"model": model}).iterate_batches(range(2)):
+                increment_counter(model[0])
+                local_layer.weight.data.add_(1)
+            if not is_restart:
+                with chainps.torch.overwrite_server_rows():
+                    model.load_state_dict({"0.weight": torch.ones(2, 1), "1.weight": torch.ones(2, 1)})
+                raise SimulatedCrashError
+            assert model[0](IDS).tolist() == local_layer(IDS).tolist()

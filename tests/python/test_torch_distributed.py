@@ -1066,3 +1066,23 @@ def load_tied_weights(client, rank, name, loading_ranks):
 @pytest.mark.parametrize("loading_ranks", [[0, 1], [0], [1]])
 def test_load_of_tied_weights_is_not_collective(run_ranks, name, loading_ranks):
     assert run_ranks(load_tied_weights, name, loading_ranks) == [[14, 14]] * RANK_COUNT
+
+
+def load_before_the_step_of_a_rank(anonymous_client, rank, name, is_step_omitted):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        embedding, wrapper = build_counters(client, name), DistributedDataParallel(nn.Linear(1, 1))
+        embedding.weight.clone()  # Opens the auxiliary session with the default timeout.
+        wrapper(embedding(torch.tensor([0]))).sum().backward()
+        time.sleep(0.5 * rank)
+        if is_step_omitted:
+            client._timeout = 0.1
+        if rank == 0 or not is_step_omitted:
+            Optimizer(embedding).step()
+        if rank == 0:
+            embedding.load_state_dict({"weight": torch.full((1, 1), 7.0)})
+        return read_rows_of_all_ranks(embedding.table, [0])
+
+
+@pytest.mark.parametrize("is_step_omitted", [False, True])
+def test_load_follows_the_push_of_a_slower_rank(run_ranks, name, is_step_omitted):
+    assert run_ranks(load_before_the_step_of_a_rank, name, is_step_omitted) == [[7]] * RANK_COUNT

@@ -43,6 +43,7 @@ class GradientRows:
     is_cleared: bool = False
     is_unscaled: bool = False
     is_pushed: bool = False
+    is_applied: bool = False  # Whether it includes a repeated batch, whose gradient an earlier process has pushed.
     is_flattened: bool = False  # Whether it derives from a flat view or a concatenation of gradients.
     is_independent: bool = False  # Whether each of several ranks pushes any of those as its own, undivided step.
     is_averaged: bool = False  # Whether all ranks hold this gradient, so that only one may push it.

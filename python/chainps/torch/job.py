@@ -17,6 +17,7 @@ from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentErro
 from chainps.torch.batches import EpochBatches, prefetch_batches
 from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.dense_state import load_listeners
+from chainps.torch.gradient import GradientRows
 from chainps.torch.job_prologue import are_factors_repeated, compute_rate_factors, list_learning_rates, undo_prologue
 from chainps.torch.job_record import JobRecord, Schedule, find_applied_offsets
 from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state
@@ -274,6 +275,9 @@ class Job:
                 self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
             if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self._is_untrained()):
                 _check_first_batch(window)
+            if window.offset < STEPS_PER_PUSH <= applied_offset < STEPS_PER_BATCH:  # It omits the last applied push.
+                for rows in self._list_pending_gradients():
+                    rows.is_applied = True
             self._has_finished_batch = True
             base_step += STEPS_PER_BATCH
             is_save_due = is_save_due or iteration_count % self._save_interval == 0
@@ -371,9 +375,12 @@ class Job:
 
     def _is_accumulating(self, window: PushWindow) -> bool:
         """Returns whether a rank has kept its gradients for a later batch's push. A restart would lose them."""
-        gradients = [parameter.get_gradient_rows() for parameter in self._list_parameters()]
-        has_gradient = any(rows and not rows.is_pushed and not rows.is_cleared for rows in gradients)
+        has_gradient = bool(self._list_pending_gradients())
         return any(self._ranks.gather_values(has_gradient and window.offset < STEPS_PER_PUSH))
+
+    def _list_pending_gradients(self) -> list[GradientRows]:
+        gradients = [parameter.get_gradient_rows() for parameter in self._list_parameters()]
+        return [rows for rows in gradients if rows and not rows.is_pushed and not rows.is_cleared]
 
     def _plan_boundaries(self, batch_count: int) -> list[int]:
         """If rank 0 pushes for all ranks, no iteration may mix applied batches with others."""

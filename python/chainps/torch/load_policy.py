@@ -131,7 +131,8 @@ def read_cluster_steps(client: Client) -> dict[int, int]:
 def has_trainers(table: Table) -> bool:
     """Returns whether any worker may have trained `table`. The servers do not know a named worker's tables."""
     client = get_auxiliary_client(table.client)
-    return any((_read_anonymous_steps(client, table) | _read_last_steps(client)).values())
+    steps = _read_anonymous_steps(client, table) | _read_last_steps(client)
+    return any(steps.values()) or count_later_trainers(table, {}) > 0
 
 
 def _read_anonymous_steps(client: Client, table: Table | None = None) -> dict[int, int]:

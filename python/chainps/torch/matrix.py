@@ -169,11 +169,13 @@ class TableMatrix:
         """Refuses a first write such as `mul_` to a table that was trained without any module's initialization.
 
         The program cannot be repeating its initialization then, so it means to edit the trained values. A resumed job
-        is exempt, because it runs the writes after its complete epochs again.
+        is exempt until its position, because it runs the writes between its epochs again.
         """
         if session.last_step > 0:
             return
-        if not self.table.client._resumed_jobs and self._auxiliary_table.count_rows() > 0 and has_trainers(self.table):
+        if self._auxiliary_table.count_rows() > 0 and has_trainers(self.table):
+            if excuse_ambiguous_write(self.table):
+                return
             raise ConflictError(
                 f"{self.table.name!r} is trained, and before the first forward pass an in-place operation is an "
                 "initialization, which would have no effect; edit the rows with Table.assign(), or with "

@@ -14,7 +14,13 @@ from torch import distributed
 from chainps import _native
 from chainps._interrupts import collect_receipts, get_interrupted_step
 from chainps.client import FIRST_AUXILIARY_STEP, Updates
-from chainps.errors import ArgumentTypeError, InvalidArgumentError, PushTimeoutError, UnsupportedOperationError
+from chainps.errors import (
+    ArgumentTypeError,
+    ConflictError,
+    InvalidArgumentError,
+    PushTimeoutError,
+    UnsupportedOperationError,
+)
 from chainps.table import Ids, Table
 from chainps.torch.anonymous_trainers import push_counted
 from chainps.torch.dense_parameter import DenseParameter
@@ -143,6 +149,11 @@ class Optimizer(torch.optim.Optimizer):
                 raise UnsupportedOperationError(
                     f"removing an entry of optimizer.state cannot reset the state of {parameter.table.name!r}, which "
                     "is on the servers; load an earlier optimizer.state_dict(), or call Table.assign_optimizer_state()"
+                )
+            if (rows := parameter.get_gradient_rows()) is not None and rows.is_applied:
+                raise ConflictError(
+                    f"the gradient of {parameter.table.name!r} includes a batch that was pushed before the restart; "
+                    "select the batches that call step() by job.batch_index, not by a count of the loop's iterations"
                 )
 
     def _push_gradients(self, step: int | None, timeout: float | None) -> None:

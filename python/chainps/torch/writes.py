@@ -1,6 +1,7 @@
 """Overwrites and edits of parameters. Each request is one atomic push, which keeps the rows' optimizer state."""
 
 import enum
+import logging
 import weakref
 from collections.abc import Callable
 
@@ -12,6 +13,7 @@ from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
+from chainps.torch.load_policy import await_rank_pushes
 from chainps.torch.saved_checksums import forget_saved_rows
 from chainps.torch.sessions import split_requests
 
@@ -52,6 +54,11 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     Invariant: a load takes one job step, after its writes. Their number depends on the rows, so with a step for each
     a repeated batch would number its later writes differently. An interrupted load is safe to repeat.
     """
+    try:
+        await_rank_pushes(table.client)
+    except TimeoutError as error:  # The load may be the rollback of a step that another rank has failed or omitted.
+        logging.getLogger("chainps").warning("loading %r although %s", table.name, error)
+        table.client._has_rank_stepped = False
     if (window := table.client._get_push_window()) is None:
         load()
         return

@@ -1,0 +1,9 @@
+# A restart after the load of a best model mixes two states
+
+- **Found by** an independent, model-run check of the clients.
+- **Symptom.** A program loads its best model after the loop, and is killed. The restart has the best rows and the last local layers. The bug is **open**.
+  If it loads the best state from a file again, the result is right. If that state was only in memory, the program ends with the mixture.
+- **Cause.** The load of the rows is durable, and that of the local layers is not.
+- **Options**, none implemented. A save after the load would need all ranks, although one may load alone, and would make a scheduler's step after the epoch count twice.
+  A refusal in `resume` would stop the programs that load the file again.
+- **Test.** `test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_layers` is an expected failure.

@@ -1,0 +1,9 @@
+# A restart shifted an accumulation across batches
+
+- **Found by** an independent, model-run check of the clients.
+- **Symptom.** With `enumerate` and `if index % 4 == 0: step()`, a restart stepped in other batches, and applied some twice.
+- **Cause.** The count begins again at the save. Only a first batch without a push was refused.
+- **Fix.** If the repetition of the batch with the last applied push makes none, its pending gradients are marked. A step that still includes them raises `ConflictError`.
+- **Cost.** One test per parameter and step; not measured.
+- **Limit.** DDP around the whole model replaces the gradient, and so loses the mark. docs/resuming.md says to accumulate within a batch.
+- **Test.** `test_accumulation_that_a_restart_shifts_is_refused`.
