@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "base/containers.h"
 #include "base/error.h"
 #include "checkpoint/messages.h"
@@ -36,6 +38,13 @@ class FileClient final : private ConnectionHandler {
     return !call_server(encode_message(request)).bytes.empty();
   } catch (const Error&) {
     return false;
+  }
+
+  Status read_first_bytes(const ReadFileRequest& request) try {
+    call_server(encode_message(request));
+    return {};
+  } catch (const Error& error) {
+    return error.get_status();
   }
 
   /// Reads the whole file.
@@ -263,6 +272,38 @@ bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& direc
   } catch (const Error&) {
     return false;
   }
+}
+
+bool check_shared_directory(const ClusterFile& cluster, const std::string& directory, const Manifest& manifest,
+                            Duration timeout) {
+  const TimePoint deadline = TimePoint::clock::now() + timeout;
+  ClusterMap map;
+  try {
+    map = fetch_status(cluster, timeout).map;
+  } catch (const Error&) {
+    return false;
+  }
+  // It is opened by name, because a network file system may list a directory from its cache.
+  const RangeFile& file = manifest.ranges.front().front();
+  const ReadFileRequest request{directory, get_range_file_name(manifest.id, file)};
+  std::set<ServerId> writers;
+  for (const std::vector<RangeFile>& copies : manifest.ranges) writers.insert(copies.front().server);
+  EventLoop loop(cluster.read_credentials());
+  size_t answer_count = 0;
+  for (const ServerId writer : writers) {
+    const ServerRecord* server = map.find_server(writer);
+    const Duration remaining_time = deadline - TimePoint::clock::now();
+    if (server == nullptr || remaining_time <= 0s) continue;
+    const Status status = FileClient(loop, server->info, remaining_time).read_first_bytes(request);
+    if (status.message.ends_with(std::generic_category().message(ENOENT))) {
+      throw_error(StatusCode::kIoError,
+                  "server {:?} does not see the file that server {:?} wrote to {:?}; with checkpoint_storage = "
+                  "\"shared\", all servers must mount the same file system there",
+                  server->info.name, file.server_name, directory);
+    }
+    if (status.code != StatusCode::kTimeout && status.code != StatusCode::kUnavailable) ++answer_count;
+  }
+  return answer_count == writers.size();
 }
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {

@@ -16,6 +16,11 @@ bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& direc
                             const std::vector<ServerInfo>& servers, const std::vector<std::string>& retired_names,
                             Duration timeout);
 
+/// Throws kIoError if a writer of `manifest` does not see the file of the first range, so that `directory` is not
+/// shared. Returns false if some have not answered within `timeout`.
+bool check_shared_directory(const ClusterFile& cluster, const std::string& directory, const Manifest& manifest,
+                            Duration timeout);
+
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories);
 
 }  // namespace chainps
