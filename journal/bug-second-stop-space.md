@@ -18,7 +18,7 @@ one would be. So a crash before the new marker loses no input of a rebuild. Unle
 - An early marker that grows would hide the synced files of a server that then crashes, because only listed files count.
 - Leaving the snapshots of a synced epoch running filled the disk. A staggered stop creates such an epoch, so they are cancelled and written in turn.
 
-**Open.** If some servers start later, even by 0.2 s, the repair gives their ranges to others whatever their disk space. One such server needed
+**Left open**, and [fixed later](bug-repairs-ignore-disk-space.md). If some servers start later, even by 0.2 s, the repair gives their ranges to others whatever their disk space. One such server needed
 21 files on a disk for 20, and none of them was superseded. The script still hung in 2 of 11 runs, on one or two servers. No range was lost in the
 six runs that checked, but three hung servers of one range would still lose it. See `test_stop_after_a_staggered_start_needs_space_for_one_save`.
 

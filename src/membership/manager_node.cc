@@ -292,6 +292,10 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
   MapDecision decision{get_map()};
   const ShareLimits limits = compute_share_limits(get_map(), detector_.get_servers());
   Status status = apply_server_action(decision, request, limits, heard_servers);
+  if (status.is_ok() && request.action != ServerAction::kRemove) {
+    status = check_drain_space(get_map(), decision.map, request.servers,
+                               compute_save_limits(get_map(), detector_.get_servers(), transport_.get_time()));
+  }
   if (!status.is_ok() || decision.map == get_map()) return status;
   publisher_.propose_map(std::move(decision));
   return {StatusCode::kUnavailable, "etcd has not confirmed the new map yet"};

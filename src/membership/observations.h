@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "membership/save_limits.h"
 #include "membership/stored_replicas.h"
 #include "wire/control_messages.h"
 
@@ -57,6 +58,7 @@ struct Observations {
   std::map<RangeId, Epoch> snapshot_epochs;          // Every member has a snapshot of this synced epoch or a later one.
   std::map<RangeId, LogIndex> last_applied_indexes;  // See RangeConfig::min_rebuilt_index.
   bool has_recent_stop_drain = false;  // The other servers may be about to stop too, so no planned move starts.
+  SaveLimits save_limits;
 
   bool operator==(const Observations&) const = default;
 };

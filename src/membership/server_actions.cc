@@ -29,13 +29,17 @@ Status check_serving_count(const ClusterMap& map) {
                      count, map.replica_count);
 }
 
-Status check_target_memory(const ClusterMap& map, const ShareLimits& limits) {
+std::map<ServerId, double> compute_target_shares(const ClusterMap& map) {
   std::map<ServerId, double> target_shares;
   for (const RangeConfig& range : map.ranges) {
     for (const ServerId server : get_target_chain(map, range)) target_shares[server] += range.arc.get_share();
   }
+  return target_shares;
+}
+
+Status check_target_memory(const ClusterMap& map, const ShareLimits& limits) {
   const MoveBudget budget(map, limits);
-  for (const auto& [server, share] : target_shares) {
+  for (const auto& [server, share] : compute_target_shares(map)) {
     const double added_share = share - budget.get_share(server);
     if (added_share <= 0 || budget.has_memory_for(server, added_share)) continue;
     return make_status(StatusCode::kResourceExhausted,
@@ -120,6 +124,35 @@ void remove_servers(MapDecision& decision, const std::vector<ServerId>& servers,
 }
 
 }  // namespace
+
+Status check_drain_space(const ClusterMap& map, const ClusterMap& next, const std::vector<ServerId>& servers,
+                         const SaveLimits& limits) {
+  const auto is_full = [&](ServerId server) { return limits.full_servers.contains(server); };
+  const auto is_drained = [&](ServerId server) { return contains_value(servers, server); };
+  const auto is_moved = [&](const RangeConfig& range) { return std::ranges::any_of(range.members, is_drained); };
+  if (limits.spaces.empty() || std::ranges::any_of(servers, is_full) || std::ranges::none_of(map.ranges, is_moved))
+    return {};
+  const ShareLimits memory_limits;
+  const MoveBudget budget(map, memory_limits, limits.spaces);
+  std::map<ServerId, double> added_shares = compute_target_shares(next);
+  for (const ServerRecord& record : map.servers) {
+    // A spare takes over a position of the ring, and with it a share of its own.
+    const bool is_spare = record.state == ServerState::kSpare;
+    double& share = added_shares[record.info.id];
+    share = is_spare ? 0 : share - budget.get_save_share(record.info.id);
+  }
+  for (const SaveSpace& space : limits.spaces) {
+    constexpr double kRoundingTolerance = 1e-9;
+    double added_share = 0;
+    for (const ServerId server : space.servers) added_share += added_shares[server];
+    if (added_share <= kRoundingTolerance || budget.can_save_share(space, added_share)) continue;
+    return make_status(StatusCode::kResourceExhausted,
+                       "the data directory of {} lacks the disk space to save another {:.1f}% of the rows in a stop; "
+                       "free space there, or add a server",
+                       map.format_names(space.servers), 100 * added_share);
+  }
+  return {};
+}
 
 size_t count_needed_ranges(const ClusterMap& map, ServerId server) {
   return std::ranges::count_if(map.ranges,

@@ -10,6 +10,11 @@ namespace chainps {
 Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
                            const std::vector<ServerId>& heard_servers);
 
+/// Refuses the drain that leads from `map` to `next` if it would move replicas that `servers` can save to a file
+/// system that cannot save them.
+Status check_drain_space(const ClusterMap& map, const ClusterMap& next, const std::vector<ServerId>& servers,
+                         const SaveLimits& limits);
+
 /// Counts the ranges of which `server` may hold data: in its memory, or in files of earlier processes on its data
 /// directory.
 size_t count_needed_ranges(const ClusterMap& map, ServerId server);

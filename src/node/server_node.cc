@@ -306,6 +306,7 @@ void ServerNode::handle_tick() {
   peer_survey_.handle_tick();
   directory_.remove_released_files();
   directory_.update_budget();
+  if (options_.thread_index == 0 && !context_.is_durable() && !stop_) directory_.update_space(kDirectorySpaceInterval);
   const bool has_new_registry = registry_.get_version() != inherited_registry_version_;
   if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{} || has_new_registry)) {
     configuration_file_.store_changes(map_, fence_, registry_);
@@ -355,7 +356,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
                                  ? std::optional(configuration_file_.get_stored_registry())
                                  : std::nullopt,
           .has_final_checkpoint = service_ != nullptr && service_->has_final_checkpoint(),
-          .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced()};
+          .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced(),
+          .directory_space = directory_.get_space()};
 }
 
 }  // namespace chainps

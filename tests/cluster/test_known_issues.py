@@ -81,26 +81,6 @@ def test_connect_is_prompt_while_a_disk_server_is_cut_from_the_managers(namespac
     chainps.connect(cluster.file, timeout=2).close()
 
 
-@pytest.mark.xfail(reason="drains and repairs check the receivers' memory, but not their disk space", strict=False)
-def test_servers_that_stop_in_turn_need_only_the_disk_space_of_their_own_replicas(namespace_cluster):
-    cluster = namespace_cluster
-    cluster.configure_nodes(servers=6, thread_count=1)
-    for name in cluster.servers:
-        directory = cluster.get_data_directory(name)
-        directory.mkdir(parents=True)
-        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", "size=30M", "none", directory)
-    cluster.start_nodes(*cluster.node_commands)
-    cluster.wait_until_ready()
-    with chainps.connect(cluster.file) as client:
-        table = client.create_table("item", DIM, chainps.SGD(lr=1))
-        table.assign(np.arange(40_000), np.ones((40_000, DIM), np.float32))  # 20 MiB per server.
-    for name in cluster.servers[:3]:
-        cluster.signal_nodes(signal.SIGTERM, name)
-        cluster.processes[name].wait(30)
-    cluster.signal_nodes(signal.SIGTERM, *cluster.servers[3:])
-    assert [cluster.processes[name].wait(10) for name in cluster.servers[3:]] == [0, 0, 0]
-
-
 @pytest.mark.xfail(reason="a server gives up its drain as soon as fewer than three others serve", strict=False)
 def test_scale_down_to_three_servers_survives_a_pause_of_one(namespace_cluster):
     cluster = namespace_cluster

@@ -70,9 +70,6 @@ def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_clus
         assert (client.get_table("item").pull(ids) == expected).all()
 
 
-@pytest.mark.xfail(
-    reason="a repair chooses joiners whatever their disk space", raises=subprocess.TimeoutExpired, strict=False
-)
 def test_stop_after_a_staggered_start_needs_space_for_one_save(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks_for_one_save(cluster, server_count=6)
@@ -81,7 +78,7 @@ def test_stop_after_a_staggered_start_needs_space_for_one_save(namespace_cluster
         cluster.processes[name].wait()
     cluster.start_nodes(*cluster.servers[:4])
     cluster.wait_for_status(lambda status: list_servers(status, "serving") == cluster.servers[:4])
-    time.sleep(2)  # The repair gives these servers the ranges of the other two.
+    time.sleep(2)  # The repair gives these servers ranges of the other two.
     for name in cluster.servers[4:]:
         cluster.network.limit_rate(name, 10)
     cluster.start_nodes(*cluster.servers[4:])

@@ -1,0 +1,123 @@
+"""Repairs and drains on disks that can save little more than their servers' own replicas."""
+
+import signal
+import subprocess
+import time
+
+import numpy as np
+import pytest
+from harness import TIMEOUT_S, get_error, wait_until
+
+import chainps
+
+DIM = 256
+IDS = np.arange(40_000)  # 20 MiB for each of six servers.
+
+
+def start_on_disks(cluster, disk_mib=30):
+    cluster.configure_nodes(servers=6, thread_count=1)
+    for name in cluster.servers:  # The mounts end with the hosts.
+        directory = cluster.get_data_directory(name)
+        directory.mkdir(parents=True)
+        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={disk_mib}M", "none", directory)
+    start_and_assign_rows(cluster)
+
+
+def start_and_assign_rows(cluster):
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", DIM, chainps.SGD(lr=1)).assign(IDS, np.ones((len(IDS), DIM), np.float32))
+
+
+def check_rows(cluster):
+    with chainps.connect(cluster.file) as client:
+        assert (client.get_table("item").pull(IDS) == 1).all()
+
+
+def stop_servers(cluster, stop_signal, names, timeout_s=TIMEOUT_S):
+    cluster.signal_nodes(stop_signal, *names)
+    assert [cluster.processes[name].wait(timeout_s) for name in names] == [0] * len(names)
+
+
+def wait_for_repair(cluster, absent_names):
+    def is_repaired(status):
+        live_ids = {server["id"] for server in status["servers"] if server["name"] not in absent_names}
+        return all(len(live_ids.intersection(entry["members"])) == 3 for entry in status["ranges"])
+
+    cluster.wait_for_status(is_repaired)
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGINT])
+def test_servers_that_stop_in_turn_need_only_the_disk_space_of_their_own_replicas(namespace_cluster, stop_signal):
+    cluster = namespace_cluster
+    start_on_disks(cluster)
+    for name in cluster.servers[:3]:
+        stop_servers(cluster, stop_signal, [name], timeout_s=30)
+        if stop_signal == signal.SIGINT:
+            time.sleep(0.5)  # For the repair.
+    stop_servers(cluster, stop_signal, cluster.servers[3:], timeout_s=10)
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster)
+    cluster.wait_until_ready()
+
+
+def test_servers_on_one_file_system_share_its_space(namespace_cluster):
+    cluster = namespace_cluster
+    directory = cluster.directory / "disk"
+    directory.mkdir()
+    # The servers' hosts inherit this mount from the client's.
+    cluster.hosts["client"].run_command("mount", "-t", "tmpfs", "-o", "size=160M", "none", directory)
+    cluster.configure_nodes(servers=6, thread_count=1)
+    for name in cluster.servers:
+        cluster.node_commands[name].append(f"--data-dir={directory / name}")
+        assert "tmpfs" in cluster.hosts[name].run_command("stat", "-f", directory)
+    start_and_assign_rows(cluster)
+    cluster.run_command("drain", cluster.servers[0])  # The file system keeps the same number of replicas.
+    for name in cluster.servers:
+        stop_servers(cluster, signal.SIGINT, [name])
+        time.sleep(0.5)
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster)
+
+
+def test_repair_after_a_crash_ignores_disk_space(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=22)
+    for count in range(1, 4):
+        cluster.kill_nodes(cluster.servers[count - 1])
+        wait_for_repair(cluster, cluster.servers[:count])
+    check_rows(cluster)
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGINT])
+def test_server_that_cannot_save_hands_over_its_replicas(namespace_cluster, stop_signal):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=4)
+    stop_servers(cluster, stop_signal, cluster.servers[:1])
+    wait_for_repair(cluster, cluster.servers[:1])
+    check_rows(cluster)
+
+
+def test_drain_and_status_report_missing_disk_space(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=23)
+    cluster.wait_for_status(lambda status: sum(server["rows"] for server in status["servers"]) == 3 * len(IDS))
+    assert "lacks the disk space" in get_error("drain", "--cluster", cluster.file, cluster.servers[0])
+    stop_servers(cluster, signal.SIGINT, cluster.servers[:2])
+    wait_until(lambda: "no other server has the disk space" in str(cluster.get_status()))
+    for name in cluster.servers[2:]:
+        cluster.hosts[name].run_command("mount", "-o", "remount,size=200M", cluster.get_data_directory(name))
+    wait_for_repair(cluster, cluster.servers[:2])
+    check_rows(cluster)
+
+
+@pytest.mark.xfail(reason="synced entries may take the space of a save", raises=subprocess.TimeoutExpired, strict=False)
+def test_stop_fits_after_training_without_a_stopped_server(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=23)
+    stop_servers(cluster, signal.SIGINT, cluster.servers[:1])
+    with chainps.connect(cluster.file) as client:
+        for part in 3 * np.array_split(IDS, 20):
+            client.get_table("item").assign(part, np.ones((len(part), DIM), np.float32))
+    stop_servers(cluster, signal.SIGINT, cluster.servers[1:], timeout_s=10)
