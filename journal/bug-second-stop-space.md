@@ -23,7 +23,7 @@ one would be. So a crash before the new marker loses no input of a rebuild. Unle
 six runs that checked, but three hung servers of one range would still lose it. See `test_stop_after_a_staggered_start_needs_space_for_one_save`.
 
 A later independent, model-run check found that the snapshots of 0.2.0, whose markers list no files, are never replaced. A stop during the repair
-after an upgrade hung in three of three runs. No fix was tried. See the case `[2]` of the test below.
+after an upgrade hung in three of three runs. See [its fix](bug-upgrade-stop-space.md).
 
 **Cost.** On a disk without space for both saves, such a stop writes with one thread. No format changed.
 

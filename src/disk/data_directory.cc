@@ -120,6 +120,25 @@ void DataDirectory::find_replacement_snapshots() {
       }
     }
   }
+  for (const DataFileName& marker : stop_markers_) {
+    if (!has_empty_stop_marker(marker.server)) continue;
+    for (const DataFileName& name : inherited_files_) {
+      DataFileName earlier = marker;
+      earlier.arc = name.arc;
+      if (is_later_snapshot(name, earlier) && count_snapshots(marker.server, name.arc) == 0)
+        replaced_writers_[name].push_back(marker.server);
+    }
+  }
+}
+
+bool DataDirectory::has_empty_stop_marker(ServerId server) const {
+  return find_element(stop_markers_, server, &DataFileName::server) != nullptr && !marker_contents_.contains(server);
+}
+
+size_t DataDirectory::count_snapshots(ServerId writer, const Arc& arc) const {
+  return std::ranges::count_if(inherited_files_, [&](const DataFileName& name) {
+    return name.server == writer && name.kind == DataFileKind::kSnapshot && name.arc.contains(arc);
+  });
 }
 
 void DataDirectory::update_stop_markers() {
@@ -235,8 +254,10 @@ void DataDirectory::remove_superseded_files(const Arc& arc) {
 }
 
 bool DataDirectory::is_replaceable_snapshot(const DataFileName& name, const RangeConfig& range) const {
-  return name.kind == DataFileKind::kSnapshot && name.cluster == map_.cluster_id && name.arc == range.arc &&
-         !is_usable_unlisted(name, range);
+  if (name.kind != DataFileKind::kSnapshot || name.cluster != map_.cluster_id || name.arc != range.arc) return false;
+  // A crash between the removals of two unlisted snapshots could leave the older, which would pass for the final one.
+  return has_empty_stop_marker(name.server) ? count_snapshots(name.server, name.arc) == 1
+                                            : !is_usable_unlisted(name, range);
 }
 
 bool DataDirectory::has_replaceable_snapshot(const RangeConfig& range) const {

@@ -129,6 +129,10 @@ class DataDirectory {
  private:
   void update_stop_markers();
   void find_replacement_snapshots();
+  /// Whether `server` has stopped with format version 2, whose markers list no files.
+  [[nodiscard]] bool has_empty_stop_marker(ServerId server) const;
+  /// Counts the inherited snapshots of `writer` that contain `arc`.
+  [[nodiscard]] size_t count_snapshots(ServerId writer, const Arc& arc) const;
   /// Whether a rebuild of `range` reads `name` although no stop marker lists it.
   [[nodiscard]] bool is_usable_unlisted(const DataFileName& name, const RangeConfig& range) const;
   [[nodiscard]] bool is_replaceable_snapshot(const DataFileName& name, const RangeConfig& range) const;
@@ -141,7 +145,7 @@ class DataDirectory {
   std::vector<DataFileName> inherited_files_;
   std::vector<DataFileName> stop_markers_;  // Those among `inherited_files_`.
   std::map<ServerId, std::optional<StopMarker>> marker_contents_;
-  /// For an inherited snapshot, the servers whose stop markers list an earlier one of the same arc that is missing.
+  /// For an inherited snapshot, the stopped servers whose earlier one of the same arc is missing.
   std::map<DataFileName, std::vector<ServerId>> replaced_writers_;
   std::vector<DataFile> own_files_;
   uint64_t last_number_ = 0;

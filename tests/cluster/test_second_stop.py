@@ -1,7 +1,6 @@
 """A stop during the repair that follows a restart, while the directories still have the files of the previous stop."""
 
 import signal
-import subprocess
 import time
 
 import numpy as np
@@ -40,12 +39,7 @@ def downgrade_stop_markers(cluster):
             marker.rename(marker.with_name("-".join([*fields[:2], "0", *fields[3:]]))).write_bytes(b"")
 
 
-UNREPLACED_SNAPSHOTS = pytest.mark.xfail(
-    reason="only snapshots that a stop marker lists are replaced", raises=subprocess.TimeoutExpired, strict=False
-)
-
-
-@pytest.mark.parametrize("marker_version", [3, pytest.param(2, marks=UNREPLACED_SNAPSHOTS)])
+@pytest.mark.parametrize("marker_version", [3, 2])
 def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_cluster, marker_version):
     cluster = namespace_cluster
     start_on_disks_for_one_save(cluster, server_count=3)
