@@ -190,6 +190,15 @@ std::vector<InheritedFile> DataDirectory::list_replica_files(const RangeConfig& 
   return files;
 }
 
+Status DataDirectory::record_replica_position(const Arc& arc, ServerId writer, LogPosition position) {
+  LogPosition& highest = replica_positions_[{arc, writer}];
+  highest = std::max(highest, position);
+  if (position == highest) return {};
+  return make_status(StatusCode::kDataLoss,
+                     "the files in {} have changed: they end at index {} of epoch {}, but reached index {} of epoch {}",
+                     path_, position.last_index, position.epoch, highest.last_index, highest.epoch);
+}
+
 Status DataDirectory::check_stop_markers(const RangeConfig& range) const {
   for (const auto& [server, marker] : marker_contents_) {
     const auto has_joiner = [id = server](const EpochJoiners& entry) { return contains_value(entry.joiners, id); };

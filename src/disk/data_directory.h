@@ -10,6 +10,7 @@
 #include "disk/disk_budget.h"
 #include "disk/stop_marker.h"
 #include "ring/cluster_map.h"
+#include "wire/control_messages.h"
 #include "wire/file_system.h"
 #include "wire/transport.h"
 
@@ -86,6 +87,9 @@ class DataDirectory {
   [[nodiscard]] std::vector<InheritedFile> list_inherited_files(const RangeConfig& range) const;
   /// Returns those of `writer`, followed by the replacements of its missing snapshot.
   [[nodiscard]] std::vector<InheritedFile> list_replica_files(const RangeConfig& range, ServerId writer) const;
+  /// Records that the replica of `arc` in the files of `writer` ends at `position`. Returns kDataLoss if an earlier
+  /// read got further: the managers may have chosen these files for that position.
+  [[nodiscard]] Status record_replica_position(const Arc& arc, ServerId writer, LogPosition position);
   /// Returns kDataLoss if a corrupt stop marker may have listed further files of `range`.
   [[nodiscard]] Status check_stop_markers(const RangeConfig& range) const;
   [[nodiscard]] bool has_own_files() const { return !own_files_.empty(); }
@@ -147,6 +151,7 @@ class DataDirectory {
   std::map<ServerId, std::optional<StopMarker>> marker_contents_;
   /// For an inherited snapshot, the stopped servers whose earlier one of the same arc is missing.
   std::map<DataFileName, std::vector<ServerId>> replaced_writers_;
+  std::map<std::pair<Arc, ServerId>, LogPosition> replica_positions_;
   std::vector<DataFile> own_files_;
   uint64_t last_number_ = 0;
   DiskBudget budget_;

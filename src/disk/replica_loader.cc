@@ -11,6 +11,7 @@ ReplicaLoader::ReplicaLoader(const DiskContext& disk, const RangeConfig& config,
     : disk_(disk),
       range_(config.id),
       arc_(config.arc),
+      writer_(writer),
       mode_(mode),
       callback_(std::move(callback)),
       files_(disk.directory.list_replica_files(config, writer)),
@@ -38,6 +39,10 @@ void ReplicaLoader::open_next_continuation() {
     restrict_log(files_[file_index_].name.arc);
     open_file();
     return;
+  }
+  if (Status status = disk_.directory.record_replica_position(arc_, writer_, position_); !status.is_ok()) {
+    log_.reset();
+    return callback_({std::move(status)});
   }
   restrict_log(arc_);
   callback_({.position = position_, .log = std::move(log_)});

@@ -44,6 +44,7 @@ class ReplicaLoader {
   const DiskContext& disk_;
   RangeId range_;
   Arc arc_;
+  ServerId writer_;
   Mode mode_;
   Callback callback_;
   std::vector<InheritedFile> files_;

@@ -27,7 +27,7 @@ std::vector<StoredReplicaReport> FileSurvey::list_needed_replicas() const {
 }
 
 void FileSurvey::adopt_map() {
-  // Inherited files never change, so a report stays true in every later epoch.
+  // No process writes inherited files, so a report holds in every later epoch. A rebuild checks it again.
   const std::vector<StoredReplicaReport> previous_reports = std::exchange(reports_, {});
   const std::optional<StoredReplicaReport> previous_replica = std::exchange(current_replica_, std::nullopt);
   unread_replicas_.clear();

@@ -1,5 +1,6 @@
 """durability = "disk", with data directories that return old, empty or not at all."""
 
+import os
 import shutil
 import time
 
@@ -55,6 +56,24 @@ def test_old_directory_serves_nothing_until_a_second_one_returns(cluster, tmp_pa
         increment_rows(cluster, timeout=0.5)
     cluster.control_nodes("restart", "server-1")
     assert increment_rows(cluster) == {3}
+
+
+def test_files_that_shrink_after_their_survey_serve_no_old_rows(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", ranges=3, thread_count=1)
+    increment_rows(cluster)
+    sizes = {path: path.stat().st_size for path in cluster.get_data_directory("server-0").glob("*.snapshot")}
+    for _ in range(9):
+        increment_rows(cluster)
+    cluster.pause_nodes(*MANAGERS)  # The ranges keep their three members.
+    cluster.kill_nodes(*SERVERS)
+    cluster.resume_nodes(*MANAGERS)
+    cluster.start_nodes("server-0")
+    wait_until(lambda: cluster.read_log("server-0").count("end at index") >= 3)
+    for path, size in sizes.items():
+        os.truncate(path, size)
+    cluster.start_nodes("server-1", "server-2")
+    assert increment_rows(cluster) == {11}
 
 
 @pytest.mark.parametrize("pauses_managers", [False, True])
