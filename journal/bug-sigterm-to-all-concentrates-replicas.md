@@ -15,5 +15,5 @@
 - **Cost.** Each such drain takes 1 s longer.
 - **Not covered.** Signals that take over 2 s in all look like a scale-down. With 12 servers 0.3 or 0.5 s apart on those disks, SIGKILL still lost ranges in
   three of three runs. SIGINTs 0.3 s apart do the same through repairs, as before this change. [A later fix](bug-repairs-ignore-disk-space.md) covers both.
-- **Tests.** `test_server_gives_up_an_impossible_drain_before_a_manager_answers`, and
+- **Tests.** `test_server_gives_up_an_impossible_drain_before_a_manager_answers`, `test_new_range_does_not_end_a_drain_that_has_enough_targets`, and
   `Resize.ServersThatStopTogetherMoveNoRange`, which fails with the seeded bug `stop_drain_moves_at_once`.

@@ -22,8 +22,11 @@ size_t count_chain_domains(const ClusterMap& map) {
   return representatives.size();
 }
 
-Status check_serving_count(const ClusterMap& map) {
-  const auto count = std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state);
+Status check_serving_count(const ClusterMap& map, bool counts_evicted_servers = false) {
+  const auto count = std::ranges::count_if(map.servers, [&](const ServerRecord& record) {
+    return record.state == ServerState::kServing ||
+           (counts_evicted_servers && may_return_to_service(record) && contains_value(map.ring, record.info.id));
+  });
   if (count >= map.replica_count) return {};
   return make_status(StatusCode::kConflict, "{} serving servers would remain for {} replicas; add a server first",
                      count, map.replica_count);
@@ -83,6 +86,8 @@ bool is_in_use(const ClusterMap& map, ServerId server) {
 Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, bool is_restart,
                    const ShareLimits& limits) {
   ClusterMap& map = decision.map;
+  const bool is_accepted =
+      std::ranges::all_of(servers, [&](ServerId server) { return map.find_server(server)->is_drain_requested; });
   for (const ServerId server : servers) {
     ServerRecord& record = *map.find_server(server);
     if (record.is_available()) record.state = ServerState::kDraining;
@@ -93,7 +98,8 @@ Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, 
   if (std::ranges::none_of(servers, std::bind_front(is_in_use, std::cref(map)))) return {};
   if (!is_restart) return shrink_ring(decision, servers, limits);
   assign_spares(decision, {.share_limits = limits});
-  if (Status status = check_serving_count(map); !status.is_ok()) return status;
+  // A refusal stops the server for good, so a pause of another must not end all accepted drains at once.
+  if (Status status = check_serving_count(map, is_accepted); !status.is_ok()) return status;
   return check_target_memory(map, limits);
 }
 

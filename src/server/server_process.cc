@@ -143,8 +143,12 @@ class ServerProcess::State {
     bool lacks_targets = false;
     threads_.front().run_task([&] {
       const ClusterMap& map = threads_.front().node.get_map();
+      const bool is_draining = map.is_available(id_) && map.find_server(id_)->is_drain_requested;
       const auto is_target = [&](const ServerRecord& record) {
-        return record.info.id != id_ && record.is_available() && record.state != ServerState::kDraining;
+        // The managers let an accepted drain wait for a server that may only be paused.
+        const bool is_awaited = is_draining && may_return_to_service(record);
+        return record.info.id != id_ &&
+               (is_awaited || (record.is_available() && record.state != ServerState::kDraining));
       };
       lacks_targets = map.is_available(id_) && std::ranges::count_if(map.servers, is_target) < map.replica_count;
     });

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "ring/cluster_map.h"
 #include "wire/frame.h"
 
 // The messages of an orderly stop (node/orderly_stop.h), between a server and the managers.
@@ -12,6 +13,12 @@ namespace chainps {
 
 /// The ServerRecord::failure_reason of a server that is evicted while it saves its replicas.
 inline constexpr const char* kStoppingReason = "it is stopping";
+
+/// Whether the server is evicted, but neither stopping nor draining.
+inline bool may_return_to_service(const ServerRecord& record) {
+  return record.state == ServerState::kEvicted && record.failure_reason != kStoppingReason &&
+         !record.is_drain_requested;
+}
 
 /// A server that has stopped serving exits once the map lists it as stopped, or else after this long.
 inline constexpr Duration kUnconfirmedStopDuration = 5s;

@@ -79,19 +79,3 @@ def test_connect_is_prompt_while_a_disk_server_is_cut_from_the_managers(namespac
     chainps.connect(cluster.file).close()
     cluster.network.cut_links(cluster.get_chain()[:1], cluster.managers)
     chainps.connect(cluster.file, timeout=2).close()
-
-
-@pytest.mark.xfail(reason="a server gives up its drain as soon as fewer than three others serve", strict=False)
-def test_scale_down_to_three_servers_survives_a_pause_of_one(namespace_cluster):
-    cluster = namespace_cluster
-    cluster.start(servers=6)
-    stopping = cluster.get_chain()
-    paused = next(name for name in cluster.servers if name not in stopping)
-    cluster.signal_nodes(signal.SIGTERM, *stopping)
-    time.sleep(0.3)
-    cluster.pause_nodes(paused)
-    time.sleep(1)
-    cluster.resume_nodes(paused)
-    for name in stopping:
-        cluster.processes[name].wait(30)
-    chainps.connect(cluster.file, timeout=5).close()

@@ -5,11 +5,14 @@ import resource
 import shutil
 import signal
 import subprocess
+import time
 import urllib.error
 
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
 from harness import TIMEOUT_S, fetch_page, get_error, list_pids, list_servers, wait_until
+
+import chainps
 
 METRICS_PORT = 7111
 
@@ -21,6 +24,14 @@ def wait_for_exits(cluster, *names):
 def limit_file_size(cluster, name, byte_count=20_000):
     """The default leaves room for the server's log."""
     resource.prlimit(cluster.processes[name].pid, resource.RLIMIT_FSIZE, (byte_count, resource.RLIM_INFINITY))
+
+
+def block_drain_request(cluster, name):
+    # The drain request needs a new connection, whereas the heartbeats and maps keep theirs.
+    rules = (
+        "table inet drain { chain output { type filter hook output priority 0; tcp dport 7100 tcp flags syn drop; }; }"
+    )
+    cluster.hosts[name].run_command("nft", rules)
 
 
 def is_ready(name):
@@ -52,11 +63,7 @@ def test_server_gives_up_an_impossible_drain_before_a_manager_answers(namespace_
     stopping, *crashed = cluster.servers[:3]
     with run_workers(cluster) as steps:
         wait_for_steps(steps)
-    # The drain request needs a new connection, whereas the heartbeats and maps keep theirs.
-    rules = (
-        "table inet drain { chain output { type filter hook output priority 0; tcp dport 7100 tcp flags syn drop; }; }"
-    )
-    cluster.hosts[stopping].run_command("nft", rules)
+    block_drain_request(cluster, stopping)
     cluster.signal_nodes(signal.SIGTERM, stopping)
     wait_until(lambda: "draining before the exit" in cluster.read_log(stopping))
     cluster.kill_nodes(*crashed)
@@ -66,6 +73,34 @@ def test_server_gives_up_an_impossible_drain_before_a_manager_answers(namespace_
     cluster.hosts[stopping].run_command("nft", "delete table inet drain")
     cluster.start_nodes(stopping, *crashed)
     assert (check_counts(cluster) >= steps).all()
+
+
+def test_new_range_does_not_end_a_drain_that_has_enough_targets(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=6)
+    stopping, crashed = cluster.servers[:2]
+    block_drain_request(cluster, stopping)
+    signal_time = time.monotonic()
+    cluster.signal_nodes(signal.SIGTERM, stopping)
+    wait_until(lambda: "draining before the exit" in cluster.read_log(stopping))
+    cluster.kill_nodes(crashed)
+    cluster.wait_for_status(lambda status: stopping in list_servers(status, "stopped"))
+    assert time.monotonic() - signal_time >= 2  # Only the timeout of its request may end the drain.
+
+
+def test_scale_down_to_three_servers_survives_a_pause_of_one(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=6)
+    stopping = cluster.get_chain()
+    paused = next(name for name in cluster.servers if name not in stopping)
+    cluster.signal_nodes(signal.SIGTERM, *stopping)
+    time.sleep(0.3)
+    cluster.pause_nodes(paused)
+    time.sleep(1)
+    cluster.resume_nodes(paused)
+    for name in stopping:
+        cluster.processes[name].wait(30)
+    chainps.connect(cluster.file, timeout=5).close()
 
 
 def test_stop_command_saves_the_model_and_ends_every_server(namespace_cluster):
