@@ -79,8 +79,13 @@ void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& dir
   try {
     manifest = save_checkpoint(cluster, directory, CheckpointKind::kLive, kCheckpointTimeout, stop_token);
   } catch (const Error&) {
-    if (!stop_token.stop_requested()) finish_checkpoint(cluster, etcd, directory, manifest, stop_token);
-    throw;
+    if (stop_token.stop_requested()) throw;
+    finish_checkpoint(cluster, etcd, directory, manifest, stop_token);
+    // Only a saved checkpoint that began later expires this one. That removes its files, and holds all that it would.
+    const auto history = read_record<CheckpointHistory>(etcd, CheckpointHistory::kKey);
+    const PeriodicCheckpoint* own = find_element(history.checkpoints, directory, &PeriodicCheckpoint::directory);
+    if (own == nullptr || own->state != kExpired) throw;
+    return;
   }
   finish_checkpoint(cluster, etcd, directory, manifest, stop_token);
 }

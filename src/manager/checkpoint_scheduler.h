@@ -13,7 +13,7 @@ namespace chainps {
 /// another directory. Throws Error.
 std::filesystem::path make_periodic_checkpoint_path(ClusterFile cluster);
 
-/// Takes the next periodic checkpoint at once, in the calling thread. Throws Error.
+/// Takes the next periodic checkpoint at once, in the calling thread. Throws Error unless it or a later one is saved.
 void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
                               const std::stop_token& stop_token);
 

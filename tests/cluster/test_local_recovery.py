@@ -1,6 +1,7 @@
 """A recovery from the servers' files loses no saved model, whichever processes are killed."""
 
 import contextlib
+import json
 import os
 import re
 import shlex
@@ -152,6 +153,38 @@ def test_checkpoints_of_killed_recoveries_are_removed(cluster, start_process):
             pytest.skip("the checkpoint was faster than this test")
     cluster.start()
     assert len(list(cluster.data_directory.glob("checkpoints/*"))) == 1
+    assert push_row(cluster) == 2
+
+
+def test_recovery_succeeds_if_a_later_checkpoint_has_expired_its_own(cluster, start_process):
+    cluster.start("--threads", 1, "--checkpoint-interval", 1, ranges=3)
+    push_row(cluster)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("large", 64).assign(range(100_000), np.ones((100_000, 64), np.float32))
+    stop_servers(cluster)
+
+    def read_checkpoint_names():
+        return set(json.loads((cluster.data_directory / "model.json").read_text())["automatic_checkpoints"])
+
+    old_names = read_checkpoint_names()
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    while not (names := read_checkpoint_names() - old_names):
+        assert up.poll() is None
+        if "serving" in up.log_file.read_text():
+            pytest.skip("the recovery was faster than this test")
+    directory = cluster.data_directory / "checkpoints" / names.pop()
+    while not directory.exists() and "serving" not in up.log_file.read_text():
+        assert up.poll() is None
+    up.send_signal(signal.SIGSTOP)
+    try:
+        if not directory.exists() or (directory / "manifest.chainps").exists():
+            pytest.skip("the checkpoint was faster than this test")
+        wait_until(lambda: not directory.exists())
+        directory.touch()  # Makes a repeated attempt fail, as a removal during its writes does.
+    finally:
+        up.send_signal(signal.SIGCONT)
+    wait_until(lambda: up.poll() is not None or "is serving" in up.log_file.read_text())
+    assert up.poll() is None
     assert push_row(cluster) == 2
 
 
