@@ -7,5 +7,5 @@
   Those are loaded if a scheduler has stepped, or if the learning rates have changed by the factors that the job has recorded for the start of that epoch.
 - **Rejected.** An unconditional load would undo a new learning rate that is set after `resume`. Raising at any difference would refuse that program, and every automatic restart of the others.
 - **Cost.** A second decoding of the state per restart, and an optional field in the record. A deliberate change by exactly the recorded factors is undone.
-- **Limit.** A scaling at the top of the epoch still counts twice if other code has also changed the rate since the previous epoch.
+- **Limit.** A scaling at the top of the epoch still counts twice if other code has also changed the rate since the previous epoch. An expected failure shows it.
 - **Tests.** `tests/python/test_job_prologue.py`.

@@ -6,5 +6,5 @@
 - **Fix.** With several ranks, those remain server gradients through elementwise operations, as they already did under DDP, and refuse `all_reduce`.
   Refusing every `copy_` into a gradient would break gradient surgery.
 - **Cost.** A program that reduces the concatenation only for a statistic is refused too. Gathering it, and reducing its norm, work.
-- **Limit.** Values that the program copies into its own buffer, or gathers, are not tracked.
+- **Limit.** Values that the program copies into its own buffer, or gathers, are not tracked. `test_manual_average_in_a_buffer_is_applied_once_or_refused` is an expected failure.
 - **Tests.** `test_manual_average_of_concatenated_gradients_is_applied_once_or_refused`, `test_flat_gradients_of_independent_ranks_refuse_only_all_reduce`.

@@ -10,3 +10,5 @@
   stage may have replaced and trained a table. `drop_table` discards the error of an ignored write; a drop by another client does not.
 - **Cost.** One `list_tables` per rank in the `resume` of an existing job, and an optional field in the record. A record without it trusts the names until the next save.
 - **Tests.** In `test_job_swaps.py`, `test_table_that_is_recreated_after_a_complete_job_gets_its_whole_initialization` and the five that follow it.
+- **Open.** `resume` still refuses a recreated table that had an `Optimizer` but no push; see `test_job_resumes_after_a_table_that_it_never_pushed_to_was_recreated`.
+  Ids do not help, since the servers forget a dropped table's writers. Each push would have to store the job's written tables, which was not tried.

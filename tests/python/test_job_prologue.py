@@ -21,7 +21,7 @@ class SimulatedCrashError(Exception):
 def run_program(cluster, name):
     """Each of six batches adds the learning rate to a row and to a local weight. Returns both."""
 
-    def run_attempt(prologue, has_crash):
+    def run_attempt(prologue, has_crash, epilogue=None):
         with contextlib.suppress(SimulatedCrashError), cluster.connect(name) as client:
             embedding = Embedding(1, 1, client=client, name=name, initializer=chainps.Zeros())
             model = torch.nn.ModuleList([embedding, torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), False)])
@@ -38,6 +38,8 @@ def run_program(cluster, name):
                     tower.step()
                     if has_crash and epoch == 1:
                         raise SimulatedCrashError
+                if epilogue is not None:
+                    epilogue(objects, is_first_epoch=index == 0)
             return [layer.weight.item() for layer in model]
 
     return run_attempt
@@ -98,3 +100,9 @@ def test_load_after_resume_reaches_the_rows_and_the_local_layers(run_program):
 
     run_program(initialize_parameters, has_crash=True)
     assert run_program(load_model, has_crash=False) == [13, 14]  # The push of the repeated batch is skipped.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeated scaling is taken for a new learning rate")
+def test_rates_that_are_scaled_before_and_after_an_epoch_are_scaled_once(run_program):
+    run_program(halve_rates, has_crash=True, epilogue=halve_rates)
+    assert run_program(halve_rates, has_crash=False, epilogue=halve_rates) == [1.3125] * 2

@@ -1086,3 +1086,20 @@ def load_before_the_step_of_a_rank(anonymous_client, rank, name, is_step_omitted
 @pytest.mark.parametrize("is_step_omitted", [False, True])
 def test_load_follows_the_push_of_a_slower_rank(run_ranks, name, is_step_omitted):
     assert run_ranks(load_before_the_step_of_a_rank, name, is_step_omitted) == [[7]] * RANK_COUNT
+
+
+def average_gradients_in_buffer(client, rank, name):
+    embedding = build_counters(client, name)
+    embedding(torch.tensor([0])).neg().sum().backward()
+    try:
+        distributed.all_reduce(buffer := torch.empty(1, 1).copy_(embedding.weight.grad))
+        embedding.weight.grad.copy_(buffer / RANK_COUNT)
+        Optimizer(embedding).step()
+    except chainps.UnsupportedOperationError:
+        return None
+    return read_rows_of_all_ranks(embedding.table, [0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the program's buffer is an ordinary tensor")
+def test_manual_average_in_a_buffer_is_applied_once_or_refused(run_ranks, name):
+    assert run_ranks(average_gradients_in_buffer, name)[0] in (None, [1])
