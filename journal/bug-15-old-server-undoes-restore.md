@@ -19,15 +19,23 @@ refuses while no last member of some range is known to have exited: by a refused
 removal. One suffices, because only a manager can take a member out of a chain, and an earlier epoch that still serves includes every
 later member. After powering off all three machines of a range, an operator must `remove` them or pass `--assume-stopped`.
 
-**What remains.** A firewall may cut off servers and a worker, and reset the others' connections. Compare three runs:
+**What remains, and why no fix exists.** A firewall may cut off servers and a worker, and reset the others' connections. Compare three
+runs that are equal up to a time T:
 
-1. The managers have crashed. Connected workers must keep training, for any length of time.
-2. The servers were killed, as the manual says before a restore. The restore must proceed.
-3. The firewall is in place, and an operator restores.
+1. The managers' machines restart at T, and no manager starts again. Connected workers must keep training, for any length of time.
+2. The servers' machines restart at T, and no server starts there. An operator restores onto other servers, which must proceed.
+3. The firewall is in place from T, and an operator restores onto other servers.
 
-The servers and the worker receive the same packets in 3 as in 1, and the managers and `restore` the same as in 2. So both clusters
-serve in 3. A lease would give up 1. Demanding `--assume-stopped` always would give up 2, and prove no more than the command itself.
-The same holds for a restore into an etcd that lacks the old map.
+A restarted machine sends no FIN, and answers every packet with a reset, as the firewall does. So the old servers and the worker receive the
+same packets in 3 as in 1, and serve. The managers, the new servers and `restore` receive the same in 3 as in 2, and proceed. No state from before T
+helps, since the runs share it, and no timeout, since each lasts indefinitely. A fix must therefore give up 1 or 2:
+
+| Candidate | Gives up |
+|---|---|
+| Servers hold a lease from the managers, whose end `restore` awaits | 1: an outage of the managers or of etcd would stop all training |
+| Servers stop when all managers refuse connections | 1, for a crash of the managers |
+| `restore` accepts only a FIN, an orderly stop or a successor on the data directory as an exit | 2, also after a plain SIGKILL, which sends a reset if the socket has unread data. A proxy sends a FIN for a live server |
+| `restore` always demands `--assume-stopped` | 2. The operator of run 3, who has omitted the step "stop all servers", would pass it too |
 
 **Tests.** In `test_replaced_clusters.py`: `test_servers_that_outlive_a_restore_serve_no_worker_and_convert_no_manager`,
 `test_restore_refuses_while_silent_servers_may_serve_a_worker`, and `test_replaced_servers_behind_a_resetting_firewall_serve_no_worker`,

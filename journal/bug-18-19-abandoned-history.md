@@ -12,10 +12,23 @@ current ones deleted their files when they returned.
 server that holds data under an abandoned map refuses the recovered one, keeps its files and serves nobody. While the managers hear
 it, they suspend all other servers too, unless an operator has accepted the loss. `status` says how to choose either branch.
 
-**What remains.** Until such a server connects, the old rows are served. Let A, B and C hold a range, let D and E replace A and B, then
-wipe etcd, give C its old directory, and start only A, B and C. Each has the files that it would have after a power loss at the time
-of that directory, and there the cluster must recover. Only a write to the disks of A or B, which were down, could tell the two apart.
-Requiring that write would keep a range from ever replacing two dead servers.
+**What remains, and why no fix exists.** Until such a server connects, the old rows are served. A, B and C hold a range on disk. Compare
+two runs that are equal up to a time T:
+
+1. All machines lose power at T, and etcd is wiped. A, B and C start again. Every disk has returned, so the cluster must serve without an operator.
+2. C's directory is copied at T, and A and B lose power. Two crashes are tolerated, so D and E replace them, and pushes are acknowledged.
+   Then all machines lose power, etcd is wiped, C gets the copy, and A, B and C start again.
+
+A and B were off from T in both runs, C has its directory of T, the managers have nothing, and the worker is new. So every running process starts
+from the same bytes in both, whatever the protocol writes, and receives the same messages. A clock does not help, because the outage of run 1 may
+be as long as run 2. Since run 1 serves, run 2 does. A fix must give up one of them:
+
+| Candidate | Gives up |
+|---|---|
+| A replacement counts only once two of the old disks record it | 2: a range could never replace two dead servers |
+| After a wipe of etcd, an operator confirms the map | 1, and the operator has no more evidence than the managers |
+| Wait for every server that any returned map lists | Nothing, but it changes nothing: D and E first started after T |
+| Record the map's version outside etcd too | Nothing, but the managers' directories are wiped with etcd, and a deployment need have no other storage |
 
 **Cost.** A server may have adopted a lost map that served nothing, and then stops the cluster needlessly: 1 of 4,000 simulator seeds.
 

@@ -60,6 +60,15 @@ std::vector<TableRecord> list_saved_tables(std::vector<TableRecord> tables, std:
   return tables;
 }
 
+void record_source_map(const ClusterMap& map, CheckpointSource& source) {
+  source.restore_generation = map.origin.restore_generation;
+  source.cluster_id = map.cluster_id;
+  source.map_version = map.version;
+  for (const ServerRecord& server : map.servers) {
+    if (!map.has_crashed(server.info.id)) source.servers.push_back({server.info.name, server.info.address});
+  }
+}
+
 }  // namespace
 
 CheckpointCoordinator::CheckpointCoordinator(Transport& transport, const std::vector<std::string>& manager_addresses,
@@ -72,6 +81,7 @@ CheckpointCoordinator::CheckpointCoordinator(Transport& transport, const std::ve
                 }),
       manifest_{CheckpointId{transport.generate_random()}, options_.unix_time_s},
       tick_timer_(transport, [this] { handle_tick(); }) {
+  manifest_.source.manager_addresses = manager_addresses;
   managers_.start_call<OpenSessionResponse>(OpenSessionRequest{},
                                             std::bind_front(&CheckpointCoordinator::start_scan, this));
 }
@@ -177,6 +187,7 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
     }
   }
   manifest_.active_workers.assign(active_workers.begin(), active_workers.end());
+  record_source_map(initial_map_, manifest_.source);
   if (options_.before_publication) options_.before_publication();
   std::vector<ServerId> servers;
   for (const ServerRecord& server : initial_map_.servers) {

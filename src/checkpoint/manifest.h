@@ -40,6 +40,20 @@ struct RangeFile {
   uint64_t checksum = 0;  // Of the last record, which covers all others.
 };
 
+struct CheckpointServer {
+  std::string name;
+  std::string address;
+};
+
+/// The cluster that wrote a checkpoint. A restore probes its servers if etcd has lost the map that lists them.
+struct CheckpointSource {
+  std::vector<std::string> manager_addresses;
+  uint64_t restore_generation = 0;
+  ClusterId cluster_id{};
+  MapVersion map_version{};
+  std::vector<CheckpointServer> servers;  // Including the spares and the evicted servers, which may become members.
+};
+
 /// Written last, so a directory without it holds no checkpoint.
 struct Manifest {
   static constexpr FrameType kType = FrameType::kCheckpointManifest;
@@ -49,6 +63,7 @@ struct Manifest {
   std::vector<WorkerCommit> cut;
   std::vector<std::vector<RangeFile>> ranges;  // The copies of each range, in ring order.
   std::vector<WorkerId> active_workers;        // The named workers that had neither closed nor expired. Sorted.
+  CheckpointSource source;
 
   static constexpr std::array kEarlierFieldCounts = {5, 5};
 

@@ -1,5 +1,7 @@
 #include "manager/restore.h"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 #include "base/error.h"
@@ -40,6 +42,11 @@ ProbeResult probe_addresses(const ClusterFile& cluster, const std::vector<std::s
   return probe.result;
 }
 
+[[noreturn]] void throw_running_server_error(const std::string& address) {
+  throw_error(StatusCode::kConflict, "a restore replaces the cluster, so stop all servers first; one runs at {}",
+              address);
+}
+
 /// Returns the members of the last epoch of `range` that had any.
 std::vector<ServerId> list_last_members(const RangeConfig& range) {
   if (!range.members.empty() || range.former_members.empty()) return range.members;
@@ -67,6 +74,33 @@ void check_ranges_have_stopped(const ClusterMap& map, const std::set<std::string
               "servers [{}] do not answer, and may still serve workers; stop them, or pass --assume-stopped if their "
               "machines are off",
               map.format_names({silent_servers.begin(), silent_servers.end()}));
+}
+
+/// Whether the managers of `cluster` once had the map of `source`, and etcd now has the older `stored_map`, or none.
+bool is_source_map_lost(const ClusterFile& cluster, const CheckpointSource& source, const ClusterMap& stored_map) {
+  // A restore into another deployment replaces none of the servers of `source`.
+  if (std::ranges::find_first_of(cluster.managers, source.manager_addresses) == cluster.managers.end()) return false;
+  if (stored_map.origin.restore_generation != source.restore_generation)
+    return stored_map.origin.restore_generation < source.restore_generation;
+  return stored_map.cluster_id != source.cluster_id || stored_map.version < source.map_version;
+}
+
+// The chains may have changed since the checkpoint, so the exit of one server shows nothing about the others.
+void check_source_has_stopped(const ClusterFile& cluster, const CheckpointSource& source) {
+  std::vector<std::string> addresses;
+  addresses.reserve(source.servers.size());
+  for (const CheckpointServer& server : source.servers) addresses.push_back(server.address);
+  const ProbeResult probe = probe_addresses(cluster, addresses);
+  if (probe.running_address) throw_running_server_error(*probe.running_address);
+  std::set<std::string> silent_names;
+  for (const CheckpointServer& server : source.servers) {
+    if (!probe.refusing_addresses.contains(server.address)) silent_names.insert(server.name);
+  }
+  if (silent_names.empty()) return;
+  throw_error(StatusCode::kConflict,
+              "etcd lacks the map of the cluster that wrote the checkpoint, whose servers [{}] do not answer, and may "
+              "still serve workers; stop them, or pass --assume-stopped if their machines are off",
+              fmt::join(silent_names, ", "));
 }
 
 /// Returns the addresses of the servers that have a manager's map but may not be listed in it. Managers need not run.
@@ -182,10 +216,11 @@ void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& chec
         read_record<RestoreRecord>(etcd, RestoreRecord::kKey).checkpoint == manifest.id) {
       return;
     }
-    throw_error(StatusCode::kConflict, "a restore replaces the cluster, so stop all servers first; one runs at {}",
-                *probe.running_address);
+    throw_running_server_error(*probe.running_address);
   }
   if (!assumes_stopped) check_ranges_have_stopped(map, probe.refusing_addresses);
+  if (!assumes_stopped && is_source_map_lost(cluster, manifest.source, map))
+    check_source_has_stopped(cluster, manifest.source);
   token = advance_generation(etcd, token, /*is_suspended=*/true);
   wait_for_suspended_managers(cluster, timeout);
   map = read_stored_map(etcd);

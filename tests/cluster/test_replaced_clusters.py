@@ -127,7 +127,12 @@ def test_restore_refuses_while_silent_servers_may_serve_a_worker(namespace_clust
     assert run_trainer(cluster) == 7
 
 
-@pytest.mark.xfail(reason="nothing that is reachable knows the servers, so the cluster looks like a new one")
+def wipe_etcd(cluster):
+    cluster.kill_nodes(*cluster.managers)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+
+
 def test_restore_refuses_while_servers_are_silent_after_etcd_was_wiped(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)
@@ -135,6 +140,52 @@ def test_restore_refuses_while_servers_are_silent_after_etcd_was_wiped(namespace
     cluster.kill_nodes(*cluster.managers)
     wipe_directories(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers)
+    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+
+
+def test_restore_into_a_wiped_etcd_needs_the_exit_of_every_server_of_the_checkpoint(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    cluster.kill_nodes("server-0")
+    assert run_trainer(cluster, 5) == 10  # The other two serve without it.
+    cluster.network.partition_hosts("server-1", "server-2")
+    wipe_etcd(cluster)
+    assert "[server-1, server-2] do not answer" in start_restore(cluster, checkpoint).log_file.read_text()
+    restore_checkpoint(cluster, checkpoint, add_servers(cluster), "--assume-stopped")
+    assert run_trainer(cluster) == 5
+
+
+def replace_all_servers(cluster):
+    """Returns the new servers. The addresses of the old ones refuse connections."""
+    old_servers = list(cluster.servers)
+    new_servers = add_servers(cluster)
+    cluster.start_nodes(*new_servers)
+    cluster.wait_for_status(lambda status: status["healthy"] and len(list_servers(status, "serving")) == 6)
+    cluster.run_command("drain", *old_servers)
+    cluster.kill_nodes(*old_servers)
+    return new_servers
+
+
+def test_restore_refuses_while_servers_are_silent_that_a_rolled_back_etcd_does_not_list(namespace_cluster):
+    cluster = namespace_cluster
+    start_and_save(cluster)
+    back_up_directories(cluster, *cluster.managers)
+    new_servers = replace_all_servers(cluster)
+    checkpoint = cluster.directory / "later"
+    cluster.run_command("checkpoint", "--output", checkpoint)
+    cluster.network.partition_hosts(*new_servers)
+    cluster.kill_nodes(*cluster.managers)
+    restore_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+
+
+@pytest.mark.xfail(reason="neither etcd nor the checkpoint lists the silent servers")
+def test_restore_into_a_wiped_etcd_refuses_while_servers_newer_than_the_checkpoint_are_silent(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    cluster.network.partition_hosts(*replace_all_servers(cluster))
+    wipe_etcd(cluster)
     assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
 
 
