@@ -45,6 +45,14 @@ bool has_hot_range(const ServerSpeed& speed, const ServerSpeed& baseline) {
          speed.link_bytes_per_second > std::max(kLightBytesPerSecond, kHotLoadFactor * baseline.link_bytes_per_second);
 }
 
+/// On a busy machine the server with the most work waits longest for a CPU, and so would its replacement. The waits of
+/// nearly idle peers are not comparable even in proportion to their work, because the scheduler prefers such threads.
+bool is_cpu_wait_explained_by_work(const ServerSpeed& speed, const ServerSpeed& baseline) {
+  constexpr double kResolutionPercent = 1;  // Of ThreadLoad.
+  return speed.cpu_percent > kHotLoadFactor * std::max(baseline.cpu_percent, kResolutionPercent) &&
+         !is_bug_seeded("cpu_wait_ignores_work");
+}
+
 /// Returns an empty string unless `speed` is slow, and much slower than `baseline`.
 std::string describe_slowness(const ServerSpeed& speed, const ServerSpeed& baseline) {
   const auto is_outlier = [&](double ServerSpeed::* field, double limit) {
@@ -79,7 +87,9 @@ std::string diagnose_slow_server(const SpeedSurvey& survey, ServerId server) {
   if (!baseline) return {};
   if (baseline->busy_percent >= kSaturatedThreadPercent && !is_bug_seeded("overload_is_slow")) return {};
   if (has_hot_range(speed->second, *baseline) && !is_bug_seeded("hot_range_is_slow")) return {};
-  return describe_slowness(speed->second, *baseline);
+  ServerSpeed unexplained_speed = speed->second;
+  if (is_cpu_wait_explained_by_work(speed->second, *baseline)) unexplained_speed.cpu_wait_percent = 0;
+  return describe_slowness(unexplained_speed, *baseline);
 }
 
 bool has_all_participants(const ClusterMap& map) {

@@ -130,6 +130,14 @@ TEST_F(SlowServerDetectorTest, EvictsForCpuWaitOnlyIfItDoesHarm) {
   EXPECT_THAT(run_for(2s), testing::HasSubstr("waits for a CPU 70% of the time"));
 }
 
+TEST_F(SlowServerDetectorTest, EvictsNobodyForCpuWaitWhileItsPeersHaveLessWork) {
+  suspect_ = {.load = {.busy_percent = 99, .cpu_percent = 23}};
+  others_.load = {.busy_percent = 5, .cpu_percent = 3};
+  EXPECT_EQ(run_for(20s), "");
+  others_.load = {.busy_percent = 25, .cpu_percent = 23};
+  EXPECT_THAT(run_for(2s), testing::HasSubstr("waits for a CPU 76% of the time"));
+}
+
 TEST_F(SlowServerDetectorTest, EvictsNobodyIfAllAreSlow) {
   suspect_ = {.delay = 90ms, .loss_ppm = 15'000, .load = kStarvedLoad};
   others_ = {.delay = 30ms, .loss_ppm = 5000, .load = {.busy_percent = 60, .cpu_percent = 30}};
