@@ -6,6 +6,4 @@
 - **Cause.** Every response waited until three servers had reported all changes of the catalog to that manager.
 - **Fix.** A table that was found is returned once its own creation is stored.
 - **Test.** `Catalog.AStoredTableIsFoundWhileAnotherCreationWaitsForAServer`.
-- **What remains.** The creation itself, and lists of the tables after it, wait for the end of those cuts, or 5 s for the eviction of a
-  server that no manager hears. Two copies do not suffice: the unheard server acknowledges pushes, so after two crashes and a wipe of
-  etcd it would have rows without their table. `test_table_creation_is_prompt_while_a_server_is_cut_from_the_managers` is expected to fail.
+- **The creation itself** has [its own fix](bug-creation-waits-for-unheard-server.md).

@@ -13,7 +13,7 @@ void CatalogReplies::send_response(ConnectionId connection, TableAction action, 
   const bool is_found = action == TableAction::kGet && response.status.is_ok() && response.tables.size() == 1;
   if (response.status.code == StatusCode::kUnavailable || (is_found && is_creation_stored(response.tables[0].id)))
     return transport_.send_frame(connection, encode_message(response));
-  responses_.push_back({connection, encode_message(response), registry_.get_changes().size()});
+  responses_.push_back({connection, encode_message(response), registry_.get_changes().size(), transport_.get_time()});
   send_stored_responses();
 }
 
@@ -39,7 +39,9 @@ OwnerNumber CatalogReplies::get_stored_owner(Duration failure_timeout) const {
     return entry.second.is_available() && entry.second.get_silence(transport_.get_time()) < failure_timeout;
   });
   const size_t server_count = std::min<size_t>(map_.replica_count, std::max<size_t>(heard_count, 2));
-  return get_stored_position(registry_.get_highest_owner(), server_count, [](const ServerHeartbeat& heartbeat) {
+  return get_stored_position(registry_.get_highest_owner(), server_count, [this](const ServerView& server) {
+    const ServerHeartbeat& heartbeat = server.threads.front().heartbeat;
+    if (heartbeat.cluster_id != map_.cluster_id) return OwnerNumber{0};
     // A checkpoint to another disk needs an owner number too, and a lost number only fails a later connect.
     if (!heartbeat.write_error.empty()) return heartbeat.registry.highest_owner;
     return heartbeat.stored_registry.value_or(heartbeat.registry).highest_owner;
@@ -47,11 +49,11 @@ OwnerNumber CatalogReplies::get_stored_owner(Duration failure_timeout) const {
 }
 
 uint64_t CatalogReplies::count_stored_changes() const {
-  return get_stored_position(registry_.get_changes().size(), map_.replica_count,
-                             [this](const ServerHeartbeat& heartbeat) {
-                               const RegistryVersion version = heartbeat.stored_registry.value_or(heartbeat.registry);
-                               return registry_.has_prefix(version) ? version.change_count : 0;
-                             });
+  return get_stored_position(registry_.get_changes().size(), map_.replica_count, [this](const ServerView& server) {
+    const StoredRegistryReport report = server.relayed_registry.value_or(server.get_reported_registry());
+    const bool is_prefix = report.cluster_id == map_.cluster_id && registry_.has_prefix(report.version);
+    return is_prefix ? report.version.change_count : 0;
+  });
 }
 
 uint64_t CatalogReplies::get_stored_position(uint64_t own_position, size_t server_count,
@@ -60,9 +62,7 @@ uint64_t CatalogReplies::get_stored_position(uint64_t own_position, size_t serve
   if (std::ranges::all_of(map_.ranges, &RangeConfig::is_lost)) return own_position;
   std::vector<uint64_t> positions;
   for (const auto& [id, server] : servers_) {
-    if (!server.is_available()) continue;
-    const ServerHeartbeat& heartbeat = server.threads.front().heartbeat;
-    positions.push_back(heartbeat.cluster_id == map_.cluster_id ? get_position(heartbeat) : 0);
+    if (server.is_available()) positions.push_back(get_position(server));
   }
   if (positions.empty()) return 0;
   std::ranges::sort(positions, std::greater());

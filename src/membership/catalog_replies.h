@@ -22,17 +22,22 @@ class CatalogReplies {
   void send_response(ConnectionId connection, TableAction action, const TableResponse& response);
   /// Call it after the map or a heartbeat has changed.
   void send_stored_responses();
+  /// Returns the age of the oldest unsent response, or 0.
+  [[nodiscard]] Duration get_longest_wait() const {
+    return responses_.empty() ? Duration{} : transport_.get_time() - responses_.front().start_time;
+  }
   /// Returns the highest owner number that as many servers have stored, or failed to, as a range has replicas. Two
   /// suffice if the others have been silent for `failure_timeout`.
   [[nodiscard]] OwnerNumber get_stored_owner(Duration failure_timeout) const;
 
  private:
-  using PositionGetter = std::function<uint64_t(const ServerHeartbeat&)>;
+  using PositionGetter = std::function<uint64_t(const ServerView&)>;
 
   struct PendingResponse {
     ConnectionId connection{};
     Buffer frame;
     uint64_t change_count = 0;  // The length of the registry's prefix that it reflects.
+    TimePoint start_time;
   };
 
   [[nodiscard]] bool is_creation_stored(TableId table);

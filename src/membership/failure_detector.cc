@@ -28,6 +28,8 @@ constexpr Duration kViewRetention = 60s;
 constexpr Duration kStreamRestartInterval = 100ms;
 /// Multiplies the failure timeout of a server that the managers cannot hear but its chain neighbours can.
 constexpr int kWorkingServerTimeoutFactor = 10;
+/// Replaces it while a table call is stalled, which must end within the 2 s of guarantee 4.
+constexpr int kStalledCatalogTimeoutFactor = 2;
 /// Servers that register within this many failure timeouts of each other join the ring together.
 constexpr int kRegistrationTimeoutFactor = 4;
 /// A server that has not registered this many failure timeouts after the last other one is no longer awaited,
@@ -143,6 +145,7 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
     server.first_write_error_time = now;
   // Only thread 0 exchanges its registry. The others keep reporting the inherited one, which could seem newer for good.
   if (heartbeat.thread_index != 0) heartbeat.registry = {};
+  if (heartbeat.thread_index == 0) server.relayed_registry.reset();
   thread = {now, std::move(heartbeat), connection};
   const auto has_overdue_peer = [&](const LinkReport& link) {
     const auto peer = link.silence > kHeartbeatInterval ? servers_.find(link.peer) : servers_.end();
@@ -175,6 +178,9 @@ void FailureDetector::record_stop(const StopNotice& notice, TimePoint now) {
 void FailureDetector::record_suspects(const SuspectList& list, TimePoint now) {
   peer_suspects_[list.manager_index] = {now, list.suspects};
   crashes_.record_votes(list, now);
+  for (const StoredRegistryReport& report : list.registries) {
+    if (const auto view = servers_.find(report.server); view != servers_.end()) view->second.relayed_registry = report;
+  }
 }
 
 void FailureDetector::record_probe_state(ServerId server, ProbeState state) {
@@ -291,6 +297,16 @@ std::vector<ServerId> FailureDetector::list_suspects(TimePoint now) const {
   return suspects;
 }
 
+std::vector<StoredRegistryReport> FailureDetector::list_suspected_registries(TimePoint now) const {
+  std::vector<StoredRegistryReport> reports;
+  if (is_bug_seeded("registry_is_not_relayed")) return reports;
+  for (const auto& [id, server] : servers_) {
+    if (server.is_available() && server.is_heard_within(report_lifetime_, now) && count_suspecting_peers(id, now) > 0)
+      reports.push_back(server.get_reported_registry());
+  }
+  return reports;
+}
+
 size_t FailureDetector::count_suspecting_peers(ServerId server, TimePoint now) const {
   return std::ranges::count_if(peer_suspects_, [&](const auto& entry) {
     return now - entry.second.receive_time < report_lifetime_ && contains_value(entry.second.servers, server);
@@ -301,11 +317,13 @@ std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerVi
   const Duration silence = server.get_silence_since_admission(now);
   if (!server.is_available() || silence < failure_timeout_) return std::nullopt;
   Duration timeout = (server.is_congested() ? kCongestedSilenceFactor : 1) * failure_timeout_;
+  const bool is_urgent = is_catalog_stalled_ && !server.is_congested() && !is_bug_seeded("catalog_stall_is_ignored");
+  const int working_factor = is_urgent ? kStalledCatalogTimeoutFactor : kWorkingServerTimeoutFactor;
   for (const auto& [id, neighbour] : servers_) {
     const auto link = neighbour.links.find(server.info.id);
     if (link == neighbour.links.end() || !neighbour.is_available() || !neighbour.is_heard_within(report_lifetime_, now))
       continue;
-    if (link->second.silence < report_lifetime_) timeout = kWorkingServerTimeoutFactor * failure_timeout_;
+    if (link->second.silence < report_lifetime_) timeout = working_factor * failure_timeout_;
   }
   if (std::min(silence, now - cut_off_time_) < timeout || count_suspecting_peers(server.info.id, now) == 0)
     return std::nullopt;

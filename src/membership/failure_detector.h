@@ -27,6 +27,8 @@ class FailureDetector {
   void record_stop(const StopNotice& notice, TimePoint now);
   void record_suspects(const SuspectList& list, TimePoint now);
   void record_probe_state(ServerId server, ProbeState state);
+  /// While it is set, a server that only its chain neighbours hear is evicted sooner. See CatalogReplies.
+  void set_catalog_stalled(bool is_stalled) { is_catalog_stalled_ = is_stalled; }
   /// Call it with each map that the manager adopts.
   void update_map(const ClusterMap& map, TimePoint now);
   /// Call it every kHeartbeatInterval. A longer gap means that this manager was paused.
@@ -41,6 +43,8 @@ class FailureDetector {
   [[nodiscard]] bool needs_probe(const ServerView& server, TimePoint now) const;
   /// Returns the servers against which this manager is a witness.
   [[nodiscard]] std::vector<ServerId> list_suspects(TimePoint now) const;
+  /// Returns the value of SuspectList::registries.
+  [[nodiscard]] std::vector<StoredRegistryReport> list_suspected_registries(TimePoint now) const;
   [[nodiscard]] Observations get_observations(const ClusterMap& map, TimePoint now) const;
   [[nodiscard]] const ServerViews& get_servers() const { return servers_; }
   /// Whether this manager has run, and has heard at least half of the servers, throughout the last failure timeout.
@@ -79,6 +83,7 @@ class FailureDetector {
   std::map<ServerId, SurveyRequest> survey_requests_;  // Not sent yet.
   TimePoint survey_time_;
   std::map<uint32_t, PeerSuspects> peer_suspects_;
+  bool is_catalog_stalled_ = false;
 };
 
 }  // namespace chainps

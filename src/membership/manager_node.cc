@@ -310,10 +310,12 @@ void ManagerNode::handle_tick() {
   tick_timer_.fire_within(kHeartbeatInterval);
   detector_.handle_tick(transport_.get_time());
   progress_.handle_tick(transport_.get_time());
-  peers_.send_suspects(detector_.list_suspects(transport_.get_time()), detector_.get_crash_votes());
+  peers_.send_suspects(detector_.list_suspects(transport_.get_time()), detector_.get_crash_votes(),
+                       detector_.list_suspected_registries(transport_.get_time()));
   update_probes();
   recoveries_.handle_tick();
   catalog_replies_.send_stored_responses();
+  detector_.set_catalog_stalled(catalog_replies_.get_longest_wait() >= settings_.failure_timeout);
   channels_.set_prefault_hints(compute_prefault_hints(get_map(), detector_.get_servers()));
   reconfigure_cluster();
 }

@@ -14,8 +14,9 @@ ManagerPeers::ManagerPeers(Transport& transport, const std::vector<std::string>&
 
 ManagerPeers::~ManagerPeers() { close_connections(); }
 
-void ManagerPeers::send_suspects(std::vector<ServerId> suspects, std::vector<CrashVote> crash_votes) {
-  const bool is_empty = suspects.empty() && crash_votes.empty();
+void ManagerPeers::send_suspects(std::vector<ServerId> suspects, std::vector<CrashVote> crash_votes,
+                                 std::vector<StoredRegistryReport> registries) {
+  const bool is_empty = suspects.empty() && crash_votes.empty() && registries.empty();
   // A short lifetime keeps a partition from queueing stale suspicions and delivering them when it heals.
   constexpr Duration kConnectionLifetime = 1s;
   if (const TimePoint now = transport_.get_time(); is_empty || now >= reconnect_time_) {
@@ -23,7 +24,8 @@ void ManagerPeers::send_suspects(std::vector<ServerId> suspects, std::vector<Cra
     reconnect_time_ = now + kConnectionLifetime;
   }
   if (is_empty) return;
-  const Buffer frame = encode_message(SuspectList{own_index_, std::move(suspects), std::move(crash_votes)});
+  const Buffer frame =
+      encode_message(SuspectList{own_index_, std::move(suspects), std::move(crash_votes), std::move(registries)});
   for (Peer& peer : peers_) {
     if (peer.connection == ConnectionId{}) peer.connection = transport_.open_connection(peer.endpoint, *this);
     transport_.send_frame(peer.connection, frame);

@@ -16,8 +16,9 @@ class ManagerPeers : private ConnectionHandler {
   ManagerPeers(const ManagerPeers&) = delete;
   ManagerPeers& operator=(const ManagerPeers&) = delete;
 
-  /// Call it every kHeartbeatInterval. The connections exist only while there are suspects or votes.
-  void send_suspects(std::vector<ServerId> suspects, std::vector<CrashVote> crash_votes);
+  /// Call it every kHeartbeatInterval. The connections exist only while some argument is not empty.
+  void send_suspects(std::vector<ServerId> suspects, std::vector<CrashVote> crash_votes,
+                     std::vector<StoredRegistryReport> registries);
 
  private:
   struct Peer {

@@ -9,6 +9,7 @@
 #include "base/containers.h"
 #include "membership/liveness_probe.h"
 #include "wire/control_messages.h"
+#include "wire/manager_messages.h"
 #include "wire/stop_messages.h"
 
 namespace chainps {
@@ -75,7 +76,8 @@ struct ServerView {
   TimePoint last_write_error_time;
   StopNotice stop;  // The most advanced.
   TimePoint stop_notice_time;
-  std::optional<TimePoint> save_time;  // When this manager learned that its stop is complete.
+  std::optional<TimePoint> save_time;                    // When this manager learned that its stop is complete.
+  std::optional<StoredRegistryReport> relayed_registry;  // From another manager, since the last heartbeat of thread 0.
 
   /// The end of a pause or cut looks like congestion too, but only for a heartbeat or two.
   [[nodiscard]] bool is_congested() const { return congestion >= 4 * kHeartbeatInterval; }
@@ -98,6 +100,10 @@ struct ServerView {
   [[nodiscard]] bool is_heard_within(Duration timeout, TimePoint now) const {
     if (now - get_silence(now) < silent_eviction_time) return false;
     return stop.phase == StopPhase::kRunning && !is_presumed_dead() && has_reported() && get_silence(now) < timeout;
+  }
+  [[nodiscard]] StoredRegistryReport get_reported_registry() const {
+    const ServerHeartbeat& heartbeat = threads.front().heartbeat;
+    return {info.id, heartbeat.cluster_id, heartbeat.stored_registry.value_or(heartbeat.registry)};
   }
   [[nodiscard]] Duration get_disk_delay() const {
     Duration delay{};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "ring/cluster_map.h"
+#include "wire/registry.h"
 #include "wire/request.h"
 
 // Calls from a client to any manager, encoded by wire/codec.h. No hello precedes them, and all may be repeated.
@@ -56,12 +57,20 @@ struct CrashVote {
   bool is_heard = false;      // By the manager, or by a server that it hears.
 };
 
-/// Not a call: each manager sends this to the others every kHeartbeatInterval while it has suspects or votes.
+/// The registry that a server has stored, according to its latest heartbeat.
+struct StoredRegistryReport {
+  ServerId server{};
+  ClusterId cluster_id{};
+  RegistryVersion version;
+};
+
+/// Not a call: each manager sends this to the others every kHeartbeatInterval unless all its lists are empty.
 struct SuspectList {
   static constexpr FrameType kType = FrameType::kSuspectList;
   uint32_t manager_index = 0;
   std::vector<ServerId> suspects;  // The servers that it has not heard for the failure timeout.
   std::vector<CrashVote> crash_votes;
+  std::vector<StoredRegistryReport> registries;  // Of the servers that it hears, and another manager suspects.
 };
 
 }  // namespace chainps

@@ -155,6 +155,29 @@ TEST(Catalog, AConnectDoesNotWaitForADiskServerThatIsCutFromTheManagersOnly) {
   });
 }
 
+TEST(Catalog, ACreationIsPromptWhileServersAreCutFromManagers) {
+  SimulationOptions options = kCatalogOptions;
+  options.cluster.server_count = 3;
+  options.cluster.spare_count = 0;
+  for (const bool is_one_server : {false, true}) {
+    run_scenario(options, [&](Scenario& scenario) {
+      Worker& worker = scenario.open_worker("creator");
+      scenario.scheduler.run_for(2s);
+      const MapVersion version = scenario.cluster.get_map().version;
+      for (const ChainPosition position : {kHead, kMiddle, kTail}) {
+        const SimulatedServer& server = scenario.get_member(is_one_server ? kHead : position);
+        scenario.hold_frames(server, scenario.cluster.get_manager(position));
+        scenario.hold_frames(scenario.cluster.get_manager(position), server);
+      }
+      const Call& creation =
+          worker.request_tables(TableAction::kCreate, {.name = "other", .dim = 1}, [](const TableRecord& /*table*/) {});
+      scenario.scheduler.run_for(1950ms);
+      EXPECT_TRUE(creation.status && creation.status->is_ok());
+      EXPECT_EQ(scenario.cluster.get_map().version != version, is_one_server);
+    });
+  }
+}
+
 TEST(Catalog, AStoredTableIsFoundWhileAnotherCreationWaitsForAServer) {
   SimulationOptions options = kCatalogOptions;
   options.cluster.server_count = 3;
@@ -164,6 +187,7 @@ TEST(Catalog, AStoredTableIsFoundWhileAnotherCreationWaitsForAServer) {
     scenario.scheduler.run_for(2s);
     for (const ChainPosition position : {kHead, kMiddle, kTail})
       scenario.hold_frames(scenario.get_member(position), scenario.cluster.get_manager(position));
+    scenario.hold_frames(match_frames(FrameType::kSuspectList));  // It would relay what the servers have stored.
     const Call& creation = scenario.open_worker("creator").request_tables(
         TableAction::kCreate, {.name = "other", .dim = 1}, [](const TableRecord& /*table*/) {});
     scenario.scheduler.run_for(3s);
