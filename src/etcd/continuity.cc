@@ -17,14 +17,18 @@ constexpr Duration kPeerProofTimeout = 1s;
 }  // namespace
 
 EtcdContinuity::EtcdContinuity(const ClusterFile& cluster) : key_prefix_(cluster.etcd_prefix) {
-  for (const std::string& endpoint : cluster.etcd_endpoints) members_.emplace_back(cluster, endpoint);
-  for (Member& member : members_)
-    threads_.emplace_back([this, &member](const std::stop_token& stop_token) { poll_member(member, stop_token); });
+  for (const std::string& endpoint : cluster.etcd_endpoints)
+    members_.emplace_back(cluster, endpoint).idle_member = &idle_members_.emplace_back(cluster, endpoint);
+  for (Member& member : members_) {
+    for (Member* target : {&member, member.idle_member})
+      threads_.emplace_back([this, target](const std::stop_token& stop_token) { poll_member(*target, stop_token); });
+  }
 }
 
 void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     EtcdKeyspace keyspace(member.connection, key_prefix_, kMemberPollTimeout);
+    const TimePoint start_time = TimePoint::clock::now();
     bool is_down = false;
     try {
       keyspace.post_request("/v3/kv/range", {{"key", keyspace.encode_key(kEtcdTermKey)}, {"serializable", true}});
@@ -34,13 +38,23 @@ void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_tok
       if (is_down) member.connection.close();
     }
     std::unique_lock lock(mutex_);
+    member.poll_start_time = start_time;
     member.was_down_at_start = member.was_down_at_start.value_or(is_down);
     member.latest_term = std::max(member.latest_term, keyspace.get_latest_term());
-    if (member.first_term == 0) member.first_term = member.latest_term;
+    if (member.first_term == 0 && member.latest_term != 0) {
+      member.first_term = member.latest_term;
+      // If the member has restarted, that replaces the idle connection too.
+      if (member.idle_member != nullptr) member.idle_member->is_poll_requested = true;
+    }
     if (!member.connection.is_open()) member.first_term = member.latest_term = 0;
     changed_.notify_all();
-    changed_.wait_for(lock, stop_token, member.first_term == 0 ? kMemberReconnectInterval : kMemberPollInterval,
-                      [&] { return std::exchange(member.is_poll_requested, false); });
+    const auto take_poll_request = [&] { return std::exchange(member.is_poll_requested, false); };
+    if (member.idle_member == nullptr && member.first_term != 0) {
+      changed_.wait(lock, stop_token, take_poll_request);
+    } else {
+      changed_.wait_for(lock, stop_token, member.first_term == 0 ? kMemberReconnectInterval : kMemberPollInterval,
+                        take_poll_request);
+    }
   }
 }
 
@@ -54,11 +68,16 @@ std::vector<std::string> EtcdContinuity::list_silent_endpoints() const {
 }
 
 bool EtcdContinuity::has_majority_kept_running(uint64_t old_term, uint64_t new_term) {
+  // Terms repeat after a rollback, so an earlier response may be that of a process that has ended since.
+  const auto spans_terms = [&](const Member& member) {
+    return member.first_term <= old_term && member.latest_term >= new_term &&
+           member.poll_start_time >= unproven_term_time_;
+  };
   const auto has_kept_running = [&](const Member& member) {
-    return member.first_term <= old_term && member.latest_term >= new_term;
+    return spans_terms(member) || spans_terms(*member.idle_member);
   };
   std::unique_lock lock(mutex_);
-  for (Member& member : members_) member.is_poll_requested = true;
+  for (Member& member : members_) member.is_poll_requested = member.idle_member->is_poll_requested = true;
   changed_.notify_all();
   return changed_.wait_for(lock, kOwnProofTimeout, [&] {
     return 2 * std::ranges::count_if(members_, has_kept_running) > std::ssize(members_);
@@ -79,14 +98,15 @@ std::optional<uint64_t> EtcdContinuity::confirm_term(EtcdKeyspace& keyspace,
     const uint64_t term = keyspace.get_latest_term();
     if (term == recorded_term) {
       has_confirmed_term_ = true;
+      unproven_term_ = 0;
       return term;
     }
+    if (std::exchange(unproven_term_, term) != term) unproven_term_time_ = TimePoint::clock::now();
     if (record.empty()) {
       handle_restart();
     } else if (!has_majority_kept_running(recorded_term, term)) {
-      const TimePoint now = TimePoint::clock::now();
-      if (std::exchange(unproven_term_, term) != term) proof_deadline_ = now + kPeerProofTimeout;
-      if (now < proof_deadline_ && may_peer_have_proof()) return std::nullopt;
+      const TimePoint deadline = unproven_term_time_ + kOwnProofTimeout + kPeerProofTimeout;
+      if (TimePoint::clock::now() < deadline && may_peer_have_proof()) return std::nullopt;
       write_log("most etcd members may have restarted between terms {} and {}", recorded_term, term);
       handle_restart();
     }

@@ -18,6 +18,7 @@ inline constexpr const char* kEtcdTermKey = "etcd-term";
 ///
 /// Either begins a new Raft term. A connection that has stayed open since the previous term proves that its member has
 /// not restarted, and a majority of such members has every committed write. One thread keeps each connection.
+/// A poll that times out in a partition closes its connection, so each member has a second one that stays idle.
 class EtcdContinuity {
  public:
   explicit EtcdContinuity(const ClusterFile& cluster);
@@ -38,8 +39,10 @@ class EtcdContinuity {
     // The terms of the first and the latest response on the open connection, or 0.
     uint64_t first_term = 0;
     uint64_t latest_term = 0;
+    TimePoint poll_start_time;  // Of the latest poll that has ended.
     bool is_poll_requested = false;
     std::optional<bool> was_down_at_start;  // Whether the first poll got no response at all.
+    Member* idle_member = nullptr;          // Its element of `idle_members_`. Null in those.
   };
 
   void poll_member(Member& member, const std::stop_token& stop_token);
@@ -50,10 +53,11 @@ class EtcdContinuity {
   std::string key_prefix_;
   bool has_confirmed_term_ = false;
   uint64_t unproven_term_ = 0;
-  TimePoint proof_deadline_;
-  mutable std::mutex mutex_;  // Guards the members, except for their connections.
+  TimePoint unproven_term_time_;  // When this manager first read it.
+  mutable std::mutex mutex_;      // Guards the members, except for their connections.
   std::condition_variable_any changed_;
   std::deque<Member> members_;
+  std::deque<Member> idle_members_;  // Polled only to connect, for a proof, and when the other connection is new.
   std::vector<std::jthread> threads_;
 };
 

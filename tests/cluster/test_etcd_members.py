@@ -1,11 +1,13 @@
 """Starts of the etcd members that managers run, with old, empty and missing directories."""
 
+import contextlib
 import os
 import re
 import shutil
 import socket
 import subprocess
 import time
+from http.client import HTTPConnection
 
 import pytest
 from harness import call_etcd, get_error, run_chainps, wait_until
@@ -275,6 +277,48 @@ def test_elections_in_etcd_start_no_recovery(namespace_cluster):
     assert run_trainer(cluster, 5) == 5
     assert wait_for_etcd(cluster, 0)["header"]["raft_term"] != term
     assert cluster.wait_for_map()["map_version"] == version
+
+
+def test_server_that_crashes_during_a_partition_of_the_managers_is_replaced(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(spares=1)
+    for name in cluster.managers:
+        wait_for_log(cluster, name, "has caught up and votes")
+    assert run_trainer(cluster, 5) == 5
+    time.sleep(2)  # The managers connect to the member that has started last.
+    for name in cluster.managers:
+        cluster.network.cut_links(name, [other for other in cluster.managers if other != name])
+    cluster.kill_nodes("server-0")
+    time.sleep(4)  # Every poll of another manager's member times out.
+    cluster.network.heal_links()
+    assert run_trainer(cluster, 5) == 10
+
+
+@pytest.mark.xfail(reason="with one endpoint, the managers observe only one member", raises=chainps.Error)
+def test_server_is_replaced_after_an_election_in_an_etcd_with_one_name(namespace_cluster):
+    cluster = namespace_cluster
+    hosts = [cluster.network.add_host(f"etcd-{index}") for index in range(3)]
+    members = ",".join(f"{host.name}=http://{host.address}:2380" for host in hosts)
+    for host in hosts:
+        options = {"name": host.name, "data-dir": host.directory / "etcd", "initial-cluster": members}
+        options |= dict.fromkeys(["listen-peer-urls", "initial-advertise-peer-urls"], f"http://{host.address}:2380")
+        options |= dict.fromkeys(["listen-client-urls", "advertise-client-urls"], f"http://{host.address}:2379")
+        host.start_process("etcd", *(f"--{key}={value}" for key, value in options.items()), log_name=host.name)
+    leader = wait_until(lambda: next(filter(is_etcd_leader, hosts), None))
+    cluster.network.name_server.records["etcd"] = [leader.address]
+    cluster.configure_nodes("--etcd", "http://etcd:2379", spares=1)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_for_status(lambda status: status["healthy"])
+    cluster.network.name_server.records["etcd"] = [host.address for host in hosts]
+    cluster.network.power_off_hosts(leader.name, "server-0")
+    assert run_trainer(cluster, 5, timeout=15) == 5
+
+
+def is_etcd_leader(host):
+    with contextlib.suppress(OSError), contextlib.closing(HTTPConnection(host.address, 2379, timeout=5)) as connection:
+        connection.request("GET", "/metrics")
+        return b"etcd_server_is_leader 1" in connection.getresponse().read()
+    return False
 
 
 def test_operator_removes_a_server_that_crashed_while_etcd_was_wiped(namespace_cluster):
