@@ -128,7 +128,8 @@ Status CheckpointCoordinator::check_map() {
       return make_status(StatusCode::kUnavailable, "range {} is being repaired or moved", to_underlying(range.id));
     }
   }
-  if (map.ranges.size() != initial_map_.ranges.size()) return {StatusCode::kUnavailable, "a range has split"};
+  if (!std::ranges::equal(map.ranges, initial_map_.ranges, {}, &RangeConfig::arc, &RangeConfig::arc))
+    return {StatusCode::kUnavailable, "a range has split"};
   for (const Peer& peer : tasks_->get_peers()) {
     if (!map.is_available(peer.server.id))
       return make_status(StatusCode::kUnavailable, "server {:?} has left", peer.server.name);
