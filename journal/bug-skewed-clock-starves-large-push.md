@@ -8,3 +8,7 @@
 - **Rejected.** An order by arrival differs between heads, so pushes to several ranges would abort each other.
 - **Cost.** A new reply code, and at most one small frame per queued fragment.
 - **Test.** `Session.AWorkerWhoseClockIsAheadDoesNotStarveBeyondTheDiskLimit`. The simulator's wall clocks were all equal, and now differ by up to 1,000 hours.
+
+An independent, model-run check then found that this moved the starvation. Clients that had advanced their clocks waited 14 to 24 s behind workers that
+connected anew for each push, and so never learned the time. A head with a queue now also sends `kLaterPush` for the `FENCE` that opens a session. The test is
+`Session.NewClientsStarveNoWorkerWhoseClockIsAhead`.

@@ -13,6 +13,9 @@ constexpr Duration kQueueStallTimeout = 1s;
 constexpr Duration kPushStallTimeout = 250ms;
 /// If no manager has begun to abort it by then, an older push is staged beside it.
 constexpr Duration kPreemptionTimeout = 5s;
+/// The same after a FENCE, whose sender may have died. A worker whose other fragments wait in a queue does not notice
+/// it.
+constexpr Duration kFencedPreemptionTimeout = 10s;
 /// Of a push that was staged before this epoch. Every waiting push counts as older.
 constexpr Duration kUnknownStartTime = Duration::max();
 /// A client learns of a start time that is later than that of its push by more than this.
@@ -46,6 +49,9 @@ bool DiskAdmission::is_within_limit() const {
 
 void DiskAdmission::submit_request(Buffer request) {
   const auto& header = get_header<RequestHeader>(request);
+  // The first push of each new client would otherwise precede those of all clients that have advanced their clocks.
+  if (header.operation == Operation::kFence && has_waiting_fragments() && !is_bug_seeded("new_client_keeps_its_clock"))
+    replies_.report_later_push(header, latest_start_time_);
   const uint64_t limit_bytes = header.operation == Operation::kStage ? get_limit_bytes() : kNoLimit;
   if (limit_bytes == kNoLimit) return next_stage_.submit_request(std::move(request));
 
@@ -153,7 +159,9 @@ DiskAdmission::WaitingFragments::iterator DiskAdmission::select_fragment() {
       return waiting_fragments_.end();
     }
     if (const SessionRecord* session = find_current_session()) {
-      if (!session->is_open || !has_blocked_older_push(kPreemptionTimeout)) return waiting_fragments_.end();
+      if (!session->is_open && is_bug_seeded("fenced_push_is_never_preempted")) return waiting_fragments_.end();
+      if (!has_blocked_older_push(session->is_open ? kPreemptionTimeout : kFencedPreemptionTimeout))
+        return waiting_fragments_.end();
       record_probe("push_preempted");
     }
     position = waiting_fragments_.begin();

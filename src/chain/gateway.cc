@@ -12,6 +12,8 @@ constexpr uint32_t kGroupTimeoutTicks = 3;
 /// These bound the replies that a thread holds for one client.
 constexpr size_t kMaxGroupsPerClient = 64;
 constexpr size_t kMaxGroupReplyBytes = 128 * kKiB;
+/// A head repeats kProbeOwner every OwnerProber::kInterval for as long as it awaits the commit.
+constexpr Duration kAwaitedOwnerLifetime = 400ms;
 
 }  // namespace
 
@@ -72,6 +74,9 @@ void Gateway::add_to_group(ConnectionId connection, const RequestHeader& request
 void Gateway::send_reply(uint32_t thread_index, const Buffer& reply) {
   if (thread_index != thread_index_) {
     siblings_.try_send_frame(thread_index, reply);  // A reply to a stalled thread is dropped; the client asks again.
+  } else if (const auto& header = get_header<ReplyHeader>(reply); header.code == ReplyCode::kProbeOwner) {
+    if (const auto worker = decode_value<WorkerId>(get_body<ReplyHeader>(reply)))
+      awaited_owners_[header.client] = {*worker, transport_.get_time() + kAwaitedOwnerLifetime};
   } else if (!try_collect_reply(reply)) {
     clients_.try_send_reply(reply);
   }
@@ -117,6 +122,8 @@ void Gateway::handle_tick() {
     }
   }
   erase_if(groups_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(awaited_owners_,
+                [this](const auto& entry) { return entry.second.expiry_time < transport_.get_time(); });
 }
 
 }  // namespace chainps

@@ -4,6 +4,8 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <map>
+
 #include "chain/client_registry.h"
 #include "chain/sibling_threads.h"
 
@@ -18,6 +20,12 @@ class Gateway {
  public:
   using RequestSink = std::function<void(Buffer request)>;
 
+  /// A client that a head has recently named in kProbeOwner.
+  struct AwaitedOwner {
+    WorkerId worker{};
+    TimePoint expiry_time;
+  };
+
   /// `handle_local_request` receives the requests for which no other thread is responsible.
   Gateway(Transport& transport, ClientRegistry& clients, SiblingThreads& siblings, uint32_t thread_index,
           RequestSink handle_local_request);
@@ -28,6 +36,7 @@ class Gateway {
   /// Sends `reply` to its client by way of the thread `thread_index`.
   void send_reply(uint32_t thread_index, const Buffer& reply);
   void handle_tick();
+  [[nodiscard]] const std::map<ClientId, AwaitedOwner>& get_awaited_owners() const { return awaited_owners_; }
 
  private:
   struct HeldRange {
@@ -58,6 +67,7 @@ class Gateway {
   MapVersion map_version_{};
   boost::container::flat_map<RangeId, HeldRange> ranges_;
   boost::unordered_flat_map<ClientId, Groups> groups_;
+  std::map<ClientId, AwaitedOwner> awaited_owners_;
 };
 
 }  // namespace chainps

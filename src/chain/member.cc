@@ -1,6 +1,7 @@
 #include "chain/member.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -89,6 +90,25 @@ void Member::handle_tick() {
   if (is_synced_ && admission_.get_memory_admission().is_report_stale()) send_acknowledgement();
   if (Buffer release = successor_cache_.expire_requests(); !release.empty()) successor_->send_frame(std::move(release));
   propagate_entries();  // Resumes the streams that waited for the rows of a split to be separated.
+}
+
+void Member::request_owner_probes() const {
+  std::map<ClientId, RequestHeader> latest_headers;
+  for (const Buffer& fragment : log_->get_state().sessions.list_fragments()) {
+    const auto& header = get_header<RequestHeader>(fragment);
+    // The gateway is an index into the chain of the fragment's epoch.
+    if (header.epoch != messages_.epoch || (header.flags & kApplyOnArrival) != 0 ||
+        server_.clients.is_connected(header.client))
+      continue;
+    RequestHeader& latest_header = latest_headers[header.client];
+    if (header.index > latest_header.index) latest_header = header;
+  }
+  for (const auto& [client, header] : latest_headers) {
+    // A report about a superseded process would abort the recovery of its successor.
+    const SessionRecord* record = log_->get_state().sessions.find_staging_record(header.worker, header.sequence);
+    if (header.get_gateway() && record != nullptr && ClientId{record->owner} == header.client)
+      replies_.request_owner_probe(header);
+  }
 }
 
 void Member::relay_commit(const CommitNotice& notice) {

@@ -28,6 +28,8 @@ class Member final : public Role {
   void handle_request(Buffer request) { admission_.submit_request(std::move(request), is_synced_); }
   [[nodiscard]] bool are_commits_awaited() const { return admission_.are_commits_awaited(); }
   [[nodiscard]] const DiskAdmission& get_disk_admission() const { return admission_.get_disk_admission(); }
+  /// Head only. Asks the gateways to probe the owners of staged fragments that have no connection to this thread.
+  void request_owner_probes() const;
   /// Call it before the epoch ends.
   void refuse_held_requests() { admission_.refuse_waiting_requests(); }
   /// Call it before the head leaves the chain. Its successor may have dropped these entries, which nobody will resend.

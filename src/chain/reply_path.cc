@@ -69,6 +69,12 @@ void ReplyPath::report_later_push(const RequestHeader& request, Duration start_t
   send_reply(request, encode_frame(header, start_time));
 }
 
+void ReplyPath::request_owner_probe(const RequestHeader& fragment) const {
+  ReplyHeader header = make_reply_header(fragment, ReplyCode::kProbeOwner);
+  header.index = kNoLogIndex;
+  send_reply(fragment, encode_frame(header, fragment.worker));
+}
+
 void ReplyPath::handle_relayed_reply(const Buffer& message) const {
   const Buffer reply = get_chain_body(message);
   if (reply.size() < sizeof(ReplyHeader)) return;

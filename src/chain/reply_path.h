@@ -20,6 +20,8 @@ class ReplyPath {
   void refuse_request(const Buffer& request, const Outcome& outcome) const;
   /// Head only. Sends kLaterPush to the client of `request`, which still needs an answer.
   void report_later_push(const RequestHeader& request, Duration start_time) const;
+  /// Head only. Sends kProbeOwner to the gateway of the staged `fragment`.
+  void request_owner_probe(const RequestHeader& fragment) const;
   /// `message` is a valid kRelayedReply from a neighbour.
   void handle_relayed_reply(const Buffer& message) const;
 

@@ -9,6 +9,7 @@ constexpr uint32_t kMaxSilentCallCount = 6;
 }  // namespace
 
 OwnerProber::Silence OwnerProber::update_silence(ClientId owner, Silence silence) {
+  if (!server_.clients.is_connected(owner)) return {.call_count = silence.call_count + 1};
   const TimePoint last_frame_time = server_.clients.get_last_frame_time(owner);
   if (last_frame_time != silence.last_frame_time) return {last_frame_time};
 
@@ -34,7 +35,9 @@ std::vector<WorkerId> OwnerProber::probe_owners(const std::vector<SessionRecord>
   std::vector<WorkerId> workers;
   for (const SessionRecord& session : sessions) {
     const ClientId owner{session.owner};
-    if (!server_.clients.is_connected(owner) || silences_.contains(owner)) continue;
+    const bool is_own_client =
+        server_.clients.is_connected(owner) || server_.gateway.get_awaited_owners().contains(owner);
+    if (!is_own_client || silences_.contains(owner)) continue;
     const Silence& silence = silences_[owner] = update_silence(owner, previous[owner]);
     if (silence.call_count < kMaxSilentCallCount) continue;
     record_probe("owner_ignores_probe");

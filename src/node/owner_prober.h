@@ -11,13 +11,15 @@ namespace chainps {
 /// Finds the paused workers among those whose staged fragments hold up other workers, in sync() or in DiskAdmission.
 /// Those must not wait for kOwnerSilenceTimeout, and a client sends nothing while its push waits for another range. A
 /// silent owner therefore gets a ClientHeartbeat, which its I/O thread answers. A wrong result costs only a recovery.
+/// If the owner has no connection to the head, the gateway of its latest fragment probes and reports it instead.
 class OwnerProber {
  public:
   static constexpr Duration kInterval = 100ms;
 
   explicit OwnerProber(const ServerContext& server) : server_(server) {}
 
-  /// Call it every kInterval. Returns the workers of `sessions` whose owners are connected but do not answer.
+  /// Call it every kInterval. Returns the workers of `sessions` whose owners are connected but do not answer, or have
+  /// disconnected from this gateway.
   std::vector<WorkerId> probe_owners(const std::vector<SessionRecord>& sessions);
 
  private:

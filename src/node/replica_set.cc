@@ -177,14 +177,22 @@ std::vector<WorkerId> ReplicaSet::sweep_fragments() {
 std::vector<WorkerId> ReplicaSet::probe_owners() {
   std::vector<WorkerId> workers;
   std::vector<SessionRecord> sessions;
+  const auto is_owner_connected = [this](const SessionRecord& session) {
+    return server_.clients.is_connected(ClientId{session.owner});
+  };
   for (const auto& [id, replica] : replicas_) {
     const Member* head = replica->get_head();
     if (head == nullptr || !head->are_commits_awaited() || is_bug_seeded("no_owner_probe")) continue;
     if (const auto worker = head->get_disk_admission().find_blocking_worker()) workers.push_back(*worker);
     // Paused workers in the queue are found together, and not each once its push is staged.
     std::ranges::copy(head->get_disk_admission().list_waiting_sessions(), std::back_inserter(sessions));
-    std::ranges::copy(head->get_log()->get_state().sessions.list_staging_records(), std::back_inserter(sessions));
+    const std::vector<SessionRecord> staging_records = head->get_log()->get_state().sessions.list_staging_records();
+    std::ranges::copy(staging_records, std::back_inserter(sessions));
+    if (!std::ranges::all_of(staging_records, is_owner_connected) && !is_bug_seeded("no_gateway_probe"))
+      head->request_owner_probes();
   }
+  for (const auto& [client, owner] : server_.gateway.get_awaited_owners())
+    sessions.push_back({owner.worker, to_underlying(client)});
   std::ranges::copy(owner_prober_.probe_owners(sessions), std::back_inserter(workers));
   return workers;
 }

@@ -145,8 +145,9 @@ enum class ReplyCode : uint16_t {
   kDroppedTable = 7,    // Body: TableId.
   kInvalidRequest = 8,  // Body: a std::string that names the cause.
   kMemoryLimit = 9,     // The fragment would create rows on a full server. Body: a std::string that names the cause.
-  kApplying = 10,   // The entry only applied some of the worker's committed fragments. Send the request again at once.
-  kLaterPush = 11,  // Not the answer, which follows. Body: the Duration that a later push states as its start time.
+  kApplying = 10,    // The entry only applied some of the worker's committed fragments. Send the request again at once.
+  kLaterPush = 11,   // Not the answer, which follows. Body: the Duration that a later push states as its start time.
+  kProbeOwner = 12,  // From a head to the client's gateway, which does not pass it on. See OwnerProber. Body: WorkerId.
 };
 
 struct ReplyHeader {

@@ -39,7 +39,6 @@ def test_servers_that_have_every_range_stay_within_their_memory_until_the_others
     check_memory_after_partial_start(namespace_cluster, slice(0, None, 3))
 
 
-@pytest.mark.xfail(reason="a new table waits for a server that the managers evict only after 5 s", strict=False)
 def test_table_creation_is_prompt_while_a_server_is_cut_from_the_managers(namespace_cluster):
     cluster = namespace_cluster
     cluster.start()
@@ -61,7 +60,6 @@ while True:
 """
 
 
-@pytest.mark.xfail(reason="a head cannot probe a worker behind a gateway", raises=chainps.TimeoutError, strict=False)
 def test_paused_worker_behind_a_gateway_does_not_delay_sync(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(ranges=1)  # The head of any other range would probe the worker.

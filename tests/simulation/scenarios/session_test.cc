@@ -162,15 +162,46 @@ TEST(Session, APausedWorkerDelaysTheSyncOfAnotherByLessThanTwoSeconds) {
   }
 }
 
-TEST(Session, ASyncFencesNoLiveWorkerThatWaitsForAnotherRange) {
+Worker& open_worker_behind_gateway(Scenario& scenario) {
+  Worker& worker = scenario.workload.start_worker("writer");
+  scenario.network.add_rule({.sources = {&worker.get_host()},
+                             .destinations = {&scenario.get_member(kHead).get_host()},
+                             .is_bidirectional = true,
+                             .effect = RuleEffect::kRefuse});
+  scenario.wait_for_success(worker.get_record().get_open_call());
+  return worker;
+}
+
+TEST(Session, AFailedWorkerBehindAGatewayDelaysTheSyncOfAnotherByLessThanTwoSeconds) {
+  for (const bool is_crash : {false, true}) {
+    run_scenario({}, [&](Scenario& scenario) {
+      Worker& worker = open_worker_behind_gateway(scenario);
+      Worker& reader = scenario.open_worker("reader");
+      const TrackedRows rows{scenario.create_row()};
+      for (int count = 0; count < 2; ++count) scenario.wait_for_success(worker.push(rows));
+      if (is_crash) {
+        worker.crash();
+      } else {
+        worker.pause();
+      }
+      const Call& sync = reader.sync();
+      scenario.train_for(1950ms);
+      EXPECT_TRUE(sync.status);
+      EXPECT_EQ(scenario.count_applied_pushes(reader, rows[0]), 2);
+      if (!is_crash) worker.resume();
+    });
+  }
+}
+
+void check_sync_fences_no_waiting_worker(bool uses_gateway) {
   const SimulationOptions options{.cluster = {.server_count = 8, .range_count = 8}, .workload = {.worker_count = 0}};
-  run_scenario(options, [](Scenario& scenario) {
+  run_scenario(options, [&](Scenario& scenario) {
     const std::vector<RangeConfig> ranges = scenario.cluster.get_map().ranges;
     const auto other_range = std::ranges::find_if(ranges, [&](const RangeConfig& range) {
       return std::ranges::none_of(range.members, [&](ServerId member) { return ranges[0].has_member(member); });
     });
     ASSERT_NE(other_range, ranges.end());
-    Worker& worker = scenario.open_worker("writer");
+    Worker& worker = uses_gateway ? open_worker_behind_gateway(scenario) : scenario.open_worker("writer");
     Worker& reader = scenario.open_worker("reader");
     const TrackedRows rows{scenario.create_row(), scenario.create_row(other_range - ranges.begin())};
     scenario.wait_for_success(worker.push(rows));
@@ -187,6 +218,12 @@ TEST(Session, ASyncFencesNoLiveWorkerThatWaitsForAnotherRange) {
     scenario.wait_for_success(sync);
   });
 }
+
+TEST(Session, ASyncFencesNoLiveWorkerThatWaitsForAnotherRange) {
+  check_sync_fences_no_waiting_worker(/*uses_gateway=*/false);
+}
+
+TEST(Session, ASyncFencesNoLiveWorkerBehindAGateway) { check_sync_fences_no_waiting_worker(/*uses_gateway=*/true); }
 
 TEST(Session, LargePushesBeyondTheDiskLimitNeverWaitForEachOtherInACycle) {
   SimulationOptions options{
@@ -211,6 +248,32 @@ TEST(Session, LargePushesBeyondTheDiskLimitNeverWaitForEachOtherInACycle) {
   });
 }
 
+TEST(Session, ManagersThatCrashAfterAFenceDoNotBlockTheQueueOfLargePushes) {
+  SimulationOptions options{.workload = {.worker_count = 0}};
+  options.cluster.limits.pending_push_bytes = 1;
+  for (const std::vector<uint32_t>& manager_indexes : {std::vector<uint32_t>{0}, {1}, {2}, {0, 1, 2}}) {
+    run_scenario(options, [&](Scenario& scenario) {
+      const std::array workers = {&scenario.open_worker("first"), &scenario.open_worker("second")};
+      for (Worker* worker : workers) push_first_step(scenario, *worker);
+      for (size_t index = 0; index < workers.size(); ++index) {
+        scenario.hold_frames(*workers[index], scenario.cluster.get_server(scenario.get_range(index).members.front()));
+        workers[index]->push(
+            {scenario.create_row(0), scenario.create_row(0), scenario.create_row(1), scenario.create_row(1)});
+      }
+      scenario.scheduler.run_for(80ms);
+      scenario.network.remove_all_rules();
+      scenario.hold_frames(match_frames(Operation::kResolve));
+      scenario.wait_for_delivery(match_frames(Operation::kFence));
+      scenario.scheduler.run_for(50ms);
+      for (const uint32_t index : manager_indexes) scenario.cluster.get_manager(index).crash();
+      // The isolation keeps a RESOLVE that is in flight from arriving.
+      scenario.network.remove_all_rules();
+      for (const uint32_t index : manager_indexes) scenario.isolate_process(scenario.cluster.get_manager(index));
+      scenario.expect_progress(manager_indexes.size() == 1 ? 2s : 12s);
+    });
+  }
+}
+
 TEST(Session, AWorkerWhoseClockIsAheadDoesNotStarveBeyondTheDiskLimit) {
   SimulationOptions options{.workload = {.worker_count = 0}};
   options.cluster.limits.pending_push_bytes = 1;
@@ -230,6 +293,36 @@ TEST(Session, AWorkerWhoseClockIsAheadDoesNotStarveBeyondTheDiskLimit) {
       }
       scenario.scheduler.run_for(100us);
     }
+  });
+}
+
+TEST(Session, NewClientsStarveNoWorkerWhoseClockIsAhead) {
+  SimulationOptions options{.workload = {.worker_count = 0}};
+  options.cluster.limits.pending_push_bytes = 1;
+  run_scenario(options, [](Scenario& scenario) {
+    const auto push_rows = [&](Worker& worker) { worker.push({scenario.create_row(), scenario.create_row()}); };
+    Worker& blocking_worker = scenario.open_worker("blocking");
+    Worker& skewed_worker = scenario.open_worker("skewed");
+    skewed_worker.step_clock(2000h);
+    for (Worker* worker : {&blocking_worker, &skewed_worker}) push_first_step(scenario, *worker);
+    // A push that cannot reach range 1 holds the queue of range 0.
+    const auto start_stalled_push = [&](Worker& worker) {
+      const RuleId rule =
+          scenario.hold_frames(worker, scenario.cluster.get_server(scenario.get_range(1).members.front()));
+      worker.push({scenario.create_row(0), scenario.create_row(0), scenario.create_row(1)});
+      scenario.scheduler.run_for(10ms);
+      return rule;
+    };
+    const RuleId rule = start_stalled_push(blocking_worker);
+    push_rows(skewed_worker);
+    scenario.scheduler.run_for(10ms);
+    Worker& new_worker = scenario.open_worker("new");
+    push_first_step(scenario, new_worker);
+    start_stalled_push(new_worker);
+    ASSERT_EQ(skewed_worker.get_pending_call_count(), 1);
+    scenario.network.remove_rule(rule);
+    scenario.scheduler.run_for(50ms);
+    EXPECT_EQ(skewed_worker.get_pending_call_count(), 0);
   });
 }
 
