@@ -8,7 +8,7 @@
   read. Otherwise an idle connection whose end is still unnoticed could vouch for terms that a rollback repeats.
 - **Rejected.** A longer timeout: TCP's backoff would delay the response past the proof's deadline. The start time in etcd's metrics: a snapshot of a
   virtual machine preserves it.
-- **Cost.** One thread and one connection per manager and member. A restart that no manager can rule out is recorded as soon as before.
+- **Cost.** One thread and one connection per manager and member. A restart that no manager can rule out is recorded after 1.1 s, as before.
 - **What remains.** TCP's keepalive ends the idle connection during a partition of 30 to 60 s. If one name stands for all members, the managers
   observe only one, and lose their proof with it. Polling each address of a name was not tried. Both cases wait for an operator, and lose nothing.
 - **Tests.** `test_server_that_crashes_during_a_partition_of_the_managers_is_replaced`, and the expected failure
