@@ -32,12 +32,15 @@ void cut_power_of_members(Scenario& scenario) {
     cut_power(scenario.cluster.get_server(member), scenario.scheduler.get_random());
 }
 
+bool has_synced_snapshot(Scenario& scenario, const SimulatedServer& server) {
+  const RangeConfig& range = scenario.get_range();
+  const Replica* replica = server.nodes[range.get_thread_index(server.info)].get_replicas().find_replica(range.id);
+  return replica->build_report().snapshot_epoch == range.epoch;
+}
+
 bool has_synced_snapshots(Scenario& scenario) {
   return std::ranges::all_of(scenario.get_range().members, [&](ServerId member) {
-    const SimulatedServer& server = scenario.cluster.get_server(member);
-    const RangeConfig& range = scenario.get_range();
-    const Replica* replica = server.nodes[range.get_thread_index(server.info)].get_replicas().find_replica(range.id);
-    return replica->build_report().snapshot_epoch == range.epoch;
+    return has_synced_snapshot(scenario, scenario.cluster.get_server(member));
   });
 }
 
@@ -223,6 +226,52 @@ TEST(SyncedEpoch, TheOldRowsAreNotServedIfTheOnlyDirectoryIsOldOrLacksItsSnapsho
     restore_power(scenario.cluster);
     expect_no_live_member(scenario);
   }
+}
+
+void truncate_snapshots(VirtualDisk& disk) {
+  for (const auto& [path, file] : disk.files) {
+    if (path.ends_with(".snapshot")) file->content.resize(file->synced_bytes = 100);
+  }
+}
+
+TEST(SyncedEpoch, TheCompleteLogOfOneMemberReplacesTheTruncatedSnapshotOfTheOther) {
+  for (const bool is_head_damaged : {false, true}) {
+    run_scenario(kSlowSnapshotOptions, [&](Scenario& scenario) {
+      SimulatedServer& damaged = scenario.get_member(is_head_damaged ? kHead : kMiddle);
+      SimulatedServer& intact = scenario.get_member(is_head_damaged ? kMiddle : kHead);
+      intact.data_disk.added_latency = 2ms;
+      SimulatedServer& paused = evict_tail(scenario);
+      scenario.wait_until("the first snapshot", [&] { return has_synced_snapshot(scenario, damaged); });
+      push_new_row(scenario);
+      scenario.train_for(50ms);
+      ASSERT_FALSE(has_synced_snapshot(scenario, intact));
+      cut_power_of_members(scenario);
+      truncate_snapshots(damaged.data_disk);
+      paused.resume();
+      restore_power(scenario.cluster);
+      expect_full_repair(scenario);
+    });
+  }
+}
+
+TEST(SyncedEpoch, TheRangeIsReportedLostIfBothSnapshotsAreTruncated) {
+  Scenario scenario(kOneChainOptions, /*seed=*/1, /*is_traced=*/false);
+  scenario.start();
+  SimulatedServer& paused = evict_tail(scenario);
+  scenario.wait_until("the snapshots", [&] { return has_synced_snapshots(scenario); });
+  push_new_row(scenario);
+  scenario.train_for(200ms);
+  scenario.crash_members();
+  scenario.train_for(2s);
+  for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) truncate_snapshots(server->data_disk);
+  scenario.cluster.restart_managers();  // Neither they nor the map then know an applied index.
+  ClusterMap map = scenario.cluster.get_map();
+  map.ranges.front().min_rebuilt_index = kNoLogIndex;
+  publish_successor_map(scenario, std::move(map));
+  paused.resume();
+  restore_power(scenario.cluster);
+  EXPECT_THROW(scenario.train_for(10s), Violation);  // MapHistory does not know of the damage, and expects no loss.
+  EXPECT_TRUE(scenario.cluster.has_reported_loss());
 }
 
 TEST(SyncedEpoch, RestartedManagersRefuseAnOldDirectoryBesideAnEmptyOne) {
