@@ -74,8 +74,11 @@ class ThreadedFileSystem::Output final : public OutputFile {
     submit_batch();
     parent_.submit_job(
         path_,
-        [state = state_] {
-          state->run_unless_failed([&] { state->file->sync_file(); });
+        [state = state_, path = path_, files = parent_.durable_files_] {
+          state->run_unless_failed([&] {
+            state->file->sync_file();
+            if (files != nullptr) files->add_file(path, state->file->get_byte_count());
+          });
           throw_if_error(state->status);
           if (!state->is_closed) state->free_bytes = state->file->get_free_bytes();
         },
@@ -191,7 +194,13 @@ std::unique_ptr<InputFile> ThreadedFileSystem::open_file(const std::string& path
 
 void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
-  submit_job(path, make_write_operation(write_file_atomically, path, std::move(content)), std::move(callback));
+  submit_job(
+      path,
+      [this, path, write_content = make_write_operation(write_file_atomically, path, std::move(content))] {
+        write_content();
+        if (durable_files_ != nullptr) durable_files_->add_file(path, 0);
+      },
+      std::move(callback));
 }
 
 void ThreadedFileSystem::publish_file(const std::string& path, Buffer content,
@@ -200,7 +209,11 @@ void ThreadedFileSystem::publish_file(const std::string& path, Buffer content,
 }
 
 void ThreadedFileSystem::remove_file(const std::string& path) {
-  submit_job(path, [path] { std::filesystem::remove(path); });
+  if (durable_files_ != nullptr) durable_files_->forget_file(path);
+  submit_job(path, [this, path] {
+    if (durable_files_ != nullptr) durable_files_->forget_file(path);  // A sync may have been in flight.
+    std::filesystem::remove(path);
+  });
 }
 
 void ThreadedFileSystem::list_directory(const std::string& path,

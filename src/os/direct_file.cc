@@ -9,6 +9,8 @@
 #include <array>
 #include <memory>
 
+#include "os/durable_files.h"
+
 namespace chainps {
 namespace {
 
@@ -71,6 +73,8 @@ void DirectFile::sync_file() {
   reopen_file();
   write_bytes(partial_block_);
   if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
+  if (is_file_missing(path_.native(), get_byte_count()))
+    throw_error(StatusCode::kIoError, "cannot sync {}: another program has deleted or replaced it", path_.native());
   posix_fadvise(file_.get(), 0, static_cast<off_t>(offset_), POSIX_FADV_DONTNEED);
   if (is_descriptor_scarce(file_)) file_ = {};
   if (!std::exchange(is_name_durable_, true)) sync_directories();

@@ -18,7 +18,20 @@ class DataDirectoryLock {
   [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }
   [[nodiscard]] const StoredConfiguration& get_configuration() const { return configuration_; }
 
+  /// Whether the locked file is still in the directory.
+  [[nodiscard]] bool is_held() const;
+  /// Locks the directory again. Throws an Error if it is unusable, or if another server holds it or has left files
+  /// there.
+  void restore_lock();
+  /// Whether the directory has the file by which the next process vouches for the files of this one: the disk id or the
+  /// start marker.
+  [[nodiscard]] bool has_identity() const;
+  void restore_identity() const;
+
  private:
+  [[nodiscard]] std::filesystem::path get_identity_path() const;
+
+  ServerId server_;
   FileDescriptor lock_;
   DiskId disk_id_{};
   DataDirectoryOptions options_;

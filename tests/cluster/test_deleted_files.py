@@ -1,0 +1,106 @@
+"""Another program deletes or replaces the files in the data directory of a running server."""
+
+import shutil
+import signal
+import time
+
+import numpy as np
+import pytest
+from counting_workers import check_counts, run_workers, wait_for_steps
+from harness import TIMEOUT_S, get_error, list_servers, wait_until
+
+import chainps
+
+IDS = np.arange(200)
+
+
+def increment_rows(cluster):
+    """Adds 1 to every row, and returns the distinct values of the rows."""
+    with chainps.connect(cluster.file, "trainer", timeout=30) as client:
+        table = client.create_table("item", 1, chainps.SGD(lr=1))
+        table.push(IDS, -np.ones((len(IDS), 1)))
+        return set(table.pull(IDS)[:, 0])
+
+
+def delete_files(cluster, name, pattern="*"):
+    for path in list(cluster.get_data_directory(name).glob(pattern)):
+        path.unlink(missing_ok=True)
+
+
+def wait_for_complete_directory(cluster, name):
+    wait_until(lambda: "is complete again" in cluster.read_log(name))
+    cluster.wait_for_status(lambda status: status["healthy"])
+
+
+@pytest.mark.parametrize("pattern", ["*", "*.snapshot", "disk-id"])
+def test_stop_saves_the_model_after_its_files_were_deleted(namespace_cluster, pattern):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", ranges=3)
+    increment_rows(cluster)
+    for name in cluster.servers:
+        delete_files(cluster, name, pattern)
+    cluster.run_command("stop")
+    assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
+    cluster.start_nodes(*cluster.servers)
+    assert increment_rows(cluster) == {2}
+
+
+@pytest.mark.sanitized
+def test_directories_that_were_emptied_in_turn_under_load_survive_a_crash_of_all_servers(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", ranges=3)
+    with run_workers(cluster) as steps:
+        for name in cluster.servers:
+            wait_for_steps(steps)
+            delete_files(cluster, name)
+            wait_for_complete_directory(cluster, name)
+    cluster.restart_nodes(*cluster.servers)
+    assert (check_counts(cluster) >= steps).all()
+
+
+def test_synced_files_are_used_after_the_directories_were_deleted(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=3)
+    increment_rows(cluster)
+    paused, *crashed = cluster.servers
+    for name in crashed:
+        shutil.rmtree(cluster.get_data_directory(name), ignore_errors=True)
+        wait_for_complete_directory(cluster, name)
+    cluster.pause_nodes(paused)
+    increment_rows(cluster)
+    cluster.restart_nodes(*crashed)
+    cluster.resume_nodes(paused)
+    assert increment_rows(cluster) == {3}
+
+
+def test_server_does_not_take_over_a_directory_that_has_replaced_its_own(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", ranges=3)
+    increment_rows(cluster)
+    name = cluster.servers[0]
+    disk_id_file = cluster.get_data_directory(name) / "disk-id"
+    disk_id_file.write_text("1234\n")
+    delete_files(cluster, name, "lock")
+    cluster.wait_for_status(lambda status: name in list_servers(status, "evicted"))
+    assert "was replaced" in get_error("stop", "--cluster", cluster.file)
+    assert disk_id_file.read_text() == "1234\n"
+
+
+def test_stop_that_waits_for_space_saves_its_deleted_snapshots_again(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=3)
+    increment_rows(cluster)
+    directories = [cluster.get_data_directory(name) for name in cluster.servers]
+    for directory in directories:
+        (directory / "configuration-0").unlink(missing_ok=True)
+        (directory / "configuration-0").mkdir()  # The map cannot be stored, as on a full disk.
+    cluster.signal_nodes(signal.SIGINT, *cluster.servers)
+    for name, directory in zip(cluster.servers, directories, strict=True):
+        wait_until(lambda directory=directory: len(list(directory.glob("*.snapshot"))) >= 3)
+        wait_until(lambda name=name: "the server retries" in cluster.read_log(name))
+        time.sleep(0.2)  # A snapshot that is still unfinished would fail at its next sync instead.
+        delete_files(cluster, name, "*.snapshot")
+        (directory / "configuration-0").rmdir()
+    assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
+    cluster.start_nodes(*cluster.servers)
+    assert increment_rows(cluster) == {2}
