@@ -50,6 +50,8 @@ bool has_returned_without_data(const ServerInfo& witness, const ServerViews& ser
   // A later process with its data may still confirm, unless it has fallen silent before the return, as in a power loss.
   constexpr Duration kSuccessorSilence = 1s;
   const TimePoint witness_time = servers.at(witness.id).threads.front().receive_time;
+  // The default name is the address, which a scheduler may give to any other server.
+  const bool has_explicit_name = witness.name != witness.address;
   TimePoint data_time = witness_time;
   TimePoint return_time = witness_time;
   for (const auto& [id, server] : servers) {
@@ -58,7 +60,7 @@ bool has_returned_without_data(const ServerInfo& witness, const ServerViews& ser
     if (!server.has_reported() || server.is_presumed_dead() || receive_time <= witness_time) continue;
     if (server.info.has_promises_of(witness)) {
       data_time = std::max(data_time, receive_time + kSuccessorSilence);
-    } else if (server.info.name == witness.name) {
+    } else if (server.info.name == witness.name && (has_explicit_name || server.info.has_directory_of(witness))) {
       return_time = std::max(return_time, receive_time);
     }
   }

@@ -31,10 +31,11 @@ bool is_gone(Cluster& cluster, const SimulatedServer& server) {
   return !has_left_files(server);
 }
 
-/// Whether a live server on the machine of the dead server `server` has its name, but not its files.
+/// Whether a live server on the machine of the dead server `server` has its explicit name, but not its files.
 bool has_returned_empty(Cluster& cluster, const SimulatedServer& server) {
   return std::ranges::any_of(cluster.list_live_servers(), [&](const SimulatedServer* other) {
-    return &other->get_host() == &server.get_host() && !other->info.has_promises_of(server.info);
+    return &other->get_host() == &server.get_host() && !other->info.has_promises_of(server.info) &&
+           (server.info.name != server.info.address || other->info.has_directory_of(server.info));
   });
 }
 

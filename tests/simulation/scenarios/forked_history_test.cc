@@ -69,7 +69,9 @@ TEST(ForkedHistory, NewerDisksKeepTheirFilesAndStopAClusterThatContinuedFromAnOl
 }
 
 TEST(ForkedHistory, CrashedServersKeepTheFilesOfASyncedEpochThatTheClusterHasAbandoned) {
-  run_scenario(make_fork_options(Durability::kMemory), [](Scenario& scenario) {
+  SimulationOptions options = make_fork_options(Durability::kMemory);
+  options.cluster.has_explicit_names = true;
+  run_scenario(options, [](Scenario& scenario) {
     Cluster& cluster = scenario.cluster;
     const VirtualStore::Records image = cluster.get_store().records;
     std::array emptied_servers = {&scenario.get_member(kMiddle), &scenario.get_member(kTail)};

@@ -102,7 +102,9 @@ TEST(OrderlyStop, OutdatedFilesAreNotServedWhenTheLaterServersCrash) {
 }
 
 TEST(OrderlyStop, ADataDirectoryFromAnEarlierStopIsNotServed) {
-  run_scenario(kThreeServerOptions, [](Scenario& scenario) {
+  SimulationOptions options = kThreeServerOptions;
+  options.cluster.has_explicit_names = true;
+  run_scenario(options, [](Scenario& scenario) {
     SimulatedServer& server = scenario.get_member(kTail);
     stop_every_server(scenario);
     const auto old_files = server.data_disk.files;

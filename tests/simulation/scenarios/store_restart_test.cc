@@ -10,8 +10,11 @@ namespace chainps::simulation {
 namespace {
 
 SimulationOptions make_store_restart_options(uint32_t server_count, Durability durability) {
-  return {.cluster = {.server_count = server_count, .range_count = 1, .max_thread_count = 1, .durability = durability},
-          .workload = {.operation_mask = kPushAndPullMask}};
+  SimulationOptions options{
+      .cluster = {.server_count = server_count, .range_count = 1, .max_thread_count = 1, .durability = durability},
+      .workload = {.operation_mask = kPushAndPullMask}};
+  options.cluster.has_explicit_names = true;
+  return options;
 }
 
 /// Afterwards no manager knows a later map, and no worker can report one.
