@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/text.h"
@@ -30,11 +31,13 @@ constexpr const char* kReservedFileName = "model.json.reserved";
 constexpr size_t kReservedFileBytes = 16 * kKiB;
 constexpr const char* kAutomaticCheckpointsKey = "automatic_checkpoints";  // Releases up to 0.2.0 lack it.
 constexpr const char* kDataDirectoryKey = "data_directory";
+constexpr const char* kManagerAddressKey = "manager_address";
 
 std::string format_model_record(const ModelRecord& record, const std::filesystem::path& data_directory) {
   nlohmann::json json = record;
   json[kAutomaticCheckpointsKey] = record.automatic_checkpoints;
   json[kDataDirectoryKey] = canonical(data_directory).native();
+  json[kManagerAddressKey] = record.manager_address;
   return json.dump(2) + "\n";
 }
 
@@ -79,6 +82,7 @@ LocalModel::LocalModel(std::filesystem::path data_directory) : data_directory_(s
   try {
     const auto json = nlohmann::json::parse(read_file(path));
     record_ = json;
+    record_.manager_address = json.value(kManagerAddressKey, "");
     // A copy of the directory shares linked checkpoints with the original, which still needs them.
     if (is_symlink(get_checkpoint_directory()) && json.value(kDataDirectoryKey, "") != canonical(data_directory_))
       return;
@@ -137,7 +141,8 @@ void LocalModel::mark_serving(const std::optional<CheckpointDirectory>& restored
                 .checkpoint = checkpoint,
                 .start_unix_time_s = get_unix_time_s(),
                 .durability = durability,
-                .automatic_checkpoints = record_.automatic_checkpoints});
+                .automatic_checkpoints = record_.automatic_checkpoints,
+                .manager_address = ClusterFile::read(data_directory_ / kClusterFileName).managers.front()});
 }
 
 void LocalModel::mark_lost(Durability durability) {
@@ -224,8 +229,11 @@ std::optional<CheckpointDirectory> LocalModel::find_latest_checkpoint() const {
   for (const std::filesystem::path& directory : directories) {
     try {
       CheckpointDirectory checkpoint(directory);
+      // Other clusters may share a linked checkpoint directory.
+      const std::vector<std::string>& managers = checkpoint.get_manifest().source.manager_addresses;
+      const bool is_own = record_.manager_address.empty() || contains_value(managers, record_.manager_address);
       if (directory == data_directory_ / record_.checkpoint ||
-          checkpoint.get_manifest().unix_time_s >= record_.start_unix_time_s) {
+          (is_own && checkpoint.get_manifest().unix_time_s >= record_.start_unix_time_s)) {
         return checkpoint;
       }
     } catch (const Error&) {

@@ -22,6 +22,8 @@ struct ModelRecord {
   /// The names of the periodic and final checkpoints that the clusters of this directory wrote, oldest first. Only
   /// these are ever removed: a similar name may be the user's.
   std::set<std::string> automatic_checkpoints;
+  /// Of the first manager of the serving cluster, whose checkpoints name it. Empty in the records of earlier releases.
+  std::string manager_address;
 };
 
 /// The checkpoint that a serving model was loaded from, and the Unix time of that load in seconds.

@@ -530,3 +530,27 @@ def test_crash_after_a_restore_is_reported_with_the_restored_checkpoint(cluster,
     crash_cluster(cluster)
     error = run_down(cluster, expect_success=False).stderr
     assert str(tmp_path / "saved") in shlex.split(re.search("chainps (up --.*)", error)[1])
+
+
+@pytest.mark.parametrize("checkpoint_interval_s", [0, 1])
+def test_up_advises_no_checkpoint_of_another_cluster_in_a_linked_directory(cluster, tmp_path, checkpoint_interval_s):
+    other = Cluster(tmp_path / "other")
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    for directory in (cluster.data_directory, other.data_directory):
+        directory.mkdir()
+        (directory / "checkpoints").symlink_to(disk)
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.stop()
+    cluster.start("--threads", 1, "--checkpoint-interval", checkpoint_interval_s, ranges=3)
+    push_row(cluster)
+    for _ in range(3 if checkpoint_interval_s else 0):  # The last of these checkpoints has begun after the push.
+        manifests = set(disk.glob("*/manifest.chainps"))
+        wait_until(lambda manifests=manifests: set(disk.glob("*/manifest.chainps")) - manifests)
+    crash_cluster(cluster)
+    other.start("--threads", 1, ranges=3)
+    other.stop()
+    error = run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False).stderr
+    run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach")
+    assert push_row(cluster) == (3 if checkpoint_interval_s else 2)
