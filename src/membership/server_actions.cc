@@ -138,6 +138,10 @@ Status check_drain_space(const ClusterMap& map, const ClusterMap& next, const st
   const auto is_moved = [&](const RangeConfig& range) { return std::ranges::any_of(range.members, is_drained); };
   if (limits.spaces.empty() || std::ranges::any_of(servers, is_full) || std::ranges::none_of(map.ranges, is_moved))
     return {};
+  // An accepted drain waits for a server that may only be paused. Each of its moves is still checked.
+  const auto is_accepted = [&](ServerId server) { return map.find_server(server)->is_drain_requested; };
+  const auto may_return = [&](ServerId server) { return may_return_to_service(*map.find_server(server)); };
+  if (std::ranges::all_of(servers, is_accepted) && std::ranges::any_of(map.ring, may_return)) return {};
   const ShareLimits memory_limits;
   const MoveBudget budget(map, memory_limits, limits.spaces);
   std::map<ServerId, double> added_shares = compute_target_shares(next);

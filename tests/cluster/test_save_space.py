@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, get_error, wait_until
+from harness import TIMEOUT_S, get_error, list_servers, wait_until
 
 import chainps
 
@@ -14,8 +14,8 @@ DIM = 256
 IDS = np.arange(40_000)  # 20 MiB for each of six servers.
 
 
-def start_on_disks(cluster, disk_mib=30):
-    cluster.configure_nodes(servers=6, thread_count=1)
+def start_on_disks(cluster, disk_mib=30, server_count=6):
+    cluster.configure_nodes(servers=server_count, ranges=2 * server_count, thread_count=1)
     for name in cluster.servers:  # The mounts end with the hosts.
         directory = cluster.get_data_directory(name)
         directory.mkdir(parents=True)
@@ -60,6 +60,20 @@ def test_servers_that_stop_in_turn_need_only_the_disk_space_of_their_own_replica
     cluster.start_nodes(*cluster.servers)
     check_rows(cluster)
     cluster.wait_until_ready()
+
+
+def test_pause_does_not_end_accepted_drains_for_lack_of_disk_space(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=36, server_count=8)
+    stopping, paused = cluster.servers[:3], cluster.servers[3]
+    cluster.signal_nodes(signal.SIGTERM, *stopping)
+    cluster.wait_for_status(lambda status: not set(stopping) & set(list_servers(status, "serving")))
+    cluster.pause_nodes(paused)
+    time.sleep(1)
+    cluster.resume_nodes(paused)
+    for name in stopping:
+        cluster.processes[name].wait(30)
+    check_rows(cluster)
 
 
 def test_servers_on_one_file_system_share_its_space(namespace_cluster):

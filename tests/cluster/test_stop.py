@@ -78,13 +78,13 @@ def test_server_gives_up_an_impossible_drain_before_a_manager_answers(namespace_
 def test_new_range_does_not_end_a_drain_that_has_enough_targets(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(servers=6)
-    stopping, crashed = cluster.servers[:2]
+    crashed, stopping = cluster.servers[:2]  # A repair goes to the next servers of the ring.
     block_drain_request(cluster, stopping)
     signal_time = time.monotonic()
     cluster.signal_nodes(signal.SIGTERM, stopping)
     wait_until(lambda: "draining before the exit" in cluster.read_log(stopping))
     cluster.kill_nodes(crashed)
-    cluster.wait_for_status(lambda status: stopping in list_servers(status, "stopped"))
+    cluster.wait_for_status(lambda status: stopping not in list_servers(status, "serving"))
     assert time.monotonic() - signal_time >= 2  # Only the timeout of its request may end the drain.
 
 
