@@ -104,3 +104,22 @@ def test_stop_that_waits_for_space_saves_its_deleted_snapshots_again(namespace_c
     assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
     cluster.start_nodes(*cluster.servers)
     assert increment_rows(cluster) == {2}
+
+
+@pytest.mark.xfail(reason="a rebuild takes a read error for corruption", raises=chainps.DataLossError)
+def test_saved_model_is_used_once_its_files_are_readable_again(namespace_cluster, tmp_path):
+    cluster = namespace_cluster
+    cluster.start(ranges=3)
+    increment_rows(cluster)
+    cluster.run_command("stop")
+    assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
+    paths = [path for name in cluster.servers for path in cluster.get_data_directory(name).glob("*.snapshot")]
+    for path in paths:
+        shutil.move(path, tmp_path / path.name)
+        path.symlink_to(path.name)  # Opening it fails with ELOOP.
+    cluster.start_nodes(*cluster.servers)
+    wait_until(lambda: any("cannot rebuild range" in cluster.read_log(name) for name in cluster.servers))
+    time.sleep(5)  # The managers try each directory meanwhile.
+    for path in paths:
+        (tmp_path / path.name).replace(path)
+    assert increment_rows(cluster) == {2}
