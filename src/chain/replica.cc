@@ -119,7 +119,9 @@ void Replica::stop_serving() {
 
 bool Replica::prepare_snapshot_replacement() {
   if (!idle_log_) return false;
-  if (!server_.directory.has_replaceable_snapshot(config_))
+  // Unfinished snapshots beside those of earlier synced epochs could fill the disk in every retry.
+  const bool has_earlier_snapshot = synced_snapshot_.file && synced_snapshot_.epoch != config_.epoch;
+  if (!has_earlier_snapshot && !server_.directory.has_replaceable_snapshot(config_))
     return synced_snapshot_.file && idle_log_->get_persistence() == nullptr;
   idle_log_->set_persistence(nullptr);
   return true;
