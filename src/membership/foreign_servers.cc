@@ -24,7 +24,7 @@ std::string describe_history(const ServerHeartbeat& heartbeat, HistoryRelation r
   if (relation == HistoryRelation::kUnrelated) {
     return fmt::format(
         "server {:?} has the data of cluster {:016x}, but etcd has another cluster. To keep etcd's, stop that server "
-        "and empty its data directory. To return to {:016x}, stop all nodes, wipe etcd, and start only its servers",
+        "and move its data directory away. To return to {:016x}, stop all nodes, wipe etcd, and start only its servers",
         name, cluster, cluster);
   }
   const std::string fork = fmt::format("server {:?} has data of map {}, but the cluster has continued from map {}",

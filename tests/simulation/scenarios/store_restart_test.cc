@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/test_hooks.h"
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
@@ -243,6 +245,34 @@ TEST(StoreRestart, ARangeWithoutAConfirmedMemberWaitsForItsFormerMembers) {
       EXPECT_FALSE(take_probe_counts().contains("abandoned_history_kept"));
     });
   }
+}
+
+// Expected failure: the crashed members confirm the map with their log files, although a rebuild needs the former
+// member.
+TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
+  SimulationOptions options = make_store_restart_options(3, Durability::kMemory);
+  options.workload.worker_count = 0;
+  Scenario scenario(options, /*seed=*/1, /*is_traced=*/false);
+  scenario.start();
+  Cluster& cluster = scenario.cluster;
+  SimulatedServer& former_member = scenario.get_member(kTail);
+  RuleId isolation = scenario.isolate_process(former_member);
+  scenario.wait_for_eviction(former_member);
+  scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+  const VirtualStore::Records image = cluster.get_store().records;
+  const MapVersion version = cluster.get_map().version;
+
+  scenario.crash_members();
+  scenario.network.remove_rule(isolation);
+  scenario.wait_until("a later map", [&] { return former_member.nodes[0].get_map().version > version; });
+  isolation = scenario.isolate_process(former_member);
+  revert_manager_disks(scenario, image);
+  restore_power(cluster);
+  scenario.scheduler.run_for(5s);
+  scenario.network.remove_rule(isolation);
+  scenario.scheduler.run_for(5s);
+  const bool is_abandoned = former_member.nodes[0].build_heartbeat().abandoning_recovery.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_abandoned), "is_abandoned");
 }
 
 TEST(StoreRestart, LosesNothingIfAnOperatorRemovesAMemberThatIsGone) {
