@@ -9,3 +9,6 @@
 - **Cost.** A second decoding of the state per restart, and an optional field in the record. A deliberate change by exactly the recorded factors is undone.
 - **Limit.** A scaling at the top of the epoch still counts twice if other code has also changed the rate since the previous epoch. An expected failure shows it.
 - **Tests.** `tests/python/test_job_prologue.py`.
+- **Regressions.** A second check found that the load undid a new learning rate inside a wrapper object and each rank's seed, made references into an object stale,
+  and raised for a buffer from `inference_mode`. The fix is therefore undone for objects that are no module, optimizer or scheduler; an expected failure shows that.
+  A module with such a buffer is loaded in inference mode. Also open: after a load of any module, such as a teacher, nothing is undone.

@@ -6,3 +6,5 @@
 - **Fix.** `unscale_` shares the flag among the unscaled optimizers that have not stepped, if one is a `chainps.torch.Optimizer`.
 - **Cost.** `chainps.torch` wraps `GradScaler.unscale_`. An unrelated optimizer that is unscaled at the same time also skips that step.
 - **Test.** `test_overflow_before_common_clipping_skips_both_optimizers`.
+- **Regression.** A second check found that one rank's overflow in an unwrapped layer made DDP's replicas diverge. With several ranks, only an overflow that DDP
+  gives to all of them is shared now (`test_overflow_of_an_unwrapped_layer_keeps_the_replicas_equal`). For ranks without DDP the bug is open, with an expected failure.

@@ -106,3 +106,47 @@ def test_load_after_resume_reaches_the_rows_and_the_local_layers(run_program):
 def test_rates_that_are_scaled_before_and_after_an_epoch_are_scaled_once(run_program):
     run_program(halve_rates, has_crash=True, epilogue=halve_rates)
     assert run_program(halve_rates, has_crash=False, epilogue=halve_rates) == [1.3125] * 2
+
+
+class History:
+    def __init__(self):
+        self.entries = []
+
+    def state_dict(self):
+        return {"entries": self.entries}
+
+    def load_state_dict(self, state):
+        self.entries = state["entries"]
+
+
+def test_reference_into_an_object_stays_valid_after_resume(cluster, name):
+    for crash_index in (1, None):
+        with contextlib.suppress(SimulatedCrashError), cluster.connect(name) as client:
+            job = resume(client, {"history": (history := History())})
+            entries = history.entries
+            for index in job.iterate_batches(range(3)):
+                client.push({})
+                entries.append(index)
+                if index == crash_index:
+                    raise SimulatedCrashError
+    assert history.entries == [0, 1, 2]
+
+
+def test_job_resumes_with_a_buffer_that_was_computed_in_inference_mode(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            job = resume(client, {"model": (model := torch.nn.BatchNorm1d(1))})
+            with torch.inference_mode():
+                model.running_mean = model.running_mean + 1
+            next(job.iterate_batches(range(2)))
+            assert model.running_mean.item() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change may be new, or specific to the rank")
+def test_code_before_the_saved_epoch_changes_a_custom_object_once(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            job = resume(client, {"history": (history := History())})
+            history.entries.append(job.epoch)
+            next(job.iterate_batches(range(2)))
+    assert history.entries == [0]

@@ -113,3 +113,17 @@ def test_close_succeeds_in_an_exit_handler_that_follows_the_finalizer(cluster, n
     assert run_script(source, cluster.cluster_file, name) == "None\n"
     with cluster.connect() as client:
         assert client.get_table(name).pull([0]).item() == 5
+
+
+def test_deferred_write_to_a_dense_does_not_hide_the_failure_of_a_push(client, name):
+    dense = chainps.torch.Dense(layer := torch.nn.Linear(1, 1), client=client, name=name)
+    dense(torch.ones(1)).backward()
+    alias = layer.weight.detach()
+    table = client.create_table(f"{name} dropped", 1)
+    client.drop_table(table.name)
+    table.push_async([0], [[1]])
+    alias.fill_(7)
+    with pytest.raises(chainps.NotFoundError):
+        client.flush()
+    client.flush()
+    assert client.get_table(f"{name}.weight").pull().item() == 7

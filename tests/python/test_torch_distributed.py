@@ -4,10 +4,13 @@ import copy
 import datetime
 import functools
 import importlib
+import json
 import multiprocessing
 import os
+import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 import torch
@@ -1103,3 +1106,109 @@ def average_gradients_in_buffer(client, rank, name):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the program's buffer is an ordinary tensor")
 def test_manual_average_in_a_buffer_is_applied_once_or_refused(run_ranks, name):
     assert run_ranks(average_gradients_in_buffer, name)[0] in (None, [1])
+
+
+def overflow_unwrapped_layer(client, rank, name):
+    embedding, tower, probe = build_counters(client, name, 2), nn.Linear(1, 1), nn.Linear(1, 1)
+    nn.init.zeros_(tower.bias)
+    wrapper, scaler = DistributedDataParallel(tower), torch.amp.GradScaler("cpu")
+    optimizers = [Optimizer(embedding), *(torch.optim.SGD(layer.parameters(), 1) for layer in (tower, probe))]
+    output = wrapper(embedding(torch.tensor([rank])))
+    scaler.scale(output + probe(output.detach()) * (1e38 if rank else 1)).sum().backward()
+    for optimizer in optimizers:
+        scaler.unscale_(optimizer)
+    for optimizer in optimizers:
+        scaler.step(optimizer)
+    return tower.bias.item()
+
+
+def test_overflow_of_an_unwrapped_layer_keeps_the_replicas_equal(run_ranks, name):
+    assert run_ranks(overflow_unwrapped_layer, name) == [-1, -1]
+
+
+def step_during_a_background_report(client, rank, name):
+    embedding, wrapper = build_counters(client, name, 2), DistributedDataParallel(nn.Linear(1, 1))
+    optimizer, has_started = Optimizer(embedding), threading.Event()
+    wrapper(embedding(torch.tensor([rank]))).sum().backward()
+
+    def encode_report(report, encode=json.dumps):
+        if not has_started.is_set():
+            has_started.set()
+            time.sleep(0.5)
+        return encode(report)
+
+    with mock.patch("json.dumps", encode_report), ThreadPoolExecutor(1) as executor:
+        push = executor.submit(client.push, {})
+        assert has_started.wait(60)
+        optimizer.step()
+        push.result()
+    return embedding.weight.tolist()
+
+
+def test_push_of_another_thread_does_not_block_the_reads_of_ranks(run_ranks, name):
+    first_rows, second_rows = run_ranks(step_during_a_background_report, name)
+    assert first_rows == second_rows
+
+
+def test_client_releases_the_store_of_a_destroyed_group(cluster, run_script, name):
+    source = """
+        import gc, os, sys, torch, torch._dynamo, chainps, chainps.torch
+
+        def train_fold(client):
+            embedding = chainps.torch.Embedding(1, 1, client=client, name=sys.argv[2])
+            wrapper = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
+            wrapper(embedding(torch.tensor(0))).backward()
+            assert client._pending_gradients is not None
+
+        os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+        with chainps.connect(sys.argv[1]) as client:
+            torch.distributed.init_process_group("gloo", f"file://{os.getcwd()}/store", world_size=1, rank=0)
+            train_fold(client)
+            torch.distributed.destroy_process_group()
+            while gc.collect():
+                pass
+            assert not os.path.exists("store")
+            client.push({})
+    """
+    run_script(source, cluster.cluster_file, name)
+
+
+def clip_overflow_without_wrapper(client, rank, name):
+    model = nn.ModuleList([build_counters(client, name, 2), nn.Embedding(2, 1)])
+    optimizers, scaler = [Optimizer(model), torch.optim.SGD(model[1].parameters(), 1)], torch.amp.GradScaler("cpu")
+    scaler.scale(model[0](torch.tensor(rank)) * float("nan") + model[1](torch.tensor(rank))).backward()
+    for optimizer in optimizers:
+        scaler.unscale_(optimizer)
+    nn.utils.clip_grad_norm_(model.parameters(), 1)
+    for optimizer in optimizers:
+        scaler.step(optimizer)
+    return bool(model[1].weight.isfinite().all())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the local layers may be replicas, which must all step")
+def test_overflow_before_common_clipping_without_a_wrapper_skips_both_optimizers(run_ranks, name):
+    assert all(run_ranks(clip_overflow_without_wrapper, name))
+
+
+def read_after_a_push_that_spans_the_backward_pass(anonymous_client, rank, name):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        embedding, wrapper = build_counters(client, name, 2), DistributedDataParallel(nn.Linear(1, 1))
+        optimizer = Optimizer(embedding)
+        wrapper(embedding(torch.tensor([rank]))).sum().backward()
+        with mock.patch.object(client, "_admit_push", return_value=True):  # As if admitted before the backward pass.
+            client.push({})
+        if rank == 1:  # Steps only after the read of rank 0, unless that waits for this step.
+            barrier, deadline = distributed.barrier(async_op=True), time.monotonic() + 30
+            while not barrier.is_completed() and time.monotonic() < deadline:
+                time.sleep(0.01)
+        optimizer.step()
+        rows = embedding.weight.tolist()
+        if rank == 0:
+            distributed.barrier()
+    return rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the push advances last_step without a report")
+def test_push_in_flight_during_the_backward_pass_does_not_count_as_a_step(run_ranks, name):
+    first_rows, second_rows = run_ranks(read_after_a_push_that_spans_the_backward_pass, name)
+    assert first_rows == second_rows

@@ -202,10 +202,21 @@ class DenseStore:
 
     def _synchronize_parameters(self) -> None:
         """Runs in each flush and sync of the client, after which reads must reflect all acknowledged pushes."""
-        with contextlib.suppress(NotFoundError):  # A write to a dropped tensor is void.
+        try:
             self.publish_writes()
+        except NotFoundError:  # A write to a dropped tensor is void, but the error may be that of an earlier push.
+            if not self._has_dropped_tensor():
+                raise
         if self.phase != Phase.INITIALIZING:
             self.invalidate_parameters(self.parameters.values())
+
+    def _has_dropped_tensor(self) -> bool:
+        try:
+            for table in self._auxiliary_tables.values():
+                table.count_rows()
+        except NotFoundError:
+            return True
+        return False
 
     def _synchronize_buffers(self) -> None:
         """Runs after each sync of the client, because the use of a buffer cannot trigger a pull."""

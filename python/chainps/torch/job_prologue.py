@@ -3,6 +3,7 @@
 The saved state already has the effects of that code. A changed program may also set new hyperparameters there.
 """
 
+import contextlib
 import math
 from collections.abc import Mapping
 from typing import Any
@@ -29,7 +30,10 @@ def are_factors_repeated(factors: list[float], saved_factors: list[float]) -> bo
 
 
 def undo_prologue(objects: Mapping[str, Any], states: Mapping[str, Any], has_repeated_factors: bool) -> None:
-    """Loads `states`, but those of optimizers and schedulers only if the program has advanced its schedule again."""
+    """Loads `states`, but those of optimizers and schedulers only if the program has advanced its schedule again.
+
+    Objects of other types keep their state, which may hold a new learning rate, a rank's seed or a referenced list.
+    """
     scheduler_keys = [key for key, value in objects.items() if _is_scheduler(value, states[key])]
     is_schedule_repeated = has_repeated_factors or any(
         objects[key].last_epoch != states[key]["last_epoch"] for key in scheduler_keys
@@ -37,12 +41,17 @@ def undo_prologue(objects: Mapping[str, Any], states: Mapping[str, Any], has_rep
     with keep_server_rows():
         for key, value in objects.items():
             if key in scheduler_keys or hasattr(value, "param_groups"):
-                is_loaded = is_schedule_repeated
-            else:  # A module with other layers is that of a changed program.
-                is_module = isinstance(value, torch.nn.Module)
-                is_loaded = not is_module or _get_shapes(value.state_dict()) == _get_shapes(states[key])
-            if is_loaded:
-                value.load_state_dict(states[key])
+                if is_schedule_repeated:
+                    value.load_state_dict(states[key])
+            elif isinstance(value, torch.nn.Module):
+                _restore_module(value, states[key])
+
+
+def _restore_module(module: torch.nn.Module, state: Mapping[str, Any]) -> None:
+    if _get_shapes(module.state_dict()) == _get_shapes(state):  # Other layers are those of a changed program.
+        has_inference_buffer = any(buffer.is_inference() for buffer in module.buffers())
+        with torch.inference_mode() if has_inference_buffer else contextlib.nullcontext():
+            module.load_state_dict(state)
 
 
 def _is_scheduler(value: object, state: object) -> bool:

@@ -7,12 +7,14 @@ from collections.abc import Callable
 from typing import Any
 
 import torch
+from torch import distributed
 from torch.amp.grad_scaler import OptState
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.optimizer import Optimizer, list_server_parameters
+from chainps.torch.padding import list_wrapped_parameters
 from chainps.torch.state_aliases import replace_copied_entries
 
 _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
@@ -54,14 +56,24 @@ def _unscale_and_share_overflow(self: torch.amp.GradScaler, optimizer: torch.opt
     _unscale_gradients(self, optimizer)
     if not self.is_enabled():
         return
-    if isinstance(optimizer, Optimizer):
-        self._per_optimizer_states[id(optimizer)]["has_server_parameters"] = True
+    self._per_optimizer_states[id(optimizer)]["optimizer"] = optimizer
     states = [state for state in self._per_optimizer_states.values() if state["stage"] is OptState.UNSCALED]
-    if any("has_server_parameters" in state for state in states):
-        flags = [flag for state in states for flag in state["found_inf_per_device"].values()]
-        if any(flags):
-            for flag in flags:
-                flag.fill_(1)
+    if any(isinstance(state.get("optimizer"), Optimizer) for state in states):
+        overflows = [state.get("optimizer") for state in states if any(state["found_inf_per_device"].values())]
+        if any(map(_is_overflow_common, filter(None, overflows))):
+            for state in states:
+                for flag in state["found_inf_per_device"].values():
+                    flag.fill_(1)
+
+
+def _is_overflow_common(optimizer: torch.optim.Optimizer) -> bool:
+    """Returns whether all ranks see an overflow of `optimizer`. Sharing any other would make replicas diverge."""
+    if not distributed.is_available() or not distributed.is_initialized() or distributed.get_world_size() == 1:
+        return True
+    wrapped_ids = set(map(id, list_wrapped_parameters()))
+    if isinstance(optimizer, Optimizer):
+        return bool(wrapped_ids)
+    return any(id(parameter) in wrapped_ids for group in optimizer.param_groups for parameter in group["params"])
 
 
 def _refuse_server_state(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:

@@ -1,0 +1,96 @@
+"""Tests which tables, pushes and writes a restart attributes to a saved job."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import torch
+
+pytest.importorskip("torch", minversion="2.3")
+
+import chainps
+from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, resume
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+
+def build_objects(client, name):
+    model = Embedding(4, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
+    return {"model": model, "rows": Optimizer(model)}
+
+
+def train_epoch(job, model, rows):
+    for index in job.iterate_batches(range(4)):
+        rows.zero_grad()
+        model(torch.tensor(index)).neg().backward()
+        rows.step()
+
+
+def test_model_with_only_other_tables_does_not_resume_the_job(cluster, name):
+    with cluster.connect(name) as client:
+        objects = build_objects(client, name)
+        train_epoch(resume(client, objects), **objects)
+        objects = build_objects(client, f"{name} second")
+        with pytest.raises(chainps.ConflictError, match="another name"):
+            resume(client, objects)
+        train_epoch(resume(client, objects, name=f"{name} second"), **objects)
+        assert objects["model"].weight.flatten().tolist() == [1] * 4
+        with keep_server_rows():
+            assert not resume(client, objects).is_new
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job numbers the pushes of all threads together")
+def test_push_of_a_background_thread_does_not_replace_that_of_a_batch(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client, ThreadPoolExecutor(1) as executor:
+            table, events = (client.create_table(name + suffix, 1, chainps.SGD(1)) for suffix in ("", " events"))
+            for index in resume(client, {}).iterate_batches(range(2)):
+                if index == 1 and not is_restart:
+                    executor.submit(events.push, [0], [[-1]]).result()
+                    break
+                table.push([index], [[-1]])
+            counts = table.pull([0, 1]).ravel().tolist()
+    assert counts == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another process's initialization counts as training")
+def test_new_job_applies_or_refuses_a_copy_after_a_failed_start(cluster, name):
+    for is_restart in (False, True):
+        with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
+            model = Embedding(4, 1, client=client, name=name)
+            torch.nn.init.normal_(model.weight)
+            client.flush()
+            if resume(client, {"model": model}).is_new and is_restart:
+                model.weight.data.copy_(torch.full((4, 1), 7.0))
+                assert model(torch.arange(4)).flatten().tolist() == [7] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Dense sees only the result of an initial write")
+def test_first_scaling_of_a_trained_dense_is_applied_or_refused(cluster, name):
+    for is_restart in (False, True):
+        with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
+            layer = torch.nn.Embedding.from_pretrained(torch.zeros(4, 1), freeze=False)
+            model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+            if is_restart:
+                layer.weight.data.mul_(0.5)
+                assert model(torch.tensor(0)).item() == 0.5
+            else:
+                train_epoch(resume(client, {}), model, Optimizer(model))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 has not recorded its writes")
+def test_job_that_version_0_2_saved_applies_or_refuses_a_write_after_its_last_push():
+    checkpoint = Path(__file__).with_name("job_of_version_0_2") / "checkpoint"
+    with (
+        chainps.LocalCluster(ranges=4, restore=checkpoint) as cluster,
+        cluster.connect("trainer-0") as client,
+        contextlib.suppress(chainps.ConflictError),
+    ):
+        model = Embedding(25, 1, client=client, name="counts")
+        for index in resume(client, {}, name="counts").iterate_batches(range(12)):
+            model.table.push([index], [[-1]])
+            if index == 6:  # The saved job has stopped here.
+                model.weight.data[24] = 1
+            model.table.push([12 + index], [[-1]])
+        assert model.weight[24].item() == 1
