@@ -11,5 +11,6 @@
 - **Cost.** One thread and one connection per manager and member. A restart that no manager can rule out is recorded after 1.1 s, as before.
 - **What remains.** TCP's keepalive ends the idle connection during a partition of 30 to 60 s. If one name stands for all members, the managers
   observe only one, and lose their proof with it. Polling each address of a name was not tried. Both cases wait for an operator, and lose nothing.
+  An external etcd [has no idle connection](bug-http-proxy-hides-etcd-rollback.md), so there a partition of 2 s suffices.
 - **Tests.** `test_server_that_crashes_during_a_partition_of_the_managers_is_replaced`, and the expected failure
   `test_server_is_replaced_after_an_election_in_an_etcd_with_one_name`.

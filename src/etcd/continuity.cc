@@ -19,10 +19,13 @@ constexpr Duration kPeerProofTimeout = 1s;
 EtcdContinuity::EtcdContinuity(const ClusterFile& cluster) : key_prefix_(cluster.etcd_prefix) {
   for (const std::string& endpoint : cluster.etcd_endpoints)
     members_.emplace_back(cluster, endpoint).idle_member = &idle_members_.emplace_back(cluster, endpoint);
-  for (Member& member : members_) {
-    for (Member* target : {&member, member.idle_member})
-      threads_.emplace_back([this, target](const std::stop_token& stop_token) { poll_member(*target, stop_token); });
-  }
+  const auto start_thread = [this](Member& member) {
+    threads_.emplace_back([this, &member](const std::stop_token& stop_token) { poll_member(member, stop_token); });
+  };
+  std::ranges::for_each(members_, start_thread);
+  // An idle connection to an HTTP proxy outlives the member. Only the managers' own etcd cannot have such a proxy,
+  // because it uses mutual TLS with a private CA.
+  if (!cluster.etcd_peers.empty()) std::ranges::for_each(idle_members_, start_thread);
 }
 
 void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_token) {

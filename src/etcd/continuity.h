@@ -18,7 +18,8 @@ inline constexpr const char* kEtcdTermKey = "etcd-term";
 ///
 /// Either begins a new Raft term. A connection that has stayed open since the previous term proves that its member has
 /// not restarted, and a majority of such members has every committed write. One thread keeps each connection.
-/// A poll that times out in a partition closes its connection, so each member has a second one that stays idle.
+/// A poll that times out in a partition closes its connection, so each member of the managers' own etcd has a second
+/// one that stays idle.
 class EtcdContinuity {
  public:
   explicit EtcdContinuity(const ClusterFile& cluster);

@@ -6,8 +6,10 @@ import re
 import shutil
 import socket
 import subprocess
+import threading
 import time
 from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from harness import call_etcd, get_error, run_chainps, wait_until
@@ -312,6 +314,56 @@ def test_server_is_replaced_after_an_election_in_an_etcd_with_one_name(namespace
     cluster.network.name_server.records["etcd"] = [host.address for host in hosts]
     cluster.network.power_off_hosts(leader.name, "server-0")
     assert run_trainer(cluster, 5, timeout=15) == 5
+
+
+@contextlib.contextmanager
+def run_http_proxy(backend_address):
+    """Listens on port 2379. Each request uses a new backend connection, so clients' connections outlive the backend."""
+
+    class ProxyHandler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+        disable_nagle_algorithm = True
+
+        def handle(self):
+            with contextlib.suppress(OSError):
+                super().handle()
+
+        def do_POST(self):
+            with contextlib.closing(HTTPConnection(backend_address, 2379, timeout=5)) as connection:
+                connection.request("POST", self.path, self.rfile.read(int(self.headers["Content-Length"])))
+                response = connection.getresponse()
+                body = response.read()
+            self.send_response_only(response.status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with ThreadingHTTPServer(("", 2379), ProxyHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            yield
+        finally:
+            proxy.shutdown()
+
+
+def test_http_proxy_does_not_hide_a_restart_of_etcd_during_a_partition(namespace_cluster):
+    cluster = namespace_cluster
+    host = cluster.network.add_host("etcd")
+    urls = [f"--{kind}-client-urls=http://{host.address}:2379" for kind in ("listen", "advertise")]
+    command = ["etcd", f"--data-dir={host.directory / 'etcd'}", *urls]
+    host.start_process(*command, log_name="etcd")
+    with run_http_proxy(host.address):
+        cluster.configure_nodes("--etcd", "http://client:2379", ranges=3, thread_count=1)
+        cluster.start_nodes(*cluster.node_commands)
+        version = cluster.wait_for_status(lambda status: status["healthy"])["map_version"]
+        cluster.network.cut_links("client", cluster.managers)
+        time.sleep(4)  # Every poll times out.
+        host.kill_processes()
+        host.start_process(*command, log_name="etcd")
+        wait_until(lambda: is_etcd_leader(host))
+        cluster.network.heal_links()
+        # The servers confirm the map, because etcd may have started from old files.
+        cluster.wait_for_status(lambda status: status["map_version"] > version + 10**8)
 
 
 def is_etcd_leader(host):
