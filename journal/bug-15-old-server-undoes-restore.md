@@ -18,6 +18,7 @@ one that has read etcd.
 refuses while no last member of some range is known to have exited: by a refused connection, a crash verdict, an orderly stop or a
 removal. One suffices, because only a manager can take a member out of a chain, and an earlier epoch that still serves includes every
 later member. After powering off all three machines of a range, an operator must `remove` them or pass `--assume-stopped`.
+An [unconfirmed map](bug-restore-trusts-rolled-back-map.md) needs the exit of every server.
 
 **What remains, and why no fix exists.** A firewall may cut off servers and a worker, and reset the others' connections. Compare three
 runs that are equal up to a time T:

@@ -48,6 +48,17 @@ EtcdClient::EtcdClient(const ClusterFile& cluster, Duration retry_duration)
     members_.emplace_back(cluster, endpoint).prefetch_address();
 }
 
+bool EtcdClient::is_term_confirmed() {
+  uint64_t term = 0;
+  const StoreResult recorded_term = call_with_retries([&](EtcdKeyspace& keyspace) {
+    StoreResult result{.value = keyspace.read_value(kEtcdTermKey)};
+    term = keyspace.get_latest_term();
+    return result;
+  });
+  throw_if_error(recorded_term.status);
+  return recorded_term.value == std::to_string(term);
+}
+
 StoreResult EtcdClient::read_record(const std::string& key) {
   return call_with_retries([&](EtcdKeyspace& keyspace) { return StoreResult{.value = keyspace.read_value(key)}; });
 }

@@ -31,6 +31,9 @@ class EtcdClient {
   void require_generation(const std::string& token) { generation_ = std::make_shared<EtcdGeneration>(token); }
   void accept_any_generation() { generation_.reset(); }
 
+  /// Whether a manager has ruled out or recorded every restart of etcd so far. Throws if etcd does not answer.
+  bool is_term_confirmed();
+
   StoreResult read_record(const std::string& key);
   StoreResult compare_and_swap(const std::string& key, const std::string& expected_value, const std::string& new_value);
   /// Like a swap of the map, but it also starts a new generation, without owner numbers and tables.

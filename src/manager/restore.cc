@@ -59,8 +59,10 @@ std::vector<ServerId> list_last_members(const RangeConfig& range) {
 }
 
 // Invariant: no range of the replaced cluster can still answer a worker, whose pushes would be lost. Without managers,
-// a range needs each of its last members, so the exit of one suffices. Silence does not show an exit.
-void check_ranges_have_stopped(const ClusterMap& map, const std::set<std::string>& refusing_addresses) {
+// a range needs each of its last members, so the exit of one suffices. Silence does not show an exit. If etcd may
+// have lost newer maps, any server may be a last member.
+void check_ranges_have_stopped(const ClusterMap& map, bool may_be_outdated,
+                               const std::set<std::string>& refusing_addresses) {
   const auto has_exited = [&](ServerId server) {
     return map.has_crashed(server) || refusing_addresses.contains(map.find_server(server)->info.address);
   };
@@ -68,6 +70,9 @@ void check_ranges_have_stopped(const ClusterMap& map, const std::set<std::string
   for (const RangeConfig& range : map.ranges) {
     const std::vector<ServerId> members = list_last_members(range);
     if (std::ranges::none_of(members, has_exited)) silent_servers.insert(members.begin(), members.end());
+  }
+  for (const ServerRecord& server : map.servers) {
+    if (may_be_outdated && !has_exited(server.info.id)) silent_servers.insert(server.info.id);
   }
   if (silent_servers.empty()) return;
   throw_error(StatusCode::kConflict,
@@ -142,12 +147,14 @@ std::string advance_generation(EtcdClient& etcd, const std::string& expected_tok
   return token;
 }
 
-ClusterMap read_stored_map(EtcdClient& etcd) {
+MapRecord read_stored_map_record(EtcdClient& etcd) {
   const StoreResult result = etcd.read_record(kMapKey);
   MapRecord record;
   throw_if_error(decode_map_record(result.status, result.value, record));
-  return record.map;
+  return record;
 }
+
+ClusterMap read_stored_map(EtcdClient& etcd) { return read_stored_map_record(etcd).map; }
 
 /// A silent manager can no longer use etcd. One that runs would still give the previous map to the new servers.
 void wait_for_suspended_managers(const ClusterFile& cluster, Duration timeout) {
@@ -206,7 +213,10 @@ void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& chec
   const Manifest& manifest = checkpoint.get_manifest();
   EtcdClient etcd(cluster, timeout);
   std::string token = require_stored_generation(etcd);
-  ClusterMap map = read_stored_map(etcd);
+  const bool is_term_confirmed = etcd.is_term_confirmed();  // A manager fences the map before it confirms a term.
+  const MapRecord stored = read_stored_map_record(etcd);
+  const bool may_be_outdated = !is_term_confirmed || stored.fence.has_value();
+  ClusterMap map = stored.map;
   std::vector<std::string> addresses = list_connected_servers(cluster);
   addresses.reserve(addresses.size() + map.servers.size());
   for (const ServerRecord& server : map.servers) addresses.push_back(server.info.address);
@@ -218,7 +228,7 @@ void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& chec
     }
     throw_running_server_error(*probe.running_address);
   }
-  if (!assumes_stopped) check_ranges_have_stopped(map, probe.refusing_addresses);
+  if (!assumes_stopped) check_ranges_have_stopped(map, may_be_outdated, probe.refusing_addresses);
   if (!assumes_stopped && is_source_map_lost(cluster, manifest.source, map))
     check_source_has_stopped(cluster, manifest.source);
   token = advance_generation(etcd, token, /*is_suspended=*/true);

@@ -192,11 +192,29 @@ def test_restore_into_a_wiped_etcd_refuses_while_servers_newer_than_the_checkpoi
 def test_restore_proceeds_if_one_member_of_each_range_has_exited(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)
-    cluster.pause_nodes(*cluster.managers)
+    cluster.network.cut_links(cluster.managers, cluster.servers)  # All three remain members.
     cluster.network.power_off_hosts("server-0", "server-1")
-    cluster.kill_nodes("server-2", *cluster.managers)
-    cluster.start_nodes(*cluster.managers)
+    cluster.kill_nodes("server-2")
     restore_checkpoint(cluster, checkpoint, add_servers(cluster))
+    assert run_trainer(cluster) == 5
+
+
+@pytest.mark.parametrize("backup_kind", ["files", "image"])
+def test_restore_into_a_rolled_back_etcd_needs_the_exit_of_every_server(namespace_cluster, backup_kind):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    back_up_directories(cluster, *cluster.managers)  # They have the map of the checkpoint.
+    if backup_kind == "image":
+        for path in list(cluster.directory.glob("*.backup/**/chainps-inode")):
+            path.unlink()  # It tells a copy of the files from an image of the disk.
+    cluster.kill_nodes("server-0")
+    assert run_trainer(cluster, 5) == 10  # The other two serve without it.
+    cluster.network.partition_hosts("server-1", "server-2")
+    cluster.kill_nodes(*cluster.managers)
+    restore_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+    restore_checkpoint(cluster, checkpoint, add_servers(cluster), "--assume-stopped")
     assert run_trainer(cluster) == 5
 
 
@@ -289,6 +307,8 @@ def roll_back_etcd_and_last_old_server(cluster):
     cluster.pause_nodes("server-2")
     shutil.copytree(directory, backup, ignore=shutil.ignore_patterns("*.tmp"))
     cluster.resume_nodes("server-2")
+    time.sleep(1)  # A slow copy gets the server evicted, and it must be a member again before the others crash.
+    cluster.wait_until_ready()
     cluster.kill_nodes("server-0", "server-1")
     new_servers = add_servers(cluster)[:2]
     cluster.start_nodes(*new_servers)
