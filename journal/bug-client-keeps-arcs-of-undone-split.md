@@ -9,3 +9,6 @@ the worker divided its rows by the old arcs.
 **Fix.** The route table compares the arcs. It costs one pass over the ranges per map.
 
 **Test.** `RouteTableTest.AdoptsOtherArcsOfAMapWithTheSameRangeCount`.
+
+**The same mistake** was in `CheckpointCoordinator`, which ended an attempt only if the number of ranges changed. It now compares
+the arcs too: `CheckpointCoordinatorTest.FailsIfTheArcsChangeAndTheRangeCountDoesNot`.
