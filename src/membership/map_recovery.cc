@@ -53,17 +53,21 @@ bool has_returned_without_data(const ServerInfo& witness, const ServerViews& ser
   // The default name is the address, which a scheduler may give to any other server.
   const bool has_explicit_name = witness.name != witness.address;
   TimePoint data_time = witness_time;
-  TimePoint return_time = witness_time;
+  TimePoint name_time = witness_time;
+  TimePoint directory_time = witness_time;
   for (const auto& [id, server] : servers) {
     const TimePoint receive_time = server.threads.front().receive_time;
     // The manager also remembers the processes that had this name before the witness.
     if (!server.has_reported() || server.is_presumed_dead() || receive_time <= witness_time) continue;
     if (server.info.has_promises_of(witness)) {
       data_time = std::max(data_time, receive_time + kSuccessorSilence);
-    } else if (server.info.name == witness.name && (has_explicit_name || server.info.has_directory_of(witness))) {
-      return_time = std::max(return_time, receive_time);
+    } else {
+      // These may be two processes, if servers have exchanged their addresses.
+      if (server.info.name == witness.name) name_time = std::max(name_time, receive_time);
+      if (server.info.has_directory_of(witness)) directory_time = std::max(directory_time, receive_time);
     }
   }
+  const TimePoint return_time = has_explicit_name ? name_time : std::min(name_time, directory_time);
   return return_time > data_time;
 }
 

@@ -58,3 +58,21 @@ def test_old_etcd_image_waits_for_servers_whose_addresses_others_have_taken(name
     cluster.restart_nodes(*others)
     cluster.wait_until_ready()
     assert increment_rows(cluster) == {3}
+
+
+def test_unnamed_servers_exchange_their_addresses_in_a_power_loss_of_the_managers(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes(servers=4, ranges=4, thread_count=1)
+    commands = cluster.node_commands
+    for name in cluster.servers:
+        commands[name].remove(f"--name={name}")
+        commands[name].append(f"--data-dir={cluster.get_data_directory(name)}")
+    cluster.start_nodes(*commands)
+    cluster.wait_until_ready()
+    increment_rows(cluster)
+    first, second = cluster.servers[:2]
+    cluster.kill_nodes(*cluster.managers)
+    cluster.kill_nodes(first, second)
+    commands[first][-1], commands[second][-1] = commands[second][-1], commands[first][-1]
+    cluster.start_nodes(first, second, *cluster.managers)
+    assert increment_rows(cluster) == {2}
