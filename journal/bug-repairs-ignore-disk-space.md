@@ -18,8 +18,7 @@
   repair then ignored the space, and a later stop hung: `test_stop_fits_after_training_without_a_stopped_server`.
 - **A second cause.** An independent, model-run check saw the staggered start hang in 2 of 13 runs. Four synced snapshots had begun beside those of earlier synced epochs,
   and failed together in every retry. A stop now cancels such snapshots, and writes them in turn.
-- **Also found by that check, and kept.** A stopping server with a full disk does not exit while its range waits for space, and `remove` needs `--accept-data-loss` for a rebuilt
-  range that waits. Repairing in the first case would let one write error during a stop overfill the other disks.
+- **Also found by that check.** [Three stalls](bug-stalls-for-disk-space.md).
 - **Reruns.** The scripts passed with SIGINT 0.1 and 0.5 s apart, SIGTERM 0.3 s apart, factors of 1.0 to 1.5, a training worker, and a staggered start. They had to wait 1 s
   after shrinking the disks: with factor 1.0, a signal before the next measurement still overfilled them in two of two runs.
 - **Tests.** `tests/cluster/test_save_space.py` and `test_stop_after_a_staggered_start_needs_space_for_one_save`.

@@ -141,7 +141,8 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
     delay_next_copy(server, now);
   }
   if (thread.has_reported()) suspicion_.record_heartbeat_gap(server, now - thread.receive_time, now);
-  if (!heartbeat.write_error.empty() && now - std::exchange(server.last_write_error_time, now) > kMaxWriteErrorGap)
+  if (!heartbeat.write_error.empty() && now - std::exchange(server.last_write_error_time, now) > kMaxWriteErrorGap &&
+      server.stop.write_error.empty())
     server.first_write_error_time = now;
   // Only thread 0 exchanges its registry. The others keep reporting the inherited one, which could seem newer for good.
   if (heartbeat.thread_index != 0) heartbeat.registry = {};
@@ -169,6 +170,10 @@ void FailureDetector::record_stop(const StopNotice& notice, TimePoint now) {
   const auto view = servers_.find(notice.server);
   if (view == servers_.end() || notice.phase < view->second.stop.phase) return;
   ServerView& server = view->second;
+  // The errors of one stop are one series, however long each attempt takes.
+  if (!notice.write_error.empty() && now - std::exchange(server.last_write_error_time, now) > kMaxWriteErrorGap &&
+      server.stop.write_error.empty())
+    server.first_write_error_time = now;
   // The notices of the server's other threads must not hide the error of one.
   if (notice.phase > server.stop.phase || !notice.write_error.empty()) server.stop = notice;
   server.stop_notice_time = now;

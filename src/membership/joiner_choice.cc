@@ -15,7 +15,10 @@ bool is_independent_of_participants(const ClusterMap& map, const RangeConfig& ra
 
 bool needs_save_space(const ClusterMap& map, const RangeConfig& range, const SaveLimits& limits,
                       const MoveBudget& budget) {
-  const auto has_failed = [&](ServerId server) { return !map.is_available(server) && !has_begun_stop(map, server); };
+  // A server that cannot complete its save exits only after the repair.
+  const auto has_failed = [&](ServerId server) {
+    return !map.is_available(server) && !(has_begun_stop(map, server) && has_savable_copies(map, server, limits));
+  };
   const auto is_full = [&](ServerId server) {
     return map.is_available(server) && limits.full_servers.contains(server);
   };

@@ -12,6 +12,8 @@ constexpr double kSaveShareResolution = 1.0 / 1024;
 constexpr Duration kSaveMeasurementDelay = 2 * kDirectorySpaceInterval;
 /// After a restart, synced snapshots may fill a disk until they have replaced those of the stop.
 constexpr Duration kWriteErrorTimeout = 10s;
+/// The concurrent writes of a stop may fail once, and fit when they are retried.
+constexpr Duration kStopWriteErrorTimeout = 4s;
 
 double get_snapshot_bytes(const ReplicaReport& report) {
   return static_cast<double>(report.state_bytes + report.row_count * sizeof(uint64_t));
@@ -41,9 +43,9 @@ double estimate_ring_bytes(const ClusterMap& map, const ServerViews& servers) {
 }
 
 bool has_failing_writes(const ServerView& server, TimePoint now) {
-  return !server.stop.write_error.empty() ||
-         (now - server.last_write_error_time <= kMaxWriteErrorGap &&
-          server.last_write_error_time - server.first_write_error_time >= kWriteErrorTimeout);
+  const Duration error_duration = server.last_write_error_time - server.first_write_error_time;
+  if (!server.stop.write_error.empty()) return error_duration >= kStopWriteErrorTimeout;
+  return now - server.last_write_error_time <= kMaxWriteErrorGap && error_duration >= kWriteErrorTimeout;
 }
 
 }  // namespace

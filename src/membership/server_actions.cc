@@ -100,10 +100,13 @@ Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, 
   assign_spares(decision, {.share_limits = limits});
   // A refusal stops the server for good, so a pause of another must not end all accepted drains at once.
   if (Status status = check_serving_count(map, is_accepted); !status.is_ok()) return status;
+  const auto may_return = [&](ServerId server) { return may_return_to_service(*map.find_server(server)); };
+  if (is_accepted && std::ranges::any_of(map.ring, may_return)) return {};  // Each move still checks the memory.
   return check_target_memory(map, limits);
 }
 
-Status check_removal(const ClusterMap& map, ServerId server, bool is_heard, bool accepts_data_loss) {
+Status check_removal(const ClusterMap& map, ServerId server, bool is_heard, bool accepts_data_loss,
+                     const std::vector<RangeId>& restored_ranges) {
   if (map.is_removed(server)) return {};
   if ((is_heard || map.is_available(server)) && is_in_use(map, server)) {
     return make_status(StatusCode::kConflict, "server {} is alive and holds {} ranges; drain it first",
@@ -112,6 +115,7 @@ Status check_removal(const ClusterMap& map, ServerId server, bool is_heard, bool
   for (const RangeConfig& range : map.ranges) {
     if (accepts_data_loss || !may_need_server(map, range, server)) continue;
     if (std::ranges::any_of(range.members, [&](ServerId member) { return map.is_available(member); })) continue;
+    if (contains_value(restored_ranges, range.id) && server != range.rebuild->former_member) continue;
     return make_status(StatusCode::kConflict,
                        "range {} has no reachable member and may need server {}; pass --accept-data-loss if that "
                        "server can never return",
@@ -164,13 +168,27 @@ Status check_drain_space(const ClusterMap& map, const ClusterMap& next, const st
   return {};
 }
 
+std::vector<RangeId> list_restored_ranges(const ClusterMap& map, const ServerViews& servers) {
+  std::vector<RangeId> ranges;
+  for (const RangeConfig& range : map.ranges) {
+    const auto& rebuild = range.rebuild;
+    if (!rebuild || !map.is_stopped(rebuild->former_member) || !map.is_available(rebuild->target) ||
+        contains_value(range.failed_inputs, RebuildInput{rebuild->target, rebuild->former_member}))
+      continue;
+    const ReplicaReport* report = servers.at(rebuild->target).find_report(range);
+    if (report != nullptr && report->epoch == range.epoch && report->phase == ReplicaPhase::kCaughtUp)
+      ranges.push_back(range.id);
+  }
+  return ranges;
+}
+
 size_t count_needed_ranges(const ClusterMap& map, ServerId server) {
   return std::ranges::count_if(map.ranges,
                                [&](const RangeConfig& range) { return may_need_server(map, range, server); });
 }
 
 Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
-                           const std::vector<ServerId>& heard_servers) {
+                           const std::vector<ServerId>& heard_servers, const std::vector<RangeId>& restored_ranges) {
   std::vector<ServerId> servers = request.servers;
   // The caller repeats its request until the map has the result, and the next map may have deleted the record.
   if (request.action == ServerAction::kRemove)
@@ -185,7 +203,7 @@ Status apply_server_action(MapDecision& decision, const ServerActionRequest& req
   }
   for (const ServerId server : servers) {
     const bool is_heard = contains_value(heard_servers, server);
-    Status status = check_removal(decision.map, server, is_heard, request.accepts_data_loss);
+    Status status = check_removal(decision.map, server, is_heard, request.accepts_data_loss, restored_ranges);
     if (!status.is_ok()) return status;
   }
   remove_servers(decision, servers, limits);

@@ -137,29 +137,55 @@ def test_stop_fits_after_training_without_a_stopped_server(namespace_cluster):
     stop_servers(cluster, signal.SIGINT, cluster.servers[1:], timeout_s=10)
 
 
-@pytest.mark.xfail(reason="its ranges wait for disk space", raises=subprocess.TimeoutExpired, strict=False)
 def test_server_with_a_full_disk_exits_beside_a_stopped_one(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=23)
     name = cluster.servers[1]
     cluster.hosts[name].run_command("mount", "-o", "remount,size=1M", cluster.get_data_directory(name))
-    stop_servers(cluster, signal.SIGINT, cluster.servers[:2], timeout_s=10)
+    stop_servers(cluster, signal.SIGINT, cluster.servers[:2], timeout_s=30)
+    check_rows(cluster)
 
 
-@pytest.mark.xfail(reason="a rebuilt range that waits for disk space has no member", strict=False)
 def test_removal_needs_no_accepted_loss_for_a_rebuilt_range(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=23)
     stop_servers(cluster, signal.SIGINT, cluster.servers)
     cluster.start_nodes(*cluster.servers[2:])
-    wait_until(lambda: "no other server has the disk space" in str(cluster.get_status()))
+
+    def are_rebuilds_complete(status):
+        reasons = [entry["stall_reason"] for entry in status["ranges"] if entry["stall_reason"]]
+        awaits_space = ["rebuilt on" in reason and "disk space" in reason for reason in reasons]
+        return len(list_servers(status, "serving")) == 4 and any(awaits_space) and all(awaits_space)
+
+    cluster.wait_for_status(are_rebuilds_complete)
     cluster.run_command("remove", *cluster.servers[:2])
+    check_rows(cluster)
 
 
-@pytest.mark.xfail(reason="refused drains stop a whole chain", raises=chainps.TimeoutError, strict=False)
+def test_removal_is_refused_for_a_range_that_only_stopped_servers_have(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=23)
+    stop_servers(cluster, signal.SIGINT, cluster.servers)
+    cluster.start_nodes(*cluster.servers[4:])
+    wait_until(lambda: "no other server has the disk space" in str(cluster.get_status()))
+    assert "--accept-data-loss" in get_error("remove", "--cluster", cluster.file, *cluster.servers[:4])
+
+
 def test_scale_down_by_sigterm_uses_the_space_of_all_disks(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=30, server_count=8)
     cluster.wait_for_status(lambda status: sum(server["rows"] for server in status["servers"]) == 3 * len(IDS))
     stop_servers(cluster, signal.SIGTERM, cluster.servers[:3])
-    chainps.connect(cluster.file, timeout=5).close()
+    check_rows(cluster)
+    stop_servers(cluster, signal.SIGINT, cluster.servers[3:])
+
+
+def test_server_whose_disk_fills_exits_after_a_stopped_one(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=23)
+    cluster.wait_for_status(lambda status: sum(server["rows"] for server in status["servers"]) == 3 * len(IDS))
+    stop_servers(cluster, signal.SIGINT, cluster.servers[:1])
+    name = cluster.servers[1]
+    cluster.hosts[name].run_command("sh", "-c", f"cat /dev/zero > {cluster.get_data_directory(name)}/filler || true")
+    stop_servers(cluster, signal.SIGINT, [name], timeout_s=30)
+    check_rows(cluster)

@@ -163,6 +163,16 @@ TEST_F(ResizeTest, DrainIsRefusedWithoutEnoughServersOrMemory) {
   }
 }
 
+TEST_F(ResizeTest, AcceptedDrainWaitsForTheMemoryOfAnEvictedServer) {
+  start_cluster(5, 64);
+  limits[ServerId{4}] = 0.95;
+  EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
+  map.find_server(ServerId{2})->state = ServerState::kEvicted;
+  EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
+  map.find_server(ServerId{2})->state = ServerState::kCrashed;
+  EXPECT_THAT(apply_action(ServerAction::kDrainForRestart, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
+}
+
 TEST_F(ResizeTest, ADrainNeedsFewMapsHoweverManyRangesThereAre) {
   start_cluster(4, 1024);
   EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
