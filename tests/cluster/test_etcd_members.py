@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -371,6 +372,32 @@ def is_etcd_leader(host):
         connection.request("GET", "/metrics")
         return b"etcd_server_is_leader 1" in connection.getresponse().read()
     return False
+
+
+def test_old_images_of_two_managers_serve_no_old_rows_after_a_partition_of_the_third(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(spares=1, ranges=3, thread_count=1)
+    assert run_trainer(cluster, 5) == 5
+    leader, *others = cluster.managers  # The first member leads unless an election has occurred.
+    for name in others:
+        back_up_directories(cluster, name)
+    for path in list(cluster.directory.glob("*.backup/**/chainps-inode")):
+        path.unlink()  # It tells a copy of the files from an image of the disk.
+    time.sleep(2)  # The managers reconnect after their pauses.
+    cluster.network.partition_hosts(leader, "server-0", "spare-0")
+    assert run_trainer(cluster, 5) == 10
+    cluster.signal_nodes(signal.SIGINT, "server-1", "server-2")
+    for name in ("server-1", "server-2"):
+        cluster.processes[name].wait(60)
+    cluster.network.power_off_hosts(*others)
+    restore_directories(cluster, *others)
+    cluster.network.heal_links()
+    cluster.network.power_on_hosts(*others)
+    cluster.start_nodes(*others)
+    with contextlib.suppress(chainps.Error):
+        assert run_trainer(cluster, timeout=15) == 10
+    cluster.start_nodes("server-1", "server-2")
+    assert run_trainer(cluster, timeout=60) == 10
 
 
 def test_operator_removes_a_server_that_crashed_while_etcd_was_wiped(namespace_cluster):
