@@ -102,9 +102,7 @@ TEST(OrderlyStop, OutdatedFilesAreNotServedWhenTheLaterServersCrash) {
 }
 
 TEST(OrderlyStop, ADataDirectoryFromAnEarlierStopIsNotServed) {
-  SimulationOptions options = kThreeServerOptions;
-  options.cluster.has_explicit_names = true;
-  run_scenario(options, [](Scenario& scenario) {
+  const auto script = [](Scenario& scenario) {
     SimulatedServer& server = scenario.get_member(kTail);
     stop_every_server(scenario);
     const auto old_files = server.data_disk.files;
@@ -118,6 +116,14 @@ TEST(OrderlyStop, ADataDirectoryFromAnEarlierStopIsNotServed) {
     start_every_manager(scenario);
     scenario.train_for(5s);
     EXPECT_FALSE(has_live_member(scenario));
+  };
+  SimulationOptions options = kThreeServerOptions;
+  options.cluster.has_explicit_names = true;
+  run_scenario(options, script);
+  run_scenario(kThreeServerOptions, [&](Scenario& scenario) {
+    script(scenario);
+    restore_power(scenario.cluster);
+    start_removing_dead_witnesses(scenario);  // A default name does not prove that the machine has returned.
   });
 }
 

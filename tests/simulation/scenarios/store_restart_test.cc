@@ -11,11 +11,12 @@
 namespace chainps::simulation {
 namespace {
 
-SimulationOptions make_store_restart_options(uint32_t server_count, Durability durability) {
+SimulationOptions make_store_restart_options(uint32_t server_count, Durability durability,
+                                             bool has_explicit_names = false) {
   SimulationOptions options{
       .cluster = {.server_count = server_count, .range_count = 1, .max_thread_count = 1, .durability = durability},
       .workload = {.operation_mask = kPushAndPullMask}};
-  options.cluster.has_explicit_names = true;
+  options.cluster.has_explicit_names = has_explicit_names;
   return options;
 }
 
@@ -158,7 +159,8 @@ TEST(StoreRestart, NeedsNoOperatorIfSparesAreGoneOrTwoMembersReturnEmpty) {
 
 TEST(StoreRestart, NeedsNoOperatorIfTwoServersCrashAtAnyTimeAroundItAndReturnEmpty) {
   for (const uint32_t server_count : {3, 5}) {
-    SimulationOptions options = make_store_restart_options(server_count, Durability::kMemory);
+    SimulationOptions options =
+        make_store_restart_options(server_count, Durability::kMemory, /*has_explicit_names=*/true);
     options.cluster.range_count = server_count;
     options.cluster.max_thread_count = 2;
     options.cluster.spare_count = server_count == 5 ? 1 : 0;
@@ -192,7 +194,7 @@ TEST(StoreRestart, NeedsNoOperatorIfTwoServersCrashAtAnyTimeAroundItAndReturnEmp
 }
 
 TEST(StoreRestart, AProcessThatLostPowerBeforeItConfirmedDoesNotHideAnEmptyReturn) {
-  run_scenario(make_store_restart_options(3, Durability::kDisk), [](Scenario& scenario) {
+  run_scenario(make_store_restart_options(3, Durability::kDisk, /*has_explicit_names=*/true), [](Scenario& scenario) {
     Cluster& cluster = scenario.cluster;
     SimulatedServer& witness = scenario.get_member(kHead);
     witness.crash(CrashKind::kPowerLoss);
@@ -303,7 +305,7 @@ TEST(StoreRestart, LosesNothingIfAnOperatorRemovesAMemberThatIsGone) {
 }
 
 TEST(StoreRestart, TheEarlierProcessOfASilentServerDoesNotCountAsItsReturn) {
-  run_scenario(make_store_restart_options(3, Durability::kMemory), [](Scenario& scenario) {
+  run_scenario(make_store_restart_options(3, Durability::kMemory, /*has_explicit_names=*/true), [](Scenario& scenario) {
     std::vector servers = {&scenario.get_member(kHead), &scenario.get_member(kTail)};
     for (SimulatedServer*& server : servers) {
       server->crash(CrashKind::kPowerLoss);
