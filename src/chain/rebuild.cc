@@ -83,14 +83,7 @@ void RebuildTarget::plan_steps() {
       };
       if (std::ranges::none_of(joiners, has_log) && std::ranges::none_of(synced_members, has_log)) continue;
       auto link = source == server_.id ? nullptr : server_.acquire_link(config_, source, LinkDirection::kDownstream);
-      const auto has_crashed_writer = [&](ServerId writer) {
-        return has_log(writer) &&
-               !server_.map.find_server(source)->info.has_data_of(server_.map.find_server(writer)->info);
-      };
-      const bool has_all_log_files =
-          std::ranges::any_of(joiners, has_log) || std::ranges::any_of(synced_members, has_crashed_writer);
-      if (has_all_log_files) ++intact_log_counts_[epoch];
-      steps_.push_back({first_epoch, epoch, source, std::move(link), has_all_log_files});
+      steps_.push_back({first_epoch, epoch, source, std::move(link)});
     }
     first_epoch = epoch + 1;
   }
@@ -131,19 +124,6 @@ void RebuildTarget::finish_step() {
   steps_.pop_front();
 }
 
-bool RebuildTarget::try_skip_step() {
-  const Step& step = steps_.front();
-  size_t& intact_log_count = intact_log_counts_[step.last_epoch];
-  if (step.has_all_log_files) --intact_log_count;
-  if (intact_log_count == 0) return false;
-  record_probe("incomplete_log_skipped");
-  write_warning("range {}: the log of {} continues in a snapshot that is missing, so another log is used",
-                to_underlying(config_.id), server_.map.format_names({step.source}));
-  finish_step();
-  start_step();
-  return true;
-}
-
 void RebuildTarget::request_batch(bool is_first) {
   if (Link* link = steps_.front().link.get()) {
     link->send_frame(ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogRequest,
@@ -169,12 +149,10 @@ void RebuildTarget::handle_link_frame(Link& link, Buffer frame) {
 
 void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>& frames) {
   const Step& step = steps_.front();
-  const auto refused_frame = std::ranges::find_if_not(frames, [&](const Buffer& frame) {
+  const bool is_contiguous = std::ranges::all_of(frames, [&](const Buffer& frame) {
     const Epoch epoch = get_header<ChainHeader>(frame).epoch;
     return epoch < std::max(step.first_epoch, first_epoch_) || epoch > step.last_epoch || replay_frame(frame);
   });
-  const bool is_contiguous = refused_frame == frames.end();
-  if (!is_contiguous && get_frame_type(*refused_frame) == FrameType::kStreamEnd && try_skip_step()) return;
   if (!is_contiguous && is_loss_accepted(server_.map, config_)) {
     write_warning("range {} loses the entries after index {}, as an operator has accepted", to_underlying(config_.id),
                   former_log_->get_last_index());

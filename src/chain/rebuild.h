@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -56,8 +55,7 @@ class RebuildTarget final : public Role {
     Epoch first_epoch{};
     Epoch last_epoch{};
     ServerId source{};
-    std::shared_ptr<Link> link;      // Null if this server is the source.
-    bool has_all_log_files = false;  // Those of a member are not read while it lives, or after its stop.
+    std::shared_ptr<Link> link;  // Null if this server is the source.
   };
 
   void plan_steps();
@@ -67,9 +65,6 @@ class RebuildTarget final : public Role {
   void finish_step();
   void request_batch(bool is_first);
   void handle_batch(const Status& status, const std::vector<Buffer>& frames);
-  /// Call it if the log of the current step continues in a missing snapshot. Its source then has the one directory that
-  /// may be faulty. Returns false unless another source has a log of the same epochs.
-  bool try_skip_step();
   /// Returns false if entries before `frame` are missing, or if it ends a log whose snapshot is missing.
   bool replay_frame(const Buffer& frame);
 
@@ -83,7 +78,6 @@ class RebuildTarget final : public Role {
   std::optional<ReplicaLoader> loader_;
   std::vector<std::shared_ptr<Link>> finished_links_;  // A source would report a released link as broken.
   std::deque<Step> steps_;                             // The unfinished ones.
-  std::map<Epoch, size_t> intact_log_counts_;  // By Step::last_epoch: those with all log files that were not skipped.
   std::optional<JoinerLogReader> local_reader_;
   ReplicaPhase phase_ = ReplicaPhase::kCopying;
 };
