@@ -29,6 +29,11 @@ dev_t get_device(const std::filesystem::path& path) {
   return status.st_dev;
 }
 
+bool is_in_moved_directory(const FileDescriptor& file, const std::filesystem::path& path) {
+  struct stat status{};
+  return is_file_missing(path.parent_path(), 0) && fstat(file.get(), &status) == 0 && status.st_nlink > 0;
+}
+
 }  // namespace
 
 // open(2) returns the lowest free number, so all descriptors below that of `file` were in use.
@@ -73,7 +78,7 @@ void DirectFile::sync_file() {
   reopen_file();
   write_bytes(partial_block_);
   if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
-  if (is_file_missing(path_.native(), get_byte_count()))
+  if (is_file_missing(path_.native(), get_byte_count()) && !is_in_moved_directory(file_, path_))
     throw_error(StatusCode::kIoError, "cannot sync {}: another program has deleted or replaced it", path_.native());
   posix_fadvise(file_.get(), 0, static_cast<off_t>(offset_), POSIX_FADV_DONTNEED);
   if (is_descriptor_scarce(file_)) file_ = {};

@@ -49,10 +49,18 @@ FileDescriptor lock_data_directory(const std::filesystem::path& path) {
   return lock;
 }
 
+bool has_file_of_server(const std::filesystem::path& path, ServerId server) {
+  std::error_code error;
+  return std::ranges::any_of(std::filesystem::directory_iterator(path, error), [&](const auto& entry) {
+    const auto name = DataFileName::parse_text(entry.path().filename().native());
+    return name && name->server == server;
+  });
+}
+
 }  // namespace
 
 DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durability durability, ServerId server)
-    : server_(server), lock_(lock_data_directory(path)), options_{.path = path} {
+    : server_(server), lock_(lock_data_directory(path)), directory_(path), options_{.path = path} {
   for (const auto& entry : std::filesystem::directory_iterator(path)) {
     if (entry.path().extension() == kTemporaryFileExtension) {
       std::filesystem::remove(entry);
@@ -73,6 +81,7 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
 }
 
 bool DataDirectoryLock::is_held() const {
+  if (disk_id_ != DiskId{} && !directory_.is_at_path()) return !directory_.lacks_file("lock", 0);
   const std::string path = options_.path + "/lock";
   struct stat named{};
   struct stat locked{};
@@ -81,7 +90,9 @@ bool DataDirectoryLock::is_held() const {
 }
 
 void DataDirectoryLock::restore_lock() {
-  create_writable_directory(options_.path);
+  // With memory durability, the first write of a synced epoch creates a missing directory.
+  if (disk_id_ == DiskId{} && has_file_of_server(options_.path, server_)) directory_ = OpenDirectory(options_.path);
+  directory_.check_path();
   for (const auto& entry : std::filesystem::directory_iterator(options_.path)) {
     const std::string text = entry.path().filename();
     const auto name = DataFileName::parse_text(text);
@@ -100,7 +111,7 @@ std::filesystem::path DataDirectoryLock::get_identity_path() const {
          (disk_id_ != DiskId{} ? "disk-id" : DataFileName::make_start_marker(server_).format_text());
 }
 
-bool DataDirectoryLock::has_identity() const { return !is_file_missing(get_identity_path(), 0); }
+bool DataDirectoryLock::has_identity() const { return !directory_.lacks_file(get_identity_path(), 0); }
 
 void DataDirectoryLock::restore_identity() const {
   if (disk_id_ != DiskId{}) return write_disk_id(get_identity_path(), disk_id_);

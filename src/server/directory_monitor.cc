@@ -14,6 +14,7 @@ constexpr Duration kDirectoryCheckInterval = 250ms;
 
 void DirectoryMonitor::add_inherited_files(const DataDirectoryLock& directory, DurableFiles& files) {
   if (directory.get_disk_id() == DiskId{}) return;  // A start marker vouches only for the files of its own process.
+  files.set_directory(directory.get_directory());
   const DataDirectoryOptions& options = directory.get_options();
   for (const std::string& name : options.file_names) files.add_file(options.path + "/" + name, 0);
 }
@@ -93,12 +94,8 @@ void DirectoryMonitor::restore_lock() {
 bool DirectoryMonitor::restore_directory() {
   // A stop marker needs no start marker, and lets a rebuild notice which logs are missing.
   const bool needs_identity = is_durable() || !is_stopping_;
-  if (needs_identity && !directory_.is_held()) {
-    // The directory of a local cluster may have been moved. The first write of a synced epoch creates the parents.
-    const auto parent = (std::filesystem::absolute(directory_.get_options().path) / "..").lexically_normal();
-    if (!is_durable() && !std::filesystem::exists(parent)) return false;
-    restore_lock();
-  }
+  files_.check_directory();
+  if (needs_identity && !directory_.is_held()) restore_lock();
   std::set<std::string> irreplaceable_paths = files_.list_missing_files();
   visit_nodes_([&](ServerNode& node) { node.replace_missing_files(irreplaceable_paths); });
   // Only a replacement that is durable can make another file unnecessary.

@@ -20,7 +20,8 @@ class DirectoryMonitor {
   /// Runs a task on each server thread in turn, and returns after the last.
   using NodeVisitor = std::function<void(const std::function<void(ServerNode&)>&)>;
 
-  /// Adds the inherited files on which a server relies. Call it before a server thread can remove one.
+  /// With disk durability, sets the directory of `files` and adds the inherited ones. Call it before a server thread
+  /// starts.
   static void add_inherited_files(const DataDirectoryLock& directory, DurableFiles& files);
 
   DirectoryMonitor(DataDirectoryLock& directory, DurableFiles& files, NodeVisitor visit_nodes);

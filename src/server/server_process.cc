@@ -73,6 +73,13 @@ size_t choose_file_thread_count(const ServerInfo& server) {
   return std::clamp<size_t>(reserved_count / 3 / server.thread_count, 2, FileJobPool::kMaxThreadCount);
 }
 
+/// Whether every range is on the disks of several members, none of which is `server`.
+bool are_ranges_on_other_disks(const ClusterMap& map, ServerId server) {
+  return map.durability == Durability::kDisk && std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
+           return range.members.size() > 1 && !contains_value(range.list_participants(), server);
+         });
+}
+
 struct ServerThread {
   ServerThread(const Credentials& credentials, MemorySource& memory, DurableFiles& durable_files,
                const ServerNodeOptions& options)
@@ -165,6 +172,7 @@ class ServerProcess::State {
     StopProgress progress;
     StopMarker marker;
     bool are_files_durable = true;
+    bool is_dispensable = true;
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
         OrderlyStop& stop = thread.node.begin_stop();
@@ -173,10 +181,12 @@ class ServerProcess::State {
         if (are_files_durable) stop.add_files(marker);
         progress.holds_data = progress.holds_data || stop.holds_data();
         progress.has_write_error = progress.has_write_error || !stop.build_notice().write_error.empty();
+        is_dispensable = is_dispensable && are_ranges_on_other_disks(thread.node.get_map(), id_);
         progress.map_version = std::max(progress.map_version, thread.node.get_map().version);
       });
     }
-    if (!are_files_durable || !directory_monitor_->verify_save()) return progress;
+    const bool needs_verification = !is_dispensable || !progress.has_write_error;
+    if (!are_files_durable || (needs_verification && !directory_monitor_->verify_save())) return progress;
     threads_.front().run_task([&] {
       OrderlyStop& stop = threads_.front().node.begin_stop();
       stop.write_marker(marker);

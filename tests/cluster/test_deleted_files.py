@@ -65,9 +65,9 @@ def test_synced_files_are_used_after_the_directories_were_deleted(namespace_clus
     paused, *crashed = cluster.servers
     for name in crashed:
         shutil.rmtree(cluster.get_data_directory(name), ignore_errors=True)
-        wait_for_complete_directory(cluster, name)
     cluster.pause_nodes(paused)
     increment_rows(cluster)
+    wait_until(lambda: all("is complete again" in cluster.read_log(name) for name in crashed))
     cluster.restart_nodes(*crashed)
     cluster.resume_nodes(paused)
     assert increment_rows(cluster) == {3}
@@ -82,8 +82,58 @@ def test_server_does_not_take_over_a_directory_that_has_replaced_its_own(namespa
     disk_id_file.write_text("1234\n")
     delete_files(cluster, name, "lock")
     cluster.wait_for_status(lambda status: name in list_servers(status, "evicted"))
-    assert "was replaced" in get_error("stop", "--cluster", cluster.file)
+    wait_until(lambda: "was replaced" in cluster.read_log(name))
+    assert increment_rows(cluster) == {2}
+    cluster.run_command("stop")  # The other two disks have every push.
+    assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0, 0, 0]
     assert disk_id_file.read_text() == "1234\n"
+    delete_files(cluster, name)
+    cluster.start_nodes(*cluster.servers)
+    assert increment_rows(cluster) == {3}
+
+
+def test_moved_directories_have_every_push_after_a_crash(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", ranges=3)
+    increment_rows(cluster)
+    directories = [cluster.get_data_directory(name) for name in cluster.servers]
+    for directory in directories:
+        directory.rename(directory.with_suffix(".moved"))
+    time.sleep(1)  # Four checks of the directories.
+    with chainps.connect(cluster.file, "creator", timeout=30) as client:
+        client.create_table("user", 1, chainps.SGD(lr=1))  # Each server writes a new configuration file.
+    assert increment_rows(cluster) == {2}
+    cluster.signal_nodes(signal.SIGKILL, *cluster.servers)
+    for name, directory in zip(cluster.servers, directories, strict=True):
+        cluster.processes[name].wait(TIMEOUT_S)
+        assert not directory.exists()
+        directory.with_suffix(".moved").rename(directory)
+    cluster.start_nodes(*cluster.servers)
+    assert increment_rows(cluster) == {3}
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_idle_server_writes_to_no_deleted_or_replaced_directory(namespace_cluster, durability):
+    cluster = namespace_cluster
+    cluster.start("--durability", durability, ranges=3)
+    increment_rows(cluster)
+    name = cluster.servers[0]
+    directory = cluster.get_data_directory(name)
+    shutil.rmtree(directory.rename(directory.with_suffix(".moved")))
+    wait_until(lambda: "was moved, deleted or replaced" in cluster.read_log(name) or directory.exists())
+    directory.mkdir()
+    time.sleep(1)  # Four checks of the directory.
+    assert not list(directory.iterdir())
+
+
+def test_stop_without_directories_fails_and_the_servers_exit(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", ranges=3)
+    increment_rows(cluster)
+    for directory in map(cluster.get_data_directory, cluster.servers):
+        shutil.rmtree(directory.rename(directory.with_suffix(".moved")))
+    assert "cannot save its replicas" in get_error("stop", "--cluster", cluster.file)
+    assert 1 in [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers]
 
 
 def test_stop_that_waits_for_space_saves_its_deleted_snapshots_again(namespace_cluster):
@@ -123,3 +173,15 @@ def test_saved_model_is_used_once_its_files_are_readable_again(namespace_cluster
     for path in paths:
         (tmp_path / path.name).replace(path)
     assert increment_rows(cluster) == {2}
+
+
+@pytest.mark.xfail(reason="with memory durability a stop saves to the original path", raises=FileNotFoundError)
+def test_stop_saves_to_a_moved_directory(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=3)
+    increment_rows(cluster)
+    directory = cluster.get_data_directory(cluster.servers[0])
+    moved_directory = directory.rename(directory.with_suffix(".moved"))
+    cluster.run_command("stop")
+    if not list(moved_directory.glob("*.snapshot")):
+        raise FileNotFoundError(f"{moved_directory} has no snapshot")
