@@ -7,5 +7,6 @@
 - **Fix:** Before the manifest is published, each writer opens the file of the first range. If one does not find it, the checkpoint fails. Writers that
   do not answer within 1 s are asked again after the publication.
 - **Cost:** One status request, and one read per writer. No checkpoint succeeds until the mount is back or that server has stopped.
+  None succeeds on a write-back mount either, whose synced files appear later on other machines. Such a checkpoint is not restorable when it is reported.
 - **What remains:** A writer that answers neither request is not checked.
 - **Test:** tests/cluster/test_shared_storage.py

@@ -63,7 +63,7 @@ void finish_checkpoint(const ClusterFile& cluster, EtcdClient& etcd, const std::
 std::filesystem::path make_periodic_checkpoint_path(ClusterFile cluster) {
   EtcdClient etcd(cluster, kCheckpointTimeout);
   const auto history = read_record<CheckpointHistory>(etcd, CheckpointHistory::kKey);
-  if (!history.checkpoints.empty())
+  if (cluster.has_relative_checkpoint_directory && !history.checkpoints.empty())
     cluster.checkpoint_directory = std::filesystem::path(history.checkpoints.back().directory).parent_path();
   return make_automatic_checkpoint_path(cluster);
 }

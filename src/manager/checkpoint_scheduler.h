@@ -9,8 +9,8 @@
 
 namespace chainps {
 
-/// Returns a new path beside the last periodic checkpoint, because `cluster` may be a copy of the managers' file in
-/// another directory. Throws Error.
+/// Returns a new path in `checkpoint_directory`. If that is relative, the path is beside the last periodic checkpoint,
+/// because `cluster` may be a copy of the managers' file in another directory. Throws Error.
 std::filesystem::path make_periodic_checkpoint_path(ClusterFile cluster);
 
 /// Takes the next periodic checkpoint at once, in the calling thread. Throws Error unless it or a later one is saved.

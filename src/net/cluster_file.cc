@@ -82,6 +82,8 @@ ClusterFile ClusterFile::read(const Path& path) {
   for (const auto& [key, member] : kPathKeys) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
     cluster.*member = value.empty() ? Path() : get_directory(path) / value;
+    if (member == &ClusterFile::checkpoint_directory)
+      cluster.has_relative_checkpoint_directory = Path(value).is_relative();
   }
   reader.reject_unknown_keys();
   if (cluster.managers.empty()) reader.reject_value("managers", "expected at least one address");

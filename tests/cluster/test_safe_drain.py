@@ -93,6 +93,15 @@ def test_drain_writes_its_checkpoint_to_the_directory_of_the_managers(namespace_
     assert list(directory.glob("checkpoints/*/manifest.chainps"))
 
 
+def test_drain_writes_its_checkpoint_to_a_changed_absolute_directory(namespace_cluster):
+    cluster = namespace_cluster
+    names, directory = copy_checkpoint_to_a_new_server(cluster)
+    shutil.rmtree(directory / "checkpoints")
+    set_key(cluster.source_file, "checkpoint_directory", f"{OWN_DISK}/changed")
+    run_chainps("drain", *names, "--cluster", cluster.source_file)
+    assert list(directory.glob("changed/*/manifest.chainps"))
+
+
 @pytest.mark.parametrize("reuses_names", [False, True])
 def test_drain_replaces_a_checkpoint_whose_last_copy_it_retires(namespace_cluster, tmp_path, reuses_names):
     cluster = namespace_cluster
