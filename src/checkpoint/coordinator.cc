@@ -189,6 +189,10 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
   }
   manifest_.active_workers.assign(active_workers.begin(), active_workers.end());
   record_source_map(initial_map_, manifest_.source);
+  if (options_.check_files) {
+    if (const Status status = options_.check_files(initial_map_, manifest_); !status.is_ok())
+      return finish_attempt(status);
+  }
   if (options_.before_publication) options_.before_publication();
   std::vector<ServerId> servers;
   for (const ServerRecord& server : initial_map_.servers) {

@@ -4,7 +4,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
-#include <set>
+#include <map>
 
 #include "base/containers.h"
 #include "base/error.h"
@@ -40,8 +40,10 @@ class FileClient final : private ConnectionHandler {
     return false;
   }
 
-  Status read_first_bytes(const ReadFileRequest& request) try {
-    call_server(encode_message(request));
+  void start_read(const ReadFileRequest& request) { loop_.send_frame(connection_, encode_message(request)); }
+
+  Status wait_for_read(TimePoint deadline) try {
+    wait_for_response(deadline);
     return {};
   } catch (const Error& error) {
     return error.get_status();
@@ -73,7 +75,10 @@ class FileClient final : private ConnectionHandler {
  private:
   FileResponse call_server(Buffer request) {
     loop_.send_frame(connection_, std::move(request));
-    const TimePoint deadline = loop_.get_time() + timeout_;
+    return wait_for_response(loop_.get_time() + timeout_);
+  }
+
+  FileResponse wait_for_response(TimePoint deadline) {
     while (!response_ && loop_.get_time() < deadline) loop_.run_iteration(deadline - loop_.get_time());
     FileResponse response =
         std::exchange(response_, {}).value_or(FileResponse{{StatusCode::kTimeout, "it does not answer"}});
@@ -274,36 +279,33 @@ bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& direc
   }
 }
 
-bool check_shared_directory(const ClusterFile& cluster, const std::string& directory, const Manifest& manifest,
-                            Duration timeout) {
-  const TimePoint deadline = TimePoint::clock::now() + timeout;
-  ClusterMap map;
-  try {
-    map = fetch_status(cluster, timeout).map;
-  } catch (const Error&) {
-    return false;
-  }
+Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map, const std::string& directory,
+                              const Manifest& manifest, Duration timeout) {
   // It is opened by name, because a network file system may list a directory from its cache.
   const RangeFile& file = manifest.ranges.front().front();
   const ReadFileRequest request{directory, get_range_file_name(manifest.id, file)};
-  std::set<ServerId> writers;
-  for (const std::vector<RangeFile>& copies : manifest.ranges) writers.insert(copies.front().server);
   EventLoop loop(cluster.read_credentials());
-  size_t answer_count = 0;
-  for (const ServerId writer : writers) {
-    const ServerRecord* server = map.find_server(writer);
-    const Duration remaining_time = deadline - TimePoint::clock::now();
-    if (server == nullptr || remaining_time <= 0s) continue;
-    const Status status = FileClient(loop, server->info, remaining_time).read_first_bytes(request);
-    if (status.message.ends_with(std::generic_category().message(ENOENT))) {
-      throw_error(StatusCode::kIoError,
-                  "server {:?} does not see the file that server {:?} wrote to {:?}; with checkpoint_storage = "
-                  "\"shared\", all servers must mount the same file system there",
-                  server->info.name, file.server_name, directory);
-    }
-    if (status.code != StatusCode::kTimeout && status.code != StatusCode::kUnavailable) ++answer_count;
+  std::map<ServerId, FileClient> clients;
+  for (const std::vector<RangeFile>& copies : manifest.ranges) {
+    const ServerId writer = copies.front().server;
+    const auto [entry, is_new] = clients.try_emplace(writer, loop, map.find_server(writer)->info, timeout);
+    if (is_new) entry->second.start_read(request);
   }
-  return answer_count == writers.size();
+  const TimePoint deadline = loop.get_time() + timeout;
+  Status result;
+  for (auto& [writer, client] : clients) {
+    const Status status = client.wait_for_read(deadline);
+    if (status.message.ends_with(std::generic_category().message(ENOENT))) {
+      return make_status(StatusCode::kIoError,
+                         "server {:?} does not see the file that server {:?} wrote to {:?}; with checkpoint_storage = "
+                         "\"shared\", all servers must mount the same file system there",
+                         map.find_server(writer)->info.name, file.server_name, directory);
+    }
+    // A writer has access to `directory`, so EACCES means that the file exists and belongs to another user.
+    if (status.is_ok() || status.message.ends_with(std::generic_category().message(EACCES))) continue;
+    result = make_status(StatusCode::kUnavailable, "cannot check that {:?} is shared: {}", directory, status.message);
+  }
+  return result;
 }
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {

@@ -16,10 +16,10 @@ bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& direc
                             const std::vector<ServerInfo>& servers, const std::vector<std::string>& retired_names,
                             Duration timeout);
 
-/// Throws kIoError if a writer of `manifest` does not see the file of the first range, so that `directory` is not
-/// shared. Returns false if some have not answered within `timeout`.
-bool check_shared_directory(const ClusterFile& cluster, const std::string& directory, const Manifest& manifest,
-                            Duration timeout);
+/// Returns kIoError if a writer of `manifest` does not see the file of the first range, so that `directory` is not
+/// shared, and kUnavailable if one cannot be checked within `timeout`. `map` must contain every writer.
+Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map, const std::string& directory,
+                              const Manifest& manifest, Duration timeout);
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories);
 

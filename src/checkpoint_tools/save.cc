@@ -13,10 +13,8 @@ namespace chainps {
 namespace {
 
 constexpr Duration kMaxAttemptDelay = 200ms;
-/// The coordinator is silent meanwhile, so it is far below kCheckpointSilenceTimeout.
-constexpr Duration kSharedCheckTimeout = 1s;
-/// Short too, because a scheduler may kill `up` before it has recorded a final checkpoint.
-constexpr Duration kLateSharedCheckTimeout = 3s;
+/// The coordinator is silent meanwhile.
+constexpr Duration kSharedCheckTimeout = kCheckpointSilenceTimeout / 2;
 
 Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Duration timeout,
                    const std::stop_token& stop_token) {
@@ -38,27 +36,19 @@ Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path
   EventLoop loop(cluster.read_credentials());
   const std::string path = std::filesystem::absolute(directory);
   const bool is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared;
+  const auto check_files = [&](const ClusterMap& map, const Manifest& manifest) {
+    return is_shared ? check_shared_directory(cluster, map, path, manifest, kSharedCheckTimeout) : Status{};
+  };
   for (TimePoint deadline = TimePoint::max();;) {
-    std::optional<CheckpointCoordinator> coordinator;
-    bool needs_check = is_shared;
-    const auto check_directory = [&](Duration check_timeout) {
-      needs_check = needs_check && !check_shared_directory(cluster, path, coordinator->get_manifest(), check_timeout);
-    };
-    const auto prepare_publication = [&] {
-      check_directory(kSharedCheckTimeout);
-      if (before_publication) before_publication();
-    };
-    coordinator.emplace(loop, cluster.managers,
-                        CheckpointOptions{.directory = path,
-                                          .is_shared = is_shared,
-                                          .is_final = kind == CheckpointKind::kFinal,
-                                          .unix_time_s = get_unix_time_s(),
-                                          .before_publication = prepare_publication});
-    const Status status = run_attempt(loop, *coordinator, timeout, stop_token);
-    if (status.is_ok()) {
-      check_directory(kLateSharedCheckTimeout);
-      return coordinator->get_manifest();
-    }
+    CheckpointCoordinator coordinator(loop, cluster.managers,
+                                      {.directory = path,
+                                       .is_shared = is_shared,
+                                       .is_final = kind == CheckpointKind::kFinal,
+                                       .unix_time_s = get_unix_time_s(),
+                                       .check_files = check_files,
+                                       .before_publication = before_publication});
+    const Status status = run_attempt(loop, coordinator, timeout, stop_token);
+    if (status.is_ok()) return coordinator.get_manifest();
     if (status.code != StatusCode::kResourceExhausted) {
       deadline = std::min(deadline, loop.get_time() + timeout);
       if (status.code != StatusCode::kUnavailable || loop.get_time() >= deadline) throw Error(status);

@@ -1,16 +1,30 @@
 """With checkpoint_storage = "shared", no checkpoint is saved unless its writers see the same directory."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 from harness import get_error, list_servers, wait_until
 from test_command_outcomes import OWN_DISK
 from test_lifecycle import push_row
 
 
-@pytest.mark.parametrize("command", ["checkpoint", "down"])
-def test_checkpoint_fails_if_a_server_lacks_the_shared_mount(cluster, start_process, tmp_path, monkeypatch, command):
+def set_disk_delays(monkeypatch, sync_delay_ms=0, open_delay_ms=0):
+    """Applies to the processes that start afterwards."""
+    monkeypatch.setenv("LD_PRELOAD", "sync_delayer.so")
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(Path(shutil.which("chainps")).parent))
+    monkeypatch.setenv("CHAINPS_SYNC_DELAY_MS", str(sync_delay_ms))
+    monkeypatch.setenv("CHAINPS_OPEN_DELAY_MS", str(open_delay_ms))
+
+
+@pytest.mark.parametrize(("command", "open_delay_ms"), [("checkpoint", 0), ("down", 0), ("down", 1600)])
+def test_checkpoint_fails_if_a_server_lacks_the_shared_mount(
+    cluster, start_process, tmp_path, monkeypatch, command, open_delay_ms
+):
     for name in ("shared", "unmounted"):
         (tmp_path / name).mkdir()
     monkeypatch.chdir(tmp_path / "shared")
+    set_disk_delays(monkeypatch, open_delay_ms=open_delay_ms)
     cluster.start("--threads", 1)
     options = ["--threads", 1, "--listen", "127.0.0.1:0"]
     start_process("chainps", "server", "--cluster", cluster.file, *options, cwd=tmp_path / "unmounted")
