@@ -8,6 +8,11 @@
   releases its directory and waits again, so that the rollback can replace its files. Only files with a server's names are touched.
 - **Also fixed:** A waiting server no longer looks as if it held the model, so `up` reports a loss at once instead of after 120 s. `up` advised
   stopping a server that the managers had admitted after `stop`, and then waited for it; it now advises a restart.
+- **Gap:** A second independent check found that a drained and stopped server whose directory was deleted still prevented the backup. A stopped
+  server now counts only if a range references it. It also found that `down` after an interrupted `up` falsely reports a possible loss, which is open.
+- **Upgrade:** That check also found that directories from 4d97cfa have no `lock` file, so their first recovery had no backup. A server now creates the
+  file with its link, so it must start before that `up`.
+- **Discard:** `up` refused the directory of a waiting server that was restarted after `down --discard`. Unlocked directories now count as abandoned too.
 - **Rejected:** Refusing every rollback until the operator has stopped those servers. A supervisor restarts them at once.
 - **Cost:** Such a server serves no metrics until `up` runs. It exits with 1 if the cluster is discarded or replaced meanwhile. The nodes of
   such a recovery now end with a foreground `up`, like those of any other.

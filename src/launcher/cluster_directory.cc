@@ -164,7 +164,7 @@ bool is_server_state_file(const fs::path& path) {
 bool has_unlinked_server(const fs::path& data_directory, const ClusterRecord& record, const ClusterMap& map) {
   std::set<std::string> names;
   for (const ServerRecord& server : map.servers) {
-    if (server.state != ServerState::kRemoved && server.state != ServerState::kCrashed) names.insert(server.info.name);
+    if (!has_crashed(server.state)) names.insert(server.info.name);
   }
   for (const RangeConfig& range : map.ranges) {
     for (const ServerId server : range.list_referenced_servers()) {
@@ -219,6 +219,9 @@ bool link_external_server_directory(const fs::path& data_directory, const Cluste
   fs::path target = canonical(server_directory);
   const auto is_owner = [&](const LocalNode& node) { return equivalent(target, parent / node.name, error); };
   if (std::ranges::any_of(record.nodes, is_owner)) return false;
+  // Servers of earlier builds left no lock file, which list_external_directories() requires.
+  if (!exists(target / kServerLockFileName))
+    std::ignore = open_file(target / kServerLockFileName, O_RDONLY | O_CREAT, kPrivateFileMode);
   create_directory(parent);
   // A relative link stays valid in a copy of the data directory.
   if (equivalent(target.parent_path(), parent)) target = target.filename();

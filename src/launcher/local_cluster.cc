@@ -546,7 +546,8 @@ void LocalCluster::end_nodes(ClusterRecord& record, bool discards_model) const {
   if (!discards_model && is_resumable(data_directory_, record)) return;
   if (record.phase != ClusterPhase::kStopped) {
     for (const fs::path& path : list_external_directories(data_directory_, record)) {
-      if (!is_symlink(path) && is_used_by_server(path)) record.abandoned_directories.insert(path.filename());
+      // Its server may still run, or a supervisor may restart it.
+      if (!is_symlink(path)) record.abandoned_directories.insert(path.filename());
     }
     remove_node_data(data_directory_);
   }

@@ -1,7 +1,9 @@
 """The recovery backup of a local cluster includes the servers that `chainps server` has added."""
 
 import os
+import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,6 +11,7 @@ from harness import TIMEOUT_S, get_error, has_exited, kill_processes, list_serve
 from test_lifecycle import push_row
 from test_local_model import crash_cluster, read_node_pids, run_down
 from test_local_recovery import BACKUP_NAME, pause_recovery, start_external_server, stop_servers
+from test_shared_storage import set_disk_delays
 
 import chainps
 
@@ -70,6 +73,96 @@ def test_interrupted_recovery_keeps_a_model_that_only_external_servers_have(
     assert push_row(cluster) == 3
     assert notes_file.exists()
     assert not list(tmp_path.rglob(BACKUP_NAME + "*"))
+
+
+def test_recovery_has_a_backup_after_the_directory_of_a_drained_server_was_deleted(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, ranges=4)
+    server = start_external_server(cluster, start_process, "external", "--data-dir", tmp_path / "external")
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    push_row(cluster)
+    cluster.run_command("drain", "external")
+    server.terminate()
+    server.wait(TIMEOUT_S)
+    shutil.rmtree(tmp_path / "external")
+    cluster.wait_for_status(lambda status: list_servers(status, "stopped"))
+    stop_servers(cluster)
+    pause_recovery(cluster, start_process)
+    crash_cluster(cluster)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_recovery_has_a_backup_if_a_server_of_an_earlier_build_left_no_lock_file(cluster, start_process):
+    cluster.start("--threads", 1, ranges=4)
+    server = start_external_server(cluster, start_process)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    push_row(cluster)
+    stop_servers(cluster)
+    server.wait(TIMEOUT_S)
+    for path in [cluster.data_directory / "servers/external/lock", *cluster.data_directory.glob("servers/external-*")]:
+        path.unlink()
+    server = start_external_server(cluster, start_process)
+    wait_until(lambda: "waiting for: chainps up" in server.log_file.read_text())
+    pause_recovery(cluster, start_process)
+    crash_cluster(cluster)
+    start_external_server(cluster, start_process)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_up_accepts_the_directory_of_a_server_that_was_restarted_after_a_discard(cluster, start_process):
+    cluster.start("--threads", 1, ranges=3)
+    stop_servers(cluster)
+    server = start_external_server(cluster, start_process)
+    wait_until(lambda: "waiting for: chainps up" in server.log_file.read_text())
+    cluster.stop("--discard")
+    server.wait(TIMEOUT_S)
+    start_external_server(cluster, start_process)
+    wait_until((cluster.data_directory / "servers/external/lock").exists)
+    cluster.start("--threads", 1, ranges=3)
+    assert push_row(cluster) == 1
+
+
+@pytest.mark.xfail(reason="a rollback does not restore the count of saved external servers", raises=AssertionError)
+def test_down_after_an_interrupted_up_reports_the_model_of_external_servers_as_saved(
+    cluster, start_process, tmp_path, reserve_ports
+):
+    servers, _ = replace_own_servers(cluster, start_process, tmp_path, reserve_ports(3))
+    push_row(cluster)
+    stop_servers(cluster)
+    for server in servers:
+        server.wait(TIMEOUT_S)
+    pids = read_node_pids(cluster)
+    up = start_process(
+        *("chainps", "up", "--data-dir", cluster.data_directory),
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # A shell's background job ignores it.
+    )
+    wait_until(lambda: read_node_pids(cluster).get("manager-2") not in (pids["manager-2"], None))
+    up.send_signal(signal.SIGINT)
+    up.wait(TIMEOUT_S)
+    run_down(cluster)
+
+
+@pytest.mark.xfail(reason="down does not wait for external servers that are saving", strict=False)
+def test_down_waits_for_the_saves_of_external_servers(cluster, start_process, monkeypatch):
+    cluster.start("--threads", 1, ranges=12)
+    with monkeypatch.context() as context:
+        set_disk_delays(context, sync_delay_ms=500)
+        servers = [start_external_server(cluster, start_process, f"external-{index}") for index in range(3)]
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 6 and status["settled"])
+    push_row(cluster)
+    own_pids = [pid for name, pid in read_node_pids(cluster).items() if "server" in name]
+    for pid in own_pids + [server.pid for server in servers]:
+        os.kill(pid, signal.SIGINT)
+    result = subprocess.run(
+        ["chainps", "down", "--data-dir", cluster.data_directory],
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_S,
+        check=False,
+    )
+    assert [server.wait(TIMEOUT_S) for server in servers] == [0, 0, 0]
+    assert "may be lost" not in result.stderr
 
 
 @pytest.mark.parametrize("ending", ["signal", "discard"])
