@@ -12,3 +12,7 @@
 - **Regressions.** A second check found that the load undid a new learning rate inside a wrapper object and each rank's seed, made references into an object stale,
   and raised for a buffer from `inference_mode`. The fix is therefore undone for objects that are no module, optimizer or scheduler; an expected failure shows that.
   A module with such a buffer is loaded in inference mode. Also open: after a load of any module, such as a teacher, nothing is undone.
+- **Further regressions.** A third check found that the load replaced a rank's own buffer with that of rank 0. With several ranks, the fix is undone for buffers and extra state.
+  The load in inference mode is undone too, because `set_extra_state` then created read-only tensors. Inference buffers are replaced with clones instead.
+- **`ChainedScheduler`** has no `last_epoch`, and was never loaded. That of its first scheduler now counts.
+- **Open**, with expected failures: the buffers of several ranks, a load of any module, and a reset of a local optimizer's state.

@@ -8,3 +8,5 @@
 - **Test.** `test_overflow_before_common_clipping_skips_both_optimizers`.
 - **Regression.** A second check found that one rank's overflow in an unwrapped layer made DDP's replicas diverge. With several ranks, only an overflow that DDP
   gives to all of them is shared now (`test_overflow_of_an_unwrapped_layer_keeps_the_replicas_equal`). For ranks without DDP the bug is open, with an expected failure.
+- **Undone for several ranks.** A third check found that replicas still diverged if DDP had not exchanged the overflow, as for a table of one rank or a second backward pass
+  (`test_overflow_of_a_table_of_one_rank_keeps_the_replicas_equal`). Only a single rank shares an overflow now. The bug is **open** under DDP too, with an expected failure.

@@ -1,6 +1,7 @@
 """Tests which tables, pushes and writes a restart attributes to a saved job."""
 
 import contextlib
+import gc
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -10,7 +11,7 @@ import torch
 pytest.importorskip("torch", minversion="2.3")
 
 import chainps
-from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, resume
+from chainps.torch import Dense, Embedding, Optimizer, resume
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
@@ -27,17 +28,27 @@ def train_epoch(job, model, rows):
         rows.step()
 
 
-def test_model_with_only_other_tables_does_not_resume_the_job(cluster, name):
-    with cluster.connect(name) as client:
-        objects = build_objects(client, name)
-        train_epoch(resume(client, objects), **objects)
-        objects = build_objects(client, f"{name} second")
-        with pytest.raises(chainps.ConflictError, match="another name"):
-            resume(client, objects)
-        train_epoch(resume(client, objects, name=f"{name} second"), **objects)
-        assert objects["model"].weight.flatten().tolist() == [1] * 4
-        with keep_server_rows():
-            assert not resume(client, objects).is_new
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its name identifies a job")
+@pytest.mark.parametrize("has_shared_table", [False, True])
+def test_second_fold_with_the_default_job_name_is_trained_or_refused(cluster, name, has_shared_table):
+    for fold in range(2):
+        with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
+            objects = build_objects(client, f"{name} {fold}")
+            shared_objects = {"shared": Embedding(4, 1, client=client, name=name)} if has_shared_table else {}
+            train_epoch(resume(client, objects | shared_objects), **objects)
+            assert objects["model"].weight.flatten().tolist() == [1] * 4
+
+
+def test_job_resumes_after_it_has_replaced_its_only_table(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            model = torch.nn.Sequential(Embedding(4, 1, client=client, name=name))
+            job = resume(client, {"model": model})
+            objects = build_objects(client, f"{name} second")
+            model[0] = objects["model"]
+            gc.collect()
+            train_epoch(job, **objects)
+            assert model[0].weight.flatten().tolist() == [1] * 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job numbers the pushes of all threads together")
@@ -94,3 +105,17 @@ def test_job_that_version_0_2_saved_applies_or_refuses_a_write_after_its_last_pu
                 model.weight.data[24] = 1
             model.table.push([12 + index], [[-1]])
         assert model.weight[24].item() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=chainps.ConflictError, reason="only zero_() clears is_applied")
+def test_restart_may_discard_an_applied_gradient_with_fill(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client:
+            model, rows = build_objects(client, name).values()
+            for index in resume(client, {}).iterate_batches(range(4)):
+                model(torch.tensor(index)).backward()
+                if index != 1 or not is_restart:
+                    rows.step()
+                model.weight.grad.fill_(0)
+                if index == 1 and not is_restart:
+                    break

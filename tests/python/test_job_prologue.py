@@ -150,3 +150,68 @@ def test_code_before_the_saved_epoch_changes_a_custom_object_once(cluster, name)
             history.entries.append(job.epoch)
             next(job.iterate_batches(range(2)))
     assert history.entries == [0]
+
+
+class CountingNorm(torch.nn.BatchNorm1d):
+    def __init__(self):
+        super().__init__(1)
+        self.call_count = torch.zeros(1)
+
+    def get_extra_state(self):
+        return self.call_count
+
+    def set_extra_state(self, state):
+        self.call_count = state.clone()
+
+
+def test_extra_state_stays_writable_beside_a_buffer_from_inference_mode(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            job = resume(client, {"model": (model := CountingNorm())})
+            with torch.inference_mode():
+                model.running_mean = model.running_mean + 1
+            next(job.iterate_batches(range(2)))
+            assert model.call_count.add_(1).item() == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.parametrize("step_size", [1, 3])
+def test_chained_scheduler_steps_once_before_the_saved_epoch(cluster, name, step_size):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 1)
+            inner_scheduler = torch.optim.lr_scheduler.StepLR(optimizer, step_size)
+            scheduler = torch.optim.lr_scheduler.ChainedScheduler([inner_scheduler])
+            job = resume(client, {"optimizer": optimizer, "scheduler": scheduler})
+            scheduler.step()
+            next(job.iterate_batches(range(2)))
+    assert inner_scheduler.last_epoch == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load of any module disables undo_prologue")
+def test_rates_are_scaled_once_if_a_module_is_loaded_before_the_saved_epoch(run_program):
+    def halve_rates_and_load(objects, is_first_epoch):
+        halve_rates(objects, is_first_epoch)
+        objects["model"][1].load_state_dict(objects["model"][1].state_dict())
+
+    run_program(halve_rates_and_load, has_crash=True)
+    assert run_program(halve_rates_and_load, has_crash=False) == [1.75] * 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an optimizer is loaded only if its schedule has advanced"
+)
+def test_reset_of_a_local_optimizer_before_the_saved_epoch_is_undone(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client:
+            model = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
+            optimizer = torch.optim.SGD(model.parameters(), 1, momentum=0.5)
+            job = resume(client, {"model": model, "optimizer": optimizer}, save_interval=1)
+            optimizer.state.clear()
+            for index in job.iterate_batches(range(2)):
+                if index == 1 and not is_restart:
+                    break
+                client.push({})
+                model.weight.grad = -torch.ones(1, 1)
+                optimizer.step()
+    assert model.weight.item() == 2.5

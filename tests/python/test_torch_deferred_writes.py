@@ -127,3 +127,17 @@ def test_deferred_write_to_a_dense_does_not_hide_the_failure_of_a_push(client, n
         client.flush()
     client.flush()
     assert client.get_table(f"{name}.weight").pull().item() == 7
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the error counts as that of the dropped tensor")
+def test_deferred_write_to_a_dropped_dense_does_not_hide_the_failure_of_a_push(client, name):
+    dense = chainps.torch.Dense(layer := torch.nn.Linear(1, 1), client=client, name=name)
+    dense(torch.ones(1)).backward()
+    alias = layer.weight.detach()
+    table = client.create_table(f"{name} dropped", 1)
+    client.drop_table(table.name)
+    client.drop_table(f"{name}.weight")
+    table.push_async([0], [[1]])
+    alias.fill_(7)
+    with pytest.raises(chainps.NotFoundError):
+        client.flush()

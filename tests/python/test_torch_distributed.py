@@ -1173,10 +1173,11 @@ def test_client_releases_the_store_of_a_destroyed_group(cluster, run_script, nam
     run_script(source, cluster.cluster_file, name)
 
 
-def clip_overflow_without_wrapper(client, rank, name):
+def clip_overflow(client, rank, name, has_wrapper=False):
     model = nn.ModuleList([build_counters(client, name, 2), nn.Embedding(2, 1)])
     optimizers, scaler = [Optimizer(model), torch.optim.SGD(model[1].parameters(), 1)], torch.amp.GradScaler("cpu")
-    scaler.scale(model[0](torch.tensor(rank)) * float("nan") + model[1](torch.tensor(rank))).backward()
+    tower = DistributedDataParallel(model[1]) if has_wrapper else model[1]
+    scaler.scale(model[0](torch.tensor(rank)) * float("nan") + tower(torch.tensor(rank))).backward()
     for optimizer in optimizers:
         scaler.unscale_(optimizer)
     nn.utils.clip_grad_norm_(model.parameters(), 1)
@@ -1187,7 +1188,7 @@ def clip_overflow_without_wrapper(client, rank, name):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the local layers may be replicas, which must all step")
 def test_overflow_before_common_clipping_without_a_wrapper_skips_both_optimizers(run_ranks, name):
-    assert all(run_ranks(clip_overflow_without_wrapper, name))
+    assert all(run_ranks(clip_overflow, name))
 
 
 def read_after_a_push_that_spans_the_backward_pass(anonymous_client, rank, name):
@@ -1212,3 +1213,86 @@ def read_after_a_push_that_spans_the_backward_pass(anonymous_client, rank, name)
 def test_push_in_flight_during_the_backward_pass_does_not_count_as_a_step(run_ranks, name):
     first_rows, second_rows = run_ranks(read_after_a_push_that_spans_the_backward_pass, name)
     assert first_rows == second_rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP may not have given the overflow to all ranks")
+def test_overflow_before_common_clipping_with_a_wrapper_skips_both_optimizers(run_ranks, name):
+    assert all(run_ranks(clip_overflow, name, True))
+
+
+def overflow_own_table(client, rank, name):
+    embedding, own_embedding = build_counters(client, name, 2), build_counters(client, f"{name} {rank}", 2)
+    nn.init.zeros_((tower := nn.Linear(1, 1)).bias)
+    wrapper, scaler = DistributedDataParallel(tower), torch.amp.GradScaler("cpu")
+    optimizers = [Optimizer(embedding), torch.optim.SGD(tower.parameters(), 1), Optimizer(own_embedding)]
+    scaler.scale(wrapper(embedding([rank])) + own_embedding([0]) * (1e38 if rank else 1)).sum().backward()
+    for optimizer in optimizers:
+        scaler.unscale_(optimizer)
+    for optimizer in optimizers:
+        scaler.step(optimizer)
+    return tower.bias.item()
+
+
+def test_overflow_of_a_table_of_one_rank_keeps_the_replicas_equal(run_ranks, name):
+    assert run_ranks(overflow_own_table, name) == [-1, -1]
+
+
+def resume_rank_state(anonymous_client, rank, name, has_own_table):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        model = nn.Sequential(build_counters(client, f"{name} {rank}" if has_own_table else name, 2))
+        model.register_buffer("rank", torch.zeros(1))
+        job = resume(client, {"model": model})
+        model.rank.fill_(rank)
+        next(job.iterate_batches(range(4)))
+        return model.rank.item()
+
+
+@pytest.mark.parametrize("has_own_table", [False, True])
+def test_restart_keeps_the_buffers_and_tables_of_each_rank(run_ranks, name, has_own_table):
+    for _ in range(2):
+        assert run_ranks(resume_rank_state, name, has_own_table) == [0, 1]
+
+
+def accumulate_by_batch_index(anonymous_client, rank, name, rank_count):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        embedding = Embedding(12, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
+        optimizer = Optimizer(embedding)
+        for index in resume(client, {}).iterate_batches(range(12)):
+            embedding([index]).neg().sum().backward()
+            if index < rank_count or index % 4 >= 4 - rank_count:
+                optimizer.step()
+                optimizer.zero_grad()
+                if rank_count > 1 and index >= 4:
+                    return None
+        return embedding.weight.flatten().tolist()
+
+
+def test_accumulation_resumes_with_fewer_ranks(run_ranks, client, name):
+    run_ranks(accumulate_by_batch_index, name, RANK_COUNT)
+    assert accumulate_by_batch_index(client, 0, name, 1) == [1] * 12
+
+
+def sum_flattened_gradients(client, rank, name):
+    embedding = build_counters(client, name, 2)
+    embedding([rank]).sum().backward()
+    distributed.all_reduce(total := torch.cat([embedding.weight.grad.reshape(-1)]).clone())
+    return total.tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=chainps.UnsupportedOperationError, reason="the copy counts as a gradient")
+def test_copy_of_flattened_gradients_can_be_reduced_for_statistics(run_ranks, name):
+    assert run_ranks(sum_flattened_gradients, name) == [[1, 1]] * 2
+
+
+def increment_buffer_before_epoch(anonymous_client, rank, name):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        job = resume(client, {"model": (model := nn.BatchNorm1d(1))})
+        model.running_mean.add_(1)
+        next(job.iterate_batches(range(4)))
+        return model.running_mean.item()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the buffer may be specific to the rank")
+def test_code_before_the_saved_epoch_changes_the_buffers_of_ranks_once(run_ranks, name):
+    run_ranks(increment_buffer_before_epoch, name)
+    assert run_ranks(increment_buffer_before_epoch, name) == [1, 1]

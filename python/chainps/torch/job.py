@@ -97,7 +97,6 @@ class Job:
         self._confirm_worker_ids()
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
         self._record = record or JobRecord()
-        self._check_table_names()
         self._check_table_ids()
         self._earlier_schedules = self._record.schedules
         self._next_base_step = record.schedules[-1].get_end_step() if record and record.schedules else 0
@@ -181,7 +180,7 @@ class Job:
         elif epoch == self.epoch and not self._has_later_load:
             factors = compute_rate_factors(self._objects, self._saved_rates)
             has_repeated_factors = are_factors_repeated(factors, self._record.rate_factors)
-            undo_prologue(self._objects, decode_state(self._saved_state), has_repeated_factors)
+            undo_prologue(self._objects, decode_state(self._saved_state), has_repeated_factors, len(self._worker_ids))
         self._saved_state = b""
         self._check_current_epoch(epoch)
 
@@ -205,18 +204,6 @@ class Job:
                 f"{self._record.next_batch_index} on, because a crash or `break` preceded the next save, got "
                 f"epoch={epoch}; begin with epoch=job.epoch to repeat them, or call iterate_batches() inside "
                 "`with chainps.torch.keep_server_rows()` to continue without that training"
-            )
-
-    def _check_table_names(self) -> None:
-        """Refuses a model that has none of the job's tables, such as that of another fold with the default `name`."""
-        modules = [value for value in self._objects.values() if isinstance(value, torch.nn.Module)]
-        parameter_ids = {id(parameter) for module in modules for parameter in module.parameters()}
-        names = {parameter.table.name for parameter in self._list_parameters() if id(parameter) in parameter_ids}
-        if names and self._record.table_ids and names.isdisjoint(self._record.table_names):
-            raise ConflictError(
-                f"job {self.name!r} has trained the tables {sorted(self._record.table_ids)!r:.200}, got objects with "
-                f"{sorted(names)!r:.200}; pass another name to start a new job, or call resume() inside "
-                "`with chainps.torch.keep_server_rows()` to continue with these tables"
             )
 
     def _check_table_ids(self) -> None:

@@ -14,7 +14,6 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.optimizer import Optimizer, list_server_parameters
-from chainps.torch.padding import list_wrapped_parameters
 from chainps.torch.state_aliases import replace_copied_entries
 
 _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
@@ -52,28 +51,20 @@ def _unscale_and_share_overflow(self: torch.amp.GradScaler, optimizer: torch.opt
     """Optimizers that are unscaled together with a `chainps.torch.Optimizer` skip an overflow together.
 
     They replace one optimizer of a torch.nn program, and clipping by their common norm spreads a NaN to all of them.
+    With several ranks, each optimizer skips only its own: sharing one rank's overflow would make replicas diverge.
     """
     _unscale_gradients(self, optimizer)
-    if not self.is_enabled():
+    is_distributed = distributed.is_available() and distributed.is_initialized()
+    if not self.is_enabled() or (is_distributed and distributed.get_world_size() > 1):
         return
-    self._per_optimizer_states[id(optimizer)]["optimizer"] = optimizer
-    states = [state for state in self._per_optimizer_states.values() if state["stage"] is OptState.UNSCALED]
-    if any(isinstance(state.get("optimizer"), Optimizer) for state in states):
-        overflows = [state.get("optimizer") for state in states if any(state["found_inf_per_device"].values())]
-        if any(map(_is_overflow_common, filter(None, overflows))):
-            for state in states:
-                for flag in state["found_inf_per_device"].values():
-                    flag.fill_(1)
-
-
-def _is_overflow_common(optimizer: torch.optim.Optimizer) -> bool:
-    """Returns whether all ranks see an overflow of `optimizer`. Sharing any other would make replicas diverge."""
-    if not distributed.is_available() or not distributed.is_initialized() or distributed.get_world_size() == 1:
-        return True
-    wrapped_ids = set(map(id, list_wrapped_parameters()))
     if isinstance(optimizer, Optimizer):
-        return bool(wrapped_ids)
-    return any(id(parameter) in wrapped_ids for group in optimizer.param_groups for parameter in group["params"])
+        self._per_optimizer_states[id(optimizer)]["has_server_parameters"] = True
+    states = [state for state in self._per_optimizer_states.values() if state["stage"] is OptState.UNSCALED]
+    if any("has_server_parameters" in state for state in states):
+        flags = [flag for state in states for flag in state["found_inf_per_device"].values()]
+        if any(flags):
+            for flag in flags:
+                flag.fill_(1)
 
 
 def _refuse_server_state(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:

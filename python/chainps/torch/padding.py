@@ -47,10 +47,6 @@ def _mask_gradient(client: Client, parameter: torch.Tensor, gradient: torch.Tens
     return torch.zeros_like(gradient)
 
 
-def list_wrapped_parameters() -> list[torch.nn.Parameter]:
-    return [parameter for wrapper in _wrappers for parameter in wrapper.parameters()]
-
-
 def find_wrapper_group() -> "distributed.ProcessGroup | None":
     """Returns the ranks of this process's DistributedDataParallel wrappers, if it has any and they agree."""
     groups: set[Any] = {wrapper.process_group for wrapper in _wrappers}
