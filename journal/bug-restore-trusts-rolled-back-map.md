@@ -8,3 +8,6 @@
 - **Cost.** A plain restart of most etcd members looks like old images of their disks. If a server's machine is off then, `restore` needs
   `--assume-stopped`. `test_restore_proceeds_if_one_member_of_each_range_has_exited` relied on such a restart, and now keeps etcd running.
 - **Test.** `test_restore_into_a_rolled_back_etcd_needs_the_exit_of_every_server`.
+
+A second independent check found that a stop or crash recorded in such a map was still trusted, although the server had restarted since.
+Now only a refused connection or a removal counts there (`test_restore_into_a_rolled_back_etcd_trusts_no_recorded_stop`).

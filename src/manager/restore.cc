@@ -60,11 +60,12 @@ std::vector<ServerId> list_last_members(const RangeConfig& range) {
 
 // Invariant: no range of the replaced cluster can still answer a worker, whose pushes would be lost. Without managers,
 // a range needs each of its last members, so the exit of one suffices. Silence does not show an exit. If etcd may
-// have lost newer maps, any server may be a last member.
+// have lost newer maps, any server may be a last member, and may have restarted since its recorded exit.
 void check_ranges_have_stopped(const ClusterMap& map, bool may_be_outdated,
                                const std::set<std::string>& refusing_addresses) {
   const auto has_exited = [&](ServerId server) {
-    return map.has_crashed(server) || refusing_addresses.contains(map.find_server(server)->info.address);
+    const bool is_exit_recorded = may_be_outdated ? map.is_removed(server) : map.has_crashed(server);
+    return is_exit_recorded || refusing_addresses.contains(map.find_server(server)->info.address);
   };
   std::set<ServerId> silent_servers;
   for (const RangeConfig& range : map.ranges) {

@@ -218,6 +218,23 @@ def test_restore_into_a_rolled_back_etcd_needs_the_exit_of_every_server(namespac
     assert run_trainer(cluster) == 5
 
 
+def test_restore_into_a_rolled_back_etcd_trusts_no_recorded_stop(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    cluster.run_command("stop")
+    for name in cluster.servers:
+        cluster.processes[name].wait()
+    cluster.wait_for_status(lambda status: len(list_servers(status, "stopped")) == 3)
+    back_up_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.servers)
+    assert run_trainer(cluster, 5, timeout=60) == 10
+    cluster.network.partition_hosts(*cluster.servers)
+    cluster.kill_nodes(*cluster.managers)
+    restore_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+
+
 @pytest.mark.xfail(reason="a firewall that resets connections looks like the exit of the servers, which hold no lease")
 def test_replaced_servers_behind_a_resetting_firewall_serve_no_worker(namespace_cluster):
     cluster = namespace_cluster
