@@ -86,6 +86,7 @@ def test_new_range_does_not_end_a_drain_that_has_enough_targets(namespace_cluste
     cluster.kill_nodes(crashed)
     cluster.wait_for_status(lambda status: stopping not in list_servers(status, "serving"))
     assert time.monotonic() - signal_time >= 2  # Only the timeout of its request may end the drain.
+    assert cluster.processes[stopping].wait(60) == 0
 
 
 def test_scale_down_to_three_servers_survives_a_pause_of_one(namespace_cluster):
