@@ -45,24 +45,6 @@ void add_witnesses_for_rebuild(const ClusterMap& map, const RangeConfig& range, 
   }
 }
 
-/// Invariant: no recovery leaves out a former member that may have continued its range with another silent server. The
-/// stored map may never have taken effect, because a swap that is pending during a rollback can commit after it.
-std::set<ServerId> list_witnesses_for_pending_swap(const ClusterMap& map,
-                                                   const std::function<bool(ServerId)>& is_confirmed) {
-  std::set<ServerId> silent_servers;
-  for (const ServerRecord& record : map.servers) {
-    if (!has_crashed(record.state) && !is_confirmed(record.info.id)) silent_servers.insert(record.info.id);
-  }
-  std::set<ServerId> witnesses;
-  if (silent_servers.size() < 2) return witnesses;
-  for (const RangeConfig& range : map.ranges) {
-    for (const FormerMember& former_member : range.former_members) {
-      if (silent_servers.contains(former_member.server)) witnesses.insert(former_member.server);
-    }
-  }
-  return witnesses;
-}
-
 /// Whether the machine of `witness` has returned without its data, so that waiting for it would reveal nothing.
 bool has_returned_without_data(const ServerInfo& witness, const ServerViews& servers) {
   // A later process with its data may still confirm, unless it has fallen silent before the return, as in a power loss.
@@ -145,9 +127,6 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
     if (!is_recovered && std::ranges::none_of(range.members, is_confirmed))
       add_witnesses_for_rebuild(map, range, witnesses);
   }
-  std::set<ServerId> range_witnesses = list_range_witnesses(map);
-  if (!is_recovered) range_witnesses.merge(list_witnesses_for_pending_swap(map, is_confirmed));
-  witnesses.insert(range_witnesses.begin(), range_witnesses.end());
   const bool relies_on_files = std::ranges::any_of(
       witnesses, [&](ServerId witness) { return !confirmers.contains(witness) && is_confirmed(witness); });
   if (is_recovered || cause == RecoveryCause::kRestart) {
@@ -163,6 +142,7 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
   for (const ServerId witness : witnesses)
     (contains_value(removed_servers, witness) ? progress.removed_witnesses : awaited).push_back(witness);
 
+  const std::set<ServerId> range_witnesses = list_range_witnesses(map);
   const auto is_range_witness = [&](ServerId witness) { return range_witnesses.contains(witness); };
   if (std::ranges::any_of(progress.removed_witnesses, is_range_witness)) {
     progress.basis = RecoveryBasis::kAcceptedLoss;

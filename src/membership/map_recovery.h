@@ -18,8 +18,7 @@
 //  4. Once each witness has that map too, they remove the fence, and reconfiguration resumes.
 //
 // The witnesses are the available servers, and those from whose data any later epoch of a range must start. If no
-// member of a range confirms, that includes its former members and past joiners. If two servers without a crash
-// verdict are silent, it includes the former members among them.
+// member of a range confirms, that includes its former members and past joiners.
 // After a mere restart of the store, spares may be missing among them, or else machines that have returned empty.
 // journal/configuration-store.md explains why no smaller quorum suffices, and which rollbacks remain undetectable.
 namespace chainps {

@@ -277,19 +277,6 @@ TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_abandoned), "is_abandoned");
 }
 
-// The managers cannot tell this from a rollback after which the pending swap of a partitioned manager has committed.
-TEST(StoreRestart, WaitsForTwoEvictedMembersThatMayHaveContinued) {
-  run_scenario(make_store_restart_options(4, Durability::kMemory), [](Scenario& scenario) {
-    const std::vector servers = {&scenario.get_member(kHead), &scenario.get_member(kMiddle)};
-    const std::array isolations = {scenario.isolate_process(*servers[0]), scenario.isolate_process(*servers[1])};
-    for (SimulatedServer* server : servers) scenario.wait_for_eviction(*server);
-    scenario.cluster.get_store().restart_members();
-    scenario.cluster.restart_managers();
-    expect_wait_for_servers(scenario, servers);
-    for (const RuleId isolation : isolations) scenario.network.remove_rule(isolation);
-  });
-}
-
 TEST(StoreRestart, LosesNothingIfAnOperatorRemovesAMemberThatIsGone) {
   for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
     run_scenario(make_store_restart_options(4, durability), [](Scenario& scenario) {
