@@ -13,6 +13,8 @@
 - **Upgrade:** That check also found that directories from 4d97cfa have no `lock` file, so their first recovery had no backup. A server now creates the
   file with its link, so it must start before that `up`.
 - **Discard:** `up` refused the directory of a waiting server that was restarted after `down --discard`. Unlocked directories now count as abandoned too.
+- **Regression:** Ignoring every ended server let a rollback omit one with a copied cluster file that had restarted, and the next `up` stalled, as a
+  third check found. Once the launcher has seen an unlinked server, ended servers count too, until they are removed or the map forgets them.
 - **Rejected:** Refusing every rollback until the operator has stopped those servers. A supervisor restarts them at once.
 - **Cost:** Such a server serves no metrics until `up` runs. It exits with 1 if the cluster is discarded or replaced meanwhile. The nodes of
   such a recovery now end with a foreground `up`, like those of any other.

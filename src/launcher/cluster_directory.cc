@@ -164,7 +164,10 @@ bool is_server_state_file(const fs::path& path) {
 bool has_unlinked_server(const fs::path& data_directory, const ClusterRecord& record, const ClusterMap& map) {
   std::set<std::string> names;
   for (const ServerRecord& server : map.servers) {
-    if (!has_crashed(server.state)) names.insert(server.info.name);
+    // An unlinked server may restart during a recovery. An ended linked one may have had its directory deleted.
+    const bool may_be_unlinked =
+        record.has_unlinked_server ? server.state != ServerState::kRemoved : !has_crashed(server.state);
+    if (may_be_unlinked) names.insert(server.info.name);
   }
   for (const RangeConfig& range : map.ranges) {
     for (const ServerId server : range.list_referenced_servers()) {

@@ -1,16 +1,18 @@
 """The recovery backup of a local cluster includes the servers that `chainps server` has added."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import TIMEOUT_S, get_error, has_exited, kill_processes, list_servers, run_chainps, wait_until
 from test_lifecycle import push_row
 from test_local_model import crash_cluster, read_node_pids, run_down
-from test_local_recovery import BACKUP_NAME, pause_recovery, start_external_server, stop_servers
+from test_local_recovery import BACKUP_NAME, copy_cluster_file, pause_recovery, start_external_server, stop_servers
 from test_shared_storage import set_disk_delays
 
 import chainps
@@ -75,6 +77,24 @@ def test_interrupted_recovery_keeps_a_model_that_only_external_servers_have(
     assert not list(tmp_path.rglob(BACKUP_NAME + "*"))
 
 
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL], ids=lambda value: value.name)
+def test_no_rollback_omits_an_ended_server_with_a_copied_cluster_file(cluster, start_process, stop_signal):
+    cluster.start("--threads", 1, ranges=4)
+    server = start_external_server(cluster, start_process, cluster_file=copy_cluster_file(cluster))
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    wait_until(lambda: json.loads((cluster.data_directory / "processes.json").read_text())["has_unlinked_server"])
+    push_row(cluster)
+    server.send_signal(stop_signal)
+    server.wait(TIMEOUT_S)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 3 and status["settled"])
+    stop_servers(cluster)
+    up = pause_recovery(cluster, start_process)
+    has_backup = (cluster.data_directory / BACKUP_NAME).exists()
+    up.send_signal(signal.SIGCONT)
+    assert not has_backup
+    assert push_row(cluster) == 2
+
+
 def test_recovery_has_a_backup_after_the_directory_of_a_drained_server_was_deleted(cluster, start_process, tmp_path):
     cluster.start("--threads", 1, ranges=4)
     server = start_external_server(cluster, start_process, "external", "--data-dir", tmp_path / "external")
@@ -83,8 +103,9 @@ def test_recovery_has_a_backup_after_the_directory_of_a_drained_server_was_delet
     cluster.run_command("drain", "external")
     server.terminate()
     server.wait(TIMEOUT_S)
-    shutil.rmtree(tmp_path / "external")
     cluster.wait_for_status(lambda status: list_servers(status, "stopped"))
+    time.sleep(2)  # The launcher has no earlier status.
+    shutil.rmtree(tmp_path / "external")
     stop_servers(cluster)
     pause_recovery(cluster, start_process)
     crash_cluster(cluster)
