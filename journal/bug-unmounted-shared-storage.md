@@ -10,3 +10,5 @@
   All writers are now asked concurrently, and only before the seal. The attempt is aborted and repeated unless each has answered within 5 s.
 - **Cost:** One read per writer. No checkpoint succeeds until the mount is back or that server has stopped, nor while that read takes over 5 s.
 - **Test:** tests/cluster/test_shared_storage.py
+
+A later check found that each writer sent 1 MiB to the command, which failed behind a slow link. The response now has only a status.

@@ -57,6 +57,7 @@ struct ReadFileRequest {
   static constexpr FrameType kType = FrameType::kReadFileRequest;
   std::string directory;
   std::string name;
+  bool omits_bytes = false;  // The response has only the status of the read.
 };
 
 /// Removes a checkpoint's files, then its directory if that is empty.

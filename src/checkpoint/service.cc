@@ -80,8 +80,9 @@ CheckpointResponse CheckpointService::answer_request(ConnectionId connection, Ch
 }
 
 void CheckpointService::handle_message(ConnectionId connection, const ReadFileRequest& request) {
-  const auto send_response = [this, connection](const Status& status, const Buffer& bytes) {
-    const FileResponse response{status, bytes.empty(), {bytes.data(), bytes.data() + bytes.size()}};
+  const auto send_response = [this, connection, omits_bytes = request.omits_bytes](const Status& status,
+                                                                                   const Buffer& bytes) {
+    const FileResponse response{status, bytes.empty(), {bytes.data(), bytes.data() + (omits_bytes ? 0 : bytes.size())}};
     context_.transport.send_frame(connection, encode_message(response));
   };
   if ((request.name != kManifestName && !parse_range_file_name(request.name)) ||

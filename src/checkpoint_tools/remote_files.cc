@@ -283,7 +283,7 @@ Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map,
                               const Manifest& manifest, Duration timeout) {
   // It is opened by name, because a network file system may list a directory from its cache.
   const RangeFile& file = manifest.ranges.front().front();
-  const ReadFileRequest request{directory, get_range_file_name(manifest.id, file)};
+  const ReadFileRequest request{directory, get_range_file_name(manifest.id, file), /*omits_bytes=*/true};
   EventLoop loop(cluster.read_credentials());
   std::map<ServerId, FileClient> clients;
   for (const std::vector<RangeFile>& copies : manifest.ranges) {

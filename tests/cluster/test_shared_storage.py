@@ -3,10 +3,14 @@
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 from harness import get_error, list_servers, wait_until
 from test_command_outcomes import OWN_DISK
 from test_lifecycle import push_row
+from test_safe_drain import set_key
+
+import chainps
 
 
 def set_disk_delays(monkeypatch, sync_delay_ms=0, open_delay_ms=0):
@@ -35,3 +39,15 @@ def test_checkpoint_fails_if_a_server_lacks_the_shared_mount(
     wait_until(lambda: not list(tmp_path.glob("*/saved/*")))
     assert push_row(cluster) == 2
     cluster.run_command("checkpoint", "--output", tmp_path / "complete")
+
+
+def test_shared_checkpoint_sends_no_rows_to_the_command(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=3, thread_count=1)
+    set_key(cluster.source_file, "checkpoint_storage", "shared")
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 64).assign(range(30_000), np.ones((30_000, 64)))
+    cluster.network.limit_rate("client", 1)
+    arguments = ["--cluster", cluster.source_file, "--output", cluster.directory / "saved", "--timeout", "20"]
+    cluster.hosts["client"].run_command("chainps", "checkpoint", *arguments)
+    assert (cluster.directory / "saved" / "manifest.chainps").exists()
