@@ -7,5 +7,5 @@
 - **Cost.** One test per parameter and step; not measured.
 - **Limit.** DDP around the whole model replaces the gradient, and so loses the mark. docs/resuming.md says to accumulate within a batch.
 - **Test.** `test_accumulation_that_a_restart_shifts_is_refused`.
-- **Regressions.** A second check found that a restart with fewer ranks was refused. The refusal is undone for a step whose push is skipped (`test_accumulation_resumes_with_fewer_ranks`).
+- **Regressions.** A second check found that a restart with fewer ranks was refused. Admitting a step whose push is skipped lost the batches of a rank that had died before its push, so the refusal stays (`test_accumulation_resumes_with_fewer_ranks` is an expected failure).
   Open, with an expected failure: `grad.fill_(0)` keeps the mark.

@@ -87,9 +87,8 @@ class PushWindow:
     _previous_offset: int = 0
     _is_new_push: bool = False  # Whether the last admitted push has advanced `offset`.
 
-    def is_next_push_skipped(self, table_name: str | None = None) -> bool:
-        table_offset = 0 if table_name is None else self.applied_offsets_by_table.get(table_name, 0)
-        return self._get_next_push_offset() <= max(self.applied_offset, table_offset)
+    def is_next_push_skipped(self) -> bool:
+        return self._get_next_push_offset() <= self.applied_offset
 
     def is_next_write_skipped(self, table_name: str) -> bool:
         return self.offset < max(self.applied_offset, self.applied_offsets_by_table.get(table_name, 0))

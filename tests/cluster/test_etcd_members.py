@@ -347,7 +347,11 @@ def run_http_proxy(backend_address):
             proxy.shutdown()
 
 
-def test_http_proxy_does_not_hide_a_restart_of_etcd_during_a_partition(namespace_cluster):
+@pytest.mark.parametrize(
+    "is_paused",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="no poll of a paused manager fails", strict=False))],
+)
+def test_http_proxy_does_not_hide_a_restart_of_etcd_during_a_partition(namespace_cluster, is_paused):
     cluster = namespace_cluster
     host = cluster.network.add_host("etcd")
     urls = [f"--{kind}-client-urls=http://{host.address}:2379" for kind in ("listen", "advertise")]
@@ -357,12 +361,15 @@ def test_http_proxy_does_not_hide_a_restart_of_etcd_during_a_partition(namespace
         cluster.configure_nodes("--etcd", "http://client:2379", ranges=3, thread_count=1)
         cluster.start_nodes(*cluster.node_commands)
         version = cluster.wait_for_status(lambda status: status["healthy"])["map_version"]
+        if is_paused:
+            cluster.pause_nodes(*cluster.managers)
         cluster.network.cut_links("client", cluster.managers)
         time.sleep(4)  # Every poll times out.
         host.kill_processes()
         host.start_process(*command, log_name="etcd")
         wait_until(lambda: is_etcd_leader(host))
         cluster.network.heal_links()
+        cluster.resume_nodes(*cluster.managers)
         # The servers confirm the map, because etcd may have started from old files.
         cluster.wait_for_status(lambda status: status["map_version"] > version + 10**8)
 

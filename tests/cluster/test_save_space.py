@@ -180,6 +180,16 @@ def test_scale_down_by_sigterm_uses_the_space_of_all_disks(namespace_cluster):
     stop_servers(cluster, signal.SIGINT, cluster.servers[3:])
 
 
+@pytest.mark.xfail(reason="no disk can save another replica, so each drain is refused", strict=False)
+def test_scale_down_by_sigterm_stops_no_range_if_the_other_disks_are_full(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=22)
+    cluster.wait_for_status(lambda status: sum(server["rows"] for server in status["servers"]) == 3 * len(IDS))
+    stop_servers(cluster, signal.SIGTERM, cluster.get_chain())
+    with chainps.connect(cluster.file, timeout=10) as client:
+        assert (client.get_table("item").pull(IDS) == 1).all()
+
+
 def test_server_whose_disk_fills_exits_after_a_stopped_one(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=23)

@@ -1267,6 +1267,7 @@ def accumulate_by_batch_index(anonymous_client, rank, name, rank_count):
         return embedding.weight.flatten().tolist()
 
 
+@pytest.mark.xfail(strict=True, raises=chainps.ConflictError, reason="one step has the batches of several earlier ones")
 def test_accumulation_resumes_with_fewer_ranks(run_ranks, client, name):
     run_ranks(accumulate_by_batch_index, name, RANK_COUNT)
     assert accumulate_by_batch_index(client, 0, name, 1) == [1] * 12

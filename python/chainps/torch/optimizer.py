@@ -151,11 +151,10 @@ class Optimizer(torch.optim.Optimizer):
                     "is on the servers; load an earlier optimizer.state_dict(), or call Table.assign_optimizer_state()"
                 )
             if (rows := parameter.get_gradient_rows()) is not None and rows.is_applied:
-                if (window := self.client._get_push_window()) and window.is_next_push_skipped(parameter.table.name):
-                    continue  # With fewer ranks, one step repeats those of several earlier ranks.
                 raise ConflictError(
                     f"the gradient of {parameter.table.name!r} includes a batch that was pushed before the restart; "
-                    "select the batches that call step() by job.batch_index, not by a count of the loop's iterations"
+                    "select the batches that call step() by job.batch_index, not by a count of the loop's iterations, "
+                    "and finish the epoch with the same number of ranks"
                 )
 
     def _push_gradients(self, step: int | None, timeout: float | None) -> None:
