@@ -144,18 +144,6 @@ void Replica::remove_replaced_snapshots(const DataFile& final_snapshot) {
   if (synced_snapshot_.file) server_.directory.remove_replaced_snapshots(config_, synced_snapshot_.file);
 }
 
-void Replica::replace_missing_files(std::set<std::string>& missing_paths) const {
-  for (RangeLog* log : {idle_log_.get(), get_log()}) {
-    if (log != nullptr && log->get_persistence() != nullptr)
-      log->get_persistence()->replace_missing_files(missing_paths);
-  }
-}
-
-bool Replica::has_current_snapshot() const {
-  if (!config_.has_member(server_.id)) return false;
-  return server_.is_durable() ? get_log()->get_durable_index().has_value() : synced_snapshot_.epoch == config_.epoch;
-}
-
 bool Replica::separate_rows() {
   RangeLog* log = get_log();
   return log != nullptr && log->get_state().tables.separate_rows(server_.limits.separation_step_bytes);

@@ -41,10 +41,6 @@ class Replica {
   /// Call it after stop_serving(), once the map is stored. Removes the snapshots that precede the durable
   /// `final_snapshot` or, if that is null, the snapshot of a synced epoch.
   void remove_replaced_snapshots(const DataFile& final_snapshot);
-  /// See LogPersistence::replace_missing_files().
-  void replace_missing_files(std::set<std::string>& missing_paths) const;
-  /// Whether this server is a member whose snapshot names the current epoch. A rebuild then needs no older file of it.
-  [[nodiscard]] bool has_current_snapshot() const;
   /// Takes one step of separating the rows after a split. Returns whether work remains.
   bool separate_rows();
   /// Returns the sessions whose fragments have waited since the previous call. Returns none unless this server has been

@@ -52,10 +52,6 @@ void SyncedEpochWriter::compact_if_due() {
   if (replica_writer_) replica_writer_->compact_if_due();
 }
 
-void SyncedEpochWriter::replace_missing_files(std::set<std::string>& missing_paths) {
-  if (replica_writer_) replica_writer_->replace_missing_files(missing_paths);
-}
-
 uint64_t SyncedEpochWriter::get_push_limit() const {
   return replica_writer_
              ? replica_writer_->get_push_limit()

@@ -18,8 +18,6 @@ namespace {
 constexpr DrainTimeouts kStopDrainTimeouts{.manager_call = 2s, .progress = 10s};
 /// How long a drain continues while every member of one of the server's ranges is stopping.
 constexpr Duration kLastCopyDrainTimeout = 10s;
-/// How long write errors may prevent a stop with disk durability from replacing missing files.
-constexpr Duration kFileReplacementTimeout = 3s;
 constexpr Duration kSavePollInterval = 10ms;
 
 /// Whether every range that names `server` has another member that is not about to stop.
@@ -115,22 +113,12 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
   write_log("saving the remaining replicas to {:?}", process.get_data_directory());
   const bool holds_data = process.advance_stop().holds_data;  // It sends no further heartbeat.
   const TimePoint deadline = TimePoint::clock::now() + kUnconfirmedStopDuration;
-  TimePoint error_free_time = TimePoint::clock::now();
   for (bool has_warned = false;; std::this_thread::sleep_for(kSavePollInterval)) {
     const StopProgress progress = process.advance_stop();
     if (progress.is_stopped) break;
-    if (!progress.has_write_error) {
-      error_free_time = TimePoint::clock::now();
-      continue;
-    }
+    if (!progress.has_write_error) continue;
     if (!progress.holds_data || is_dispensable(process.get_id(), progress.map_version, cluster)) {
       return write_warning("exiting without saving, because other servers hold every range");
-    }
-    if (cluster.durability == Durability::kDisk) {
-      if (TimePoint::clock::now() - error_free_time < kFileReplacementTimeout) continue;
-      throw_error(StatusCode::kIoError,
-                  "exiting without saving: cannot replace the missing files of data directory {:?}",
-                  process.get_data_directory());
     }
     if (!std::exchange(has_warned, true)) {
       write_error("this may become the last copy of a range, so the server retries until it is saved or replaced");

@@ -17,16 +17,12 @@ std::optional<StoredConfiguration> decode_configuration(Buffer content) {
 
 }  // namespace
 
-bool is_configuration_file(std::string_view name) {
-  return name.starts_with(kConfigurationPrefix) && name.find('.') == std::string_view::npos;
-}
-
 StoredConfiguration load_configuration(const DataDirectoryOptions& directory,
                                        const std::function<Buffer(const std::string&)>& read_file) {
   StoredConfiguration newest;
   // Every process has a thread 0, so the first file names the latest cluster. Others may be left from an earlier one.
   for (const std::string& name : directory.file_names) {
-    if (!is_configuration_file(name)) continue;
+    if (!name.starts_with(kConfigurationPrefix) || name.find('.') != std::string::npos) continue;
     const std::string path = directory.path + "/" + name;
     std::optional<StoredConfiguration> stored = decode_configuration(read_file(path));
     if (!stored) {
@@ -49,7 +45,7 @@ ConfigurationFile::ConfigurationFile(DataDirectory& directory, uint32_t thread_i
 
 void ConfigurationFile::store_changes(const ClusterMap& map, const MapFence& fence, const Registry& registry) {
   const Version version{map.cluster_id, {fence, map.version}, registry.get_version()};
-  if ((version == stored_version_ && !is_missing_) || std::exchange(is_writing_, true)) return;
+  if (version == stored_version_ || std::exchange(is_writing_, true)) return;
   if (replaced_) {
     return directory_.get_file_system().replace_file(
         fmt::format("{}.{:x}", path_, to_underlying(replaced_->map.cluster_id)),
@@ -80,7 +76,6 @@ void ConfigurationFile::handle_write(const Version& version, const Status& statu
     directory_.record_write_error(status);
     return;
   }
-  is_missing_ = false;
   if (replaced_) return;
   stored_version_ = version;
   on_store_(version.promise.map_version);

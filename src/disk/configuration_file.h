@@ -19,9 +19,6 @@ struct StoredConfiguration {
   MapFence fence;
 };
 
-/// Whether `name` is that of a thread's current configuration.
-bool is_configuration_file(std::string_view name);
-
 /// Returns the newest configuration that the threads of earlier processes stored in `directory`. It logs and skips
 /// corrupt files. `read_file` returns the content of the file at a path.
 StoredConfiguration load_configuration(const DataDirectoryOptions& directory,
@@ -38,9 +35,6 @@ class ConfigurationFile {
   /// Makes store_changes() first copy `replaced` to a file that no later configuration overwrites. The files of a
   /// replaced cluster are useless without it.
   void archive_configuration(StoredConfiguration replaced);
-  /// Makes store_changes() write the file even if nothing has changed.
-  void mark_missing() { is_missing_ = true; }
-  [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] const MapPromise& get_stored_promise() const { return stored_version_.promise; }
   [[nodiscard]] const RegistryVersion& get_stored_registry() const { return stored_version_.registry; }
 
@@ -62,7 +56,6 @@ class ConfigurationFile {
   Version stored_version_;
   std::optional<StoredConfiguration> replaced_;
   bool is_writing_ = false;
-  bool is_missing_ = false;
 };
 
 }  // namespace chainps

@@ -202,19 +202,6 @@ void ReplicaWriter::compact_if_due() {
   start_snapshot();
 }
 
-void ReplicaWriter::replace_missing_files(std::set<std::string>& missing_paths) {
-  if (!current_ && !next_) return;  // Writes are suspended.
-  bool needs_snapshot = current_ && missing_paths.erase(*current_->get_file()) > 0;
-  for (const DataFile& file : retired_files_) {
-    if (missing_paths.erase(*file) > 0 && snapshot_bytes_ == 0) needs_snapshot = true;
-  }
-  if (next_) {
-    missing_paths.erase(*next_->get_file());  // Its next sync fails, which restarts it.
-  } else if (needs_snapshot) {
-    start_snapshot();
-  }
-}
-
 uint64_t ReplicaWriter::get_push_limit() const {
   const DiskBudget& budget = disk_.directory.get_budget();
   if (!next_) return budget.get_push_limit(count_live_bytes(log_), is_compaction_due());

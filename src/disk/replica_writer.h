@@ -32,7 +32,6 @@ class ReplicaWriter final : public LogPersistence {
   void suspend_writes() override;
   void start_snapshot() override;
   void compact_if_due() override;
-  void replace_missing_files(std::set<std::string>& missing_paths) override;
   [[nodiscard]] uint64_t get_push_limit() const override;
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const override;
   void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }

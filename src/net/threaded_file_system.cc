@@ -23,10 +23,6 @@ Status catch_file_error(const std::function<void()>& operation) {
   }
 }
 
-std::string resolve_path(const DurableFiles* files, const std::string& path) {
-  return files != nullptr ? files->resolve_path(path) : path;
-}
-
 void check_free_space(const std::string& path, size_t byte_count) {
   // etcd allocates its log in files of 64 MB, and three members may share the disk.
   constexpr uint64_t kMaxReservedBytes = 256 * kMiB;
@@ -57,13 +53,7 @@ std::function<void()> make_write_operation(decltype(write_file_atomically)* writ
 class ThreadedFileSystem::Output final : public OutputFile {
  public:
   Output(ThreadedFileSystem& parent, const std::string& path) : parent_(parent), path_(path) {
-    parent_.submit_job(path_, [state = state_, path, files = parent_.durable_files_] {
-      state->run_unless_failed([&] {
-        const std::string resolved_path = resolve_path(files, path);
-        state->file.emplace(resolved_path);
-        if (files != nullptr && resolved_path == path) files->check_directory();  // It may have been moved meanwhile.
-      });
-    });
+    parent_.submit_job(path_, [state = state_, path] { state->run_unless_failed([&] { state->file.emplace(path); }); });
   }
 
   ~Output() override {
@@ -84,11 +74,8 @@ class ThreadedFileSystem::Output final : public OutputFile {
     submit_batch();
     parent_.submit_job(
         path_,
-        [state = state_, path = path_, files = parent_.durable_files_] {
-          state->run_unless_failed([&] {
-            state->file->sync_file();
-            if (files != nullptr) files->add_file(path, state->file->get_byte_count());
-          });
+        [state = state_] {
+          state->run_unless_failed([&] { state->file->sync_file(); });
           throw_if_error(state->status);
           if (!state->is_closed) state->free_bytes = state->file->get_free_bytes();
         },
@@ -162,8 +149,8 @@ class ThreadedFileSystem::Input final : public InputFile {
     const auto bytes = std::make_shared<Buffer>();
     parent_.submit_job(
         path_,
-        [state = state_, path = path_, bytes, files = parent_.durable_files_] {
-          if (!state->file) state->file = chainps::open_file(resolve_path(files, path), O_RDONLY);
+        [state = state_, path = path_, bytes] {
+          if (!state->file) state->file = chainps::open_file(path, O_RDONLY);
           *bytes = read_file_range(state->file, path, state->offset, kMiB);
           state->offset += bytes->size();
           if (is_descriptor_scarce(state->file)) state->file = {};
@@ -204,16 +191,7 @@ std::unique_ptr<InputFile> ThreadedFileSystem::open_file(const std::string& path
 
 void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
-  submit_job(
-      path,
-      [this, path, content = std::move(content)] {
-        const std::string resolved_path = resolve_path(durable_files_, path);
-        create_parent_directories(resolved_path);
-        write_file_atomically(resolved_path, {reinterpret_cast<const char*>(content.data()), content.size()},
-                              kPrivateFileMode);
-        if (durable_files_ != nullptr) durable_files_->add_file(path, 0);
-      },
-      std::move(callback));
+  submit_job(path, make_write_operation(write_file_atomically, path, std::move(content)), std::move(callback));
 }
 
 void ThreadedFileSystem::publish_file(const std::string& path, Buffer content,
@@ -222,11 +200,7 @@ void ThreadedFileSystem::publish_file(const std::string& path, Buffer content,
 }
 
 void ThreadedFileSystem::remove_file(const std::string& path) {
-  if (durable_files_ != nullptr) durable_files_->forget_file(path);
-  submit_job(path, [this, path] {
-    if (durable_files_ != nullptr) durable_files_->forget_file(path);  // A sync may have been in flight.
-    std::filesystem::remove(resolve_path(durable_files_, path));
-  });
+  submit_job(path, [path] { std::filesystem::remove(path); });
 }
 
 void ThreadedFileSystem::list_directory(const std::string& path,

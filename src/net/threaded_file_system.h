@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "net/event_loop.h"
-#include "os/durable_files.h"
 #include "os/file_job_pool.h"
 #include "wire/file_system.h"
 
@@ -15,12 +14,6 @@ class ThreadedFileSystem final : public FileSystem {
  public:
   explicit ThreadedFileSystem(EventLoop& loop, size_t max_thread_count = FileJobPool::kMaxThreadCount)
       : loop_(loop), pool_(max_thread_count) {}
-
-  /// Makes `files` list each file from its first sync until its removal. Call it before any other method.
-  ThreadedFileSystem& track_files(DurableFiles& files) {
-    durable_files_ = &files;
-    return *this;
-  }
 
   std::unique_ptr<OutputFile> create_file(const std::string& path) override;
   std::unique_ptr<InputFile> open_file(const std::string& path) override;
@@ -42,7 +35,6 @@ class ThreadedFileSystem final : public FileSystem {
                   std::function<void(const Status&)> callback = {});
 
   EventLoop& loop_;
-  DurableFiles* durable_files_ = nullptr;
   FileJobPool pool_;
 };
 

@@ -60,22 +60,6 @@ void OrderlyStop::start_savers() {
   are_replicas_saved_ = active_count == 0;
 }
 
-void OrderlyStop::replace_missing_files(std::set<std::string>& missing_paths) {
-  if (is_writing_marker_ || phase_ == StopPhase::kStopped) return;
-  for (const auto& replica : replicas_) replica->replace_missing_files(missing_paths);
-  for (ReplicaSaver& saver : savers_) {
-    saver.replace_missing_files(missing_paths);
-    if (!saver.is_finished()) are_replicas_saved_ = false;
-  }
-}
-
-const Replica* OrderlyStop::find_replica(RangeId range) const {
-  for (const auto& replica : replicas_) {
-    if (replica->get_config().id == range) return replica.get();
-  }
-  return nullptr;
-}
-
 bool OrderlyStop::are_files_durable() const {
   return server_.is_durable() || (are_replicas_saved_ && server_.stored_map_version >= map_version_);
 }

@@ -19,7 +19,7 @@ namespace chainps {
 /// Until a restart's repair ends, the directory also has the snapshots of the previous stop. Each is removed once its
 /// replacement is durable. Unless both saves fit, the process writes these replacements one at a time.
 ///
-/// With durability = "disk", all that was acknowledged is on disk already. Only missing files are written.
+/// With durability = "disk", all that was acknowledged is on disk already, and nothing is written.
 class OrderlyStop {
  public:
   /// Ends the roles of `replicas`. The caller stores map `map_version` in the data directory, unless that is 0.
@@ -29,9 +29,6 @@ class OrderlyStop {
   [[nodiscard]] bool holds_data() const { return !replicas_.empty(); }
   /// Call it once the files of all threads with a lower index are durable.
   void permit_replacements();
-  /// As LogPersistence::replace_missing_files(), for all replicas.
-  void replace_missing_files(std::set<std::string>& missing_paths);
-  [[nodiscard]] const Replica* find_replica(RangeId range) const;
   /// Failed writes are retried until this is true.
   [[nodiscard]] bool are_files_durable() const;
   /// Call it once the files are durable.

@@ -25,20 +25,9 @@ void ReplicaSaver::handle_snapshot_sync() {
   const LogWriter& file = replica_writer_->get_current_file();
   add_file(file.get_file(), file.get_synced_bytes());
   saved_snapshot_ = file.get_file();
-  snapshot_path_ = *saved_snapshot_;
   replica_writer_->suspend_writes();  // A compaction would remove the file.
   is_snapshot_saved_ = true;
   on_progress_();
-}
-
-void ReplicaSaver::replace_missing_files(std::set<std::string>& missing_paths) {
-  if (is_snapshot_saved_ && missing_paths.contains(snapshot_path_)) {
-    std::erase_if(files_, [this](const SavedFile& file) { return snapshot_path_.ends_with(file.name); });
-    is_snapshot_saved_ = false;
-    saved_snapshot_.reset();
-    replica_writer_->start_snapshot();
-  }
-  if (replica_writer_) replica_writer_->replace_missing_files(missing_paths);
 }
 
 void ReplicaSaver::start_log_file() {

@@ -21,8 +21,6 @@ class ReplicaSaver {
   [[nodiscard]] const std::vector<SavedFile>& get_files() const { return files_; }
   /// Returns the snapshot to the first call after it has become durable, and null to all others.
   DataFile take_saved_snapshot() { return std::move(saved_snapshot_); }
-  /// Saves the replica again if its snapshot is among `missing_paths`, and erases the paths that it will replace.
-  void replace_missing_files(std::set<std::string>& missing_paths);
 
  private:
   void add_file(const DataFile& file, uint64_t byte_count);
@@ -38,7 +36,6 @@ class ReplicaSaver {
   std::unique_ptr<ReplicaWriter> replica_writer_;
   bool is_snapshot_saved_ = false;
   DataFile saved_snapshot_;
-  std::string snapshot_path_;
   std::optional<LogWriter> log_file_;  // Until the joiner log is durable.
   size_t appended_segment_count_ = 0;
 };

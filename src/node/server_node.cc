@@ -105,28 +105,6 @@ OrderlyStop& ServerNode::begin_stop() {
   return *stop_;
 }
 
-void ServerNode::replace_missing_files(std::set<std::string>& missing_paths) {
-  directory_.remove_released_files();
-  if (map_.version != kNoMapVersion && missing_paths.erase(configuration_file_.get_path()) > 0) {
-    configuration_file_.mark_missing();
-    configuration_file_.store_changes(map_, fence_, registry_);
-  }
-  if (stop_) return stop_->replace_missing_files(missing_paths);
-  for (const RangeConfig& range : map_.ranges) {
-    if (const Replica* replica = replicas_.find_replica(range.id)) replica->replace_missing_files(missing_paths);
-  }
-}
-
-bool ServerNode::needs_file(const DataFileName& name) const {
-  return name.cluster == map_.cluster_id && std::ranges::any_of(map_.ranges, [&](const RangeConfig& range) {
-           if (!name.arc.contains(range.arc) || range.get_thread_index(options_.info) != options_.thread_index)
-             return false;
-           const Replica* replica = stop_ ? stop_->find_replica(range.id) : replicas_.find_replica(range.id);
-           return contains_value(range.list_referenced_servers(), name.server) &&
-                  (replica == nullptr || !replica->has_current_snapshot());
-         });
-}
-
 Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
   if (stop_) return {StatusCode::kUnavailable, "the server is stopping"};
   if (const auto hello = decode_message<LinkHello>(frame)) {

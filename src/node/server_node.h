@@ -52,12 +52,6 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   OrderlyStop& begin_stop();
   [[nodiscard]] bool is_stopping() const { return stop_.has_value(); }
 
-  /// Starts to write again what the thread has in memory of `missing_paths`, and erases those paths.
-  void replace_missing_files(std::set<std::string>& missing_paths);
-  /// Whether a rebuild of one of the thread's ranges may read the file `name`.
-  [[nodiscard]] bool needs_file(const DataFileName& name) const;
-  void record_write_error(const Status& status) { directory_.record_write_error(status); }
-
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
   [[nodiscard]] const ClientRegistry& get_clients() const { return clients_; }

@@ -9,8 +9,6 @@
 #include <array>
 #include <memory>
 
-#include "os/durable_files.h"
-
 namespace chainps {
 namespace {
 
@@ -27,11 +25,6 @@ dev_t get_device(const std::filesystem::path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) throw_errno("cannot read the status of {}", path.native());
   return status.st_dev;
-}
-
-bool is_in_moved_directory(const FileDescriptor& file, const std::filesystem::path& path) {
-  struct stat status{};
-  return is_file_missing(path.parent_path(), 0) && fstat(file.get(), &status) == 0 && status.st_nlink > 0;
 }
 
 }  // namespace
@@ -78,8 +71,6 @@ void DirectFile::sync_file() {
   reopen_file();
   write_bytes(partial_block_);
   if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
-  if (is_file_missing(path_.native(), get_byte_count()) && !is_in_moved_directory(file_, path_))
-    throw_error(StatusCode::kIoError, "cannot sync {}: another program has deleted or replaced it", path_.native());
   posix_fadvise(file_.get(), 0, static_cast<off_t>(offset_), POSIX_FADV_DONTNEED);
   if (is_descriptor_scarce(file_)) file_ = {};
   if (!std::exchange(is_name_durable_, true)) sync_directories();

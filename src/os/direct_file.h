@@ -21,9 +21,8 @@ class DirectFile {
   explicit DirectFile(const std::filesystem::path& path);
 
   void append_buffers(std::span<const Buffer> buffers);
-  /// Makes the content and the name durable. Fails if the file is no longer in its directory.
+  /// Makes the content and the name durable.
   void sync_file();
-  [[nodiscard]] uint64_t get_byte_count() const { return offset_ + partial_block_.size(); }
   /// Returns UINT64_MAX if the file system does not tell.
   [[nodiscard]] uint64_t get_free_bytes() const;
 

@@ -3,8 +3,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <set>
-#include <string>
 
 #include "base/buffer.h"
 #include "base/ids.h"
@@ -31,8 +29,6 @@ class LogPersistence {
   virtual void start_snapshot() = 0;
   /// Starts a compaction if one is due and no other is running. A member calls it periodically.
   virtual void compact_if_due() = 0;
-  /// Starts a snapshot if one of its files is among `missing_paths`, and erases the paths that a snapshot will replace.
-  virtual void replace_missing_files(std::set<std::string>& missing_paths) = 0;
 
   /// Returns how many bytes of pending pushes the disk has room for, or 0 if all must wait for a snapshot.
   [[nodiscard]] virtual uint64_t get_push_limit() const = 0;

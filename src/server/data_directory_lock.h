@@ -3,7 +3,6 @@
 #include <filesystem>
 
 #include "disk/configuration_file.h"
-#include "os/durable_files.h"
 #include "os/file.h"
 
 namespace chainps {
@@ -17,25 +16,10 @@ class DataDirectoryLock {
 
   [[nodiscard]] DiskId get_disk_id() const { return disk_id_; }
   [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }
-  [[nodiscard]] const OpenDirectory& get_directory() const { return directory_; }
   [[nodiscard]] const StoredConfiguration& get_configuration() const { return configuration_; }
 
-  /// Whether the locked file is still in the directory.
-  [[nodiscard]] bool is_held() const;
-  /// Locks the directory again. Throws an Error if it is unusable, missing or replaced, or if another server holds it
-  /// or has left files there.
-  void restore_lock();
-  /// Whether the directory has the file by which the next process vouches for the files of this one: the disk id or the
-  /// start marker.
-  [[nodiscard]] bool has_identity() const;
-  void restore_identity() const;
-
  private:
-  [[nodiscard]] std::filesystem::path get_identity_path() const;
-
-  ServerId server_;
   FileDescriptor lock_;
-  OpenDirectory directory_;  // Constant with disk durability.
   DiskId disk_id_{};
   DataDirectoryOptions options_;
   StoredConfiguration configuration_;

@@ -18,7 +18,6 @@
 #include "os/random_id.h"
 #include "os/resources.h"
 #include "server/data_directory_lock.h"
-#include "server/directory_monitor.h"
 #include "server/page_pool.h"
 #include "server/readiness.h"
 #include "server/server_metrics.h"
@@ -73,19 +72,11 @@ size_t choose_file_thread_count(const ServerInfo& server) {
   return std::clamp<size_t>(reserved_count / 3 / server.thread_count, 2, FileJobPool::kMaxThreadCount);
 }
 
-/// Whether every range is on the disks of several members, none of which is `server`.
-bool are_ranges_on_other_disks(const ClusterMap& map, ServerId server) {
-  return map.durability == Durability::kDisk && std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
-           return range.members.size() > 1 && !contains_value(range.list_participants(), server);
-         });
-}
-
 struct ServerThread {
-  ServerThread(const Credentials& credentials, MemorySource& memory, DurableFiles& durable_files,
-               const ServerNodeOptions& options)
+  ServerThread(const Credentials& credentials, MemorySource& memory, const ServerNodeOptions& options)
       : loop(credentials),
         data_files(loop, choose_file_thread_count(options.info)),
-        node(loop, memory, data_files.track_files(durable_files), options),
+        node(loop, memory, data_files, options),
         checkpoint_files(loop, choose_file_thread_count(options.info)),
         checkpoints({options.info, loop, checkpoint_files, node}) {}
 
@@ -120,10 +111,9 @@ class ServerProcess::State {
     info.disk_id = directory_->get_disk_id();
     directory_->get_options().add_predecessors(info);
     id_ = info.id;
-    DirectoryMonitor::add_inherited_files(*directory_, durable_files_);
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
-      ServerThread& thread = threads_.emplace_back(credentials, memory_, durable_files_,
+      ServerThread& thread = threads_.emplace_back(credentials, memory_,
                                                    ServerNodeOptions{info,
                                                                      index,
                                                                      options.cluster.managers,
@@ -139,12 +129,10 @@ class ServerProcess::State {
         std::move(metrics_socket),
         std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType, [this] { return render_metrics(); }},
                               {"/ready", "text/plain", [this] { return render_readiness(); }}});
-    directory_monitor_.emplace(*directory_, durable_files_, std::bind_front(&State::visit_nodes, this));
     write_log("server '{}' (id {:016x}) listens on {}", info.name, to_underlying(info.id), listener_.get_address());
   }
 
   ~State() {
-    directory_monitor_.reset();
     for (ServerThread& thread : threads_) thread.thread.reset();  // A running thread may post to any other.
   }
 
@@ -168,11 +156,9 @@ class ServerProcess::State {
   }
 
   StopProgress advance_stop() {
-    directory_monitor_->begin_stop();
     StopProgress progress;
     StopMarker marker;
     bool are_files_durable = true;
-    bool is_dispensable = true;
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
         OrderlyStop& stop = thread.node.begin_stop();
@@ -181,12 +167,10 @@ class ServerProcess::State {
         if (are_files_durable) stop.add_files(marker);
         progress.holds_data = progress.holds_data || stop.holds_data();
         progress.has_write_error = progress.has_write_error || !stop.build_notice().write_error.empty();
-        is_dispensable = is_dispensable && are_ranges_on_other_disks(thread.node.get_map(), id_);
         progress.map_version = std::max(progress.map_version, thread.node.get_map().version);
       });
     }
-    const bool needs_verification = !is_dispensable || !progress.has_write_error;
-    if (!are_files_durable || (needs_verification && !directory_monitor_->verify_save())) return progress;
+    if (!are_files_durable) return progress;
     threads_.front().run_task([&] {
       OrderlyStop& stop = threads_.front().node.begin_stop();
       stop.write_marker(marker);
@@ -196,10 +180,6 @@ class ServerProcess::State {
   }
 
  private:
-  void visit_nodes(const std::function<void(ServerNode&)>& task) {
-    for (ServerThread& thread : threads_) thread.run_task([&] { task(thread.node); });
-  }
-
   void post_batch(uint32_t thread_index, FrameBatch batch) {
     ServerThread& thread = threads_[thread_index];
     thread.loop.post([&thread, batch = std::move(batch)] { thread.node.handle_sibling_frames(batch); });
@@ -233,11 +213,9 @@ class ServerProcess::State {
   ServerId id_{};
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;
-  DurableFiles durable_files_;
   std::deque<ServerThread> threads_;
   Listener listener_;
   std::optional<HttpServer> metrics_server_;
-  std::optional<DirectoryMonitor> directory_monitor_;
 };
 
 ServerProcess::ServerProcess(const ServerOptions& options) {
