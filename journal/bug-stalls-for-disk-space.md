@@ -12,3 +12,7 @@
 - **Cost.** A drain whose remaining moves lack space ends after 10 s without progress instead of at once. A disk that fills during the stop delays the repair by 4 s.
   The ranges of a server that cannot save may overfill other disks, now also if they have another stopped server.
 - **Not changed.** If each drain of a chain is refused by itself, all three servers save, and their ranges wait for them.
+
+**Open regression.** An independent, model-run check of the stops found that accepted drains without space time out in series (23 to 36 s for 6 of
+12 servers), because `wait_for_moves` takes any new map for progress. The fix is kept, since one refused drain ended all others before. Untried:
+count only changes of that server's ranges.

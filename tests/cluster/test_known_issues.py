@@ -77,3 +77,19 @@ def test_connect_is_prompt_while_a_disk_server_is_cut_from_the_managers(namespac
     chainps.connect(cluster.file).close()
     cluster.network.cut_links(cluster.get_chain()[:1], cluster.managers)
     chainps.connect(cluster.file, timeout=2).close()
+
+
+@pytest.mark.xfail(reason="its former replicas leave no memory for a new copy", strict=False)
+def test_paused_server_with_two_large_ranges_rejoins_them(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", ranges=2, memory_limit="110MB")
+    gradients = np.ones((10_000, 64), np.float32)
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 64, chainps.SGD(lr=1))
+        for first_id in range(0, 320_000, len(gradients)):
+            table.push(first_id + np.arange(len(gradients)), gradients)
+        cluster.pause_nodes("server-2")
+        for _ in range(60):  # More than the members retain for a catch-up.
+            table.push(np.arange(len(gradients)), gradients)
+    cluster.resume_nodes("server-2")
+    cluster.wait_for_status(lambda status: status["healthy"])

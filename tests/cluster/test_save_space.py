@@ -190,6 +190,17 @@ def test_scale_down_by_sigterm_stops_no_range_if_the_other_disks_are_full(namesp
         assert (client.get_table("item").pull(IDS) == 1).all()
 
 
+@pytest.mark.xfail(reason="the exit of another server counts as progress of a drain", strict=False)
+def test_drains_without_disk_space_time_out_together(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=20, server_count=12)
+    cluster.wait_for_status(lambda status: sum(server["rows"] for server in status["servers"]) == 3 * len(IDS))
+    cluster.signal_nodes(signal.SIGTERM, *cluster.servers[:6])
+    deadline = time.monotonic() + 18  # Less than two timeouts of a drain.
+    for name in cluster.servers[:6]:
+        assert cluster.processes[name].wait(deadline - time.monotonic()) == 0
+
+
 def test_server_whose_disk_fills_exits_after_a_stopped_one(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=23)
