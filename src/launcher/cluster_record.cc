@@ -92,7 +92,9 @@ FileDescriptor ClusterRecord::lock(const std::filesystem::path& data_directory) 
 }
 
 void ClusterRecord::write(const std::filesystem::path& data_directory) const {
-  write_file_atomically(data_directory / kRecordFileName, nlohmann::json(*this).dump(2) + "\n", kPrivateFileMode);
+  // The name of an external server's directory need not be UTF-8.
+  const std::string text = nlohmann::json(*this).dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
+  write_file_atomically(data_directory / kRecordFileName, text + "\n", kPrivateFileMode);
 }
 
 }  // namespace chainps
