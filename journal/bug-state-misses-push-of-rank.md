@@ -24,3 +24,6 @@ logs a warning and continues, because it may be the rollback of a step that the 
 **Regressions.** A second check found two. The client kept a destroyed group's store alive, so a second `init_process_group` failed; it now has a weak reference to the group
 (`test_client_releases_the_store_of_a_destroyed_group`). Another thread's push could store an outdated report, so reads timed out; a lock now orders the reports
 (`test_push_of_another_thread_does_not_block_the_reads_of_ranks`). The limit above remains, with an expected failure: 2 of 800 reads were stale beside a thread that pushed continuously.
+
+**Pushes in flight.** A client that has ever called `push_async`, or pushed outside the main thread, now stores its report before the ranks exchange their gradients, so no reader relies on the count.
+That costs such a client two more round trips to the store per step; not measured. See `test_push_in_flight_during_the_backward_pass_does_not_count_as_a_step`. After a push has timed out, only the count remains.

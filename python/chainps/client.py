@@ -104,6 +104,7 @@ class Client:
         self._rank_step_counts: dict[int, int] = {}  # Those numbers as of each rank's last step with a gradient.
         self._has_rank_stepped = False  # Whether pulls may lack any of those steps.
         self._pending_gradients: PendingGradients | None = None  # Of that backward pass.
+        self._has_concurrent_pushes = False  # Whether any push was asynchronous, or not made by the main thread.
         self._is_bfloat16 = False
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
         self._sync_count = 0
@@ -120,6 +121,8 @@ class Client:
         # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
         # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
+        self._loaded_tables: set[str] = set()  # The names of those that a load has changed since a job's last epoch.
+        self._edit_handler: Callable[[], None] | None = None  # Precedes each write to a parameter that is no load.
         # Table ids and operator names of the scalings and additions that were interrupted since the last push.
         self._interrupted_edits: set[tuple[int, str]] = set()
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
@@ -233,6 +236,7 @@ class Client:
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         pushes = _make_pushes(updates, "gradients", lr)
+        self._has_concurrent_pushes = True
         if not self._admit_push(pushes, step, None):
             return Future(self._native.pull_async([]), None, self)  # Completes at once.
         return self._run_push(
@@ -429,6 +433,8 @@ class Client:
             self._skipped_tables = set()  # The program has passed the code that it repeats.
         if not is_write:
             self._interrupted_edits.clear()
+        if threading.get_ident() != threading.main_thread().ident:
+            self._has_concurrent_pushes = True
         if self._pending_gradients is not None:
             self._pending_gradients.prepare_push()
         return True

@@ -102,7 +102,6 @@ def test_load_after_resume_reaches_the_rows_and_the_local_layers(run_program):
     assert run_program(load_model, has_crash=False) == [13, 14]  # The push of the repeated batch is skipped.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeated scaling is taken for a new learning rate")
 def test_rates_that_are_scaled_before_and_after_an_epoch_are_scaled_once(run_program):
     run_program(halve_rates, has_crash=True, epilogue=halve_rates)
     assert run_program(halve_rates, has_crash=False, epilogue=halve_rates) == [1.3125] * 2
@@ -198,9 +197,6 @@ def test_rates_are_scaled_once_if_a_module_is_loaded_before_the_saved_epoch(run_
     assert run_program(halve_rates_and_load, has_crash=False) == [1.75] * 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an optimizer is loaded only if its schedule has advanced"
-)
 def test_reset_of_a_local_optimizer_before_the_saved_epoch_is_undone(cluster, name):
     for is_restart in (False, True):
         with cluster.connect(name) as client:
@@ -215,3 +211,62 @@ def test_reset_of_a_local_optimizer_before_the_saved_epoch_is_undone(cluster, na
                 model.weight.grad = -torch.ones(1, 1)
                 optimizer.step()
     assert model.weight.item() == 2.5
+
+
+def test_new_reset_of_a_local_optimizer_after_resume_is_kept(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client:
+            optimizer = torch.optim.Adam((model := torch.nn.Linear(1, 1)).parameters())
+            job = resume(client, {"model": model, "optimizer": optimizer})
+            if is_restart:
+                optimizer.state.clear()
+            for epoch in range(job.epoch, 2):
+                for _ in job.iterate_batches(range(1), epoch=epoch):
+                    client.push({})
+                    model(torch.ones(1)).backward()
+                    optimizer.step()
+    assert not optimizer.state
+
+
+@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.parametrize(
+    "has_scheduler",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the product is known")
+        ),
+    ],
+)
+def test_rate_that_is_scaled_before_one_epoch_and_after_each_is_scaled_once(cluster, name, has_scheduler):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 1)
+            schedulers = {"scheduler": torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)} if has_scheduler else {}
+            job = resume(client, {"optimizer": optimizer} | schedulers)
+            for epoch in range(job.epoch, 2):
+                optimizer.param_groups[0]["lr"] *= 3 if epoch == 1 else 1
+                for _ in job.iterate_batches(range(1), epoch=epoch):
+                    client.push({})
+                if has_scheduler:
+                    schedulers["scheduler"].step()
+                else:
+                    optimizer.param_groups[0]["lr"] *= 0.5
+            assert optimizer.param_groups[0]["lr"] == 0.75
+
+
+@pytest.mark.skipif(torch.__version__ < "2.5", reason="torch.load refuses uninitialized tensors")
+@pytest.mark.parametrize("has_evaluation", [False, True])
+def test_job_resumes_with_lazy_layers(cluster, name, has_evaluation):
+    for crash_index in (0, 2, None):
+        with contextlib.suppress(SimulatedCrashError), cluster.connect(name) as client:
+            model = torch.nn.Sequential(torch.nn.LazyLinear(1), torch.nn.LazyBatchNorm1d())
+            job = resume(client, {"model": model, "unused": torch.nn.LazyBatchNorm1d()}, save_interval=2)
+            if has_evaluation and not job.is_new:
+                model(torch.ones(2, 3))
+            for index in job.iterate_batches(range(4)):
+                model(torch.ones(2, 3))
+                client.push({})
+                if index == crash_index:
+                    raise SimulatedCrashError
+    assert model[1].num_batches_tracked == 4

@@ -1,6 +1,7 @@
 """A restart neither undoes a write nor hides it."""
 
 import contextlib
+import copy
 
 import pytest
 import torch
@@ -253,7 +254,6 @@ def test_scaling_of_rows_that_an_anonymous_worker_has_trained_is_refused_after_a
             model.weight.data.mul_(2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load outside the loop saves no local state")
 def test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_layers(cluster, name):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
@@ -267,3 +267,83 @@ def test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_
                     model.load_state_dict({"0.weight": torch.ones(2, 1), "1.weight": torch.ones(2, 1)})
                 raise SimulatedCrashError
             assert model[0](IDS).tolist() == local_layer(IDS).tolist()
+
+
+def load_layers_in_turn(model):
+    for layer in reversed(model):
+        layer.load_state_dict({key: torch.full((2, 1), 7.0) for key in layer.state_dict()})
+
+
+def load_and_clamp(model):
+    load_layers_in_turn(model)
+    for parameter in model.parameters():
+        parameter.data.clamp_(max=5)
+
+
+def load_local_layer(model):
+    model[1].load_state_dict({"weight": torch.full((2, 1), 7.0)})
+
+
+def swap_by_loads(model):
+    backup = copy.deepcopy(model.state_dict())
+    load_layers_in_turn(model)
+    model.load_state_dict(backup)
+
+
+def scale_and_swap(model):
+    model[1].weight.data.mul_(3)  # The restart repeats it.
+    swap_by_loads(model)
+
+
+def swap_back_by_copies(model):
+    backups = [parameter.detach().clone() for parameter in model.parameters()]
+    load_layers_in_turn(model)
+    for parameter, backup in zip(model.parameters(), backups, strict=True):
+        parameter.data.copy_(backup)
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize(
+    ("epilogue", "expected"),
+    [
+        (load_layers_in_turn, 7),
+        (load_local_layer, 2),
+        (swap_by_loads, 2),
+        (scale_and_swap, 2),
+        (swap_back_by_copies, 2),
+        pytest.param(
+            load_and_clamp,
+            5,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write may undo the load"),
+        ),
+    ],
+)
+def test_job_saves_the_local_layers_that_match_the_loaded_rows(cluster, name, is_dense, epilogue, expected):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            local_layer = torch.nn.Embedding.from_pretrained(torch.zeros(2, 1), freeze=False)
+            model = torch.nn.ModuleList([build_counter(client, name, is_dense), local_layer])
+            for _ in resume(client, {"model": model}).iterate_batches(range(2)):
+                increment_counter(model[0])
+                local_layer.weight.data.add_(1)
+            if not is_restart:
+                with chainps.torch.overwrite_server_rows():
+                    epilogue(model)
+                raise SimulatedCrashError
+            assert [layer(IDS).flatten().tolist() for layer in model] == [[expected] * 2] * 2
+
+
+def test_load_after_the_loop_accepts_any_buffer_and_a_deleted_job(cluster, name):
+    with cluster.connect(name) as client:
+        model = torch.nn.ModuleList([build_counter(client, name)])
+        buffers = [torch.empty(0), torch.empty(2, 0), torch.tensor(True), torch.eye(2).to_sparse()]
+        for index, buffer in enumerate([*buffers, torch.ones(2, 3).bfloat16().T, torch.tensor([1j]).conj()]):
+            model.register_buffer(f"buffer_{index}", buffer)
+        for _ in resume(client, {"model": model}).iterate_batches(range(1)):
+            states = [copy.deepcopy(model.state_dict())]
+            increment_counter(model[0])
+            states.append(copy.deepcopy(model.state_dict()))
+        model.load_state_dict(states[0])
+        client.drop_table(f"chainps.job/{name}")
+        model.load_state_dict(states[1])
+    assert read_counts(cluster, name) == [1, 1]

@@ -129,7 +129,6 @@ def test_deferred_write_to_a_dense_does_not_hide_the_failure_of_a_push(client, n
     assert client.get_table(f"{name}.weight").pull().item() == 7
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the error counts as that of the dropped tensor")
 def test_deferred_write_to_a_dropped_dense_does_not_hide_the_failure_of_a_push(client, name):
     dense = chainps.torch.Dense(layer := torch.nn.Linear(1, 1), client=client, name=name)
     dense(torch.ones(1)).backward()

@@ -1191,27 +1191,31 @@ def test_overflow_before_common_clipping_without_a_wrapper_skips_both_optimizers
     assert all(run_ranks(clip_overflow, name))
 
 
-def read_after_a_push_that_spans_the_backward_pass(anonymous_client, rank, name):
+def read_after_a_push_that_spans_the_backward_pass(anonymous_client, rank, name, is_asynchronous):
     with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
         embedding, wrapper = build_counters(client, name, 2), DistributedDataParallel(nn.Linear(1, 1))
         optimizer = Optimizer(embedding)
+        with mock.patch.object(client, "_run_push") as run_push, ThreadPoolExecutor(1) as executor:
+            (client.push_async({}) if is_asynchronous else executor.submit(client.push, {})).result()
         wrapper(embedding(torch.tensor([rank]))).sum().backward()
-        with mock.patch.object(client, "_admit_push", return_value=True):  # As if admitted before the backward pass.
-            client.push({})
+        client._run_push(*run_push.call_args.args)  # The admitted push completes only after the backward pass.
+        client.flush()
         if rank == 1:  # Steps only after the read of rank 0, unless that waits for this step.
-            barrier, deadline = distributed.barrier(async_op=True), time.monotonic() + 30
+            barrier, deadline = distributed.barrier(async_op=True), time.monotonic() + 2
             while not barrier.is_completed() and time.monotonic() < deadline:
                 time.sleep(0.01)
         optimizer.step()
         rows = embedding.weight.tolist()
         if rank == 0:
             distributed.barrier()
+        else:
+            barrier.wait()
     return rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the push advances last_step without a report")
-def test_push_in_flight_during_the_backward_pass_does_not_count_as_a_step(run_ranks, name):
-    first_rows, second_rows = run_ranks(read_after_a_push_that_spans_the_backward_pass, name)
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_push_in_flight_during_the_backward_pass_does_not_count_as_a_step(run_ranks, name, is_asynchronous):
+    first_rows, second_rows = run_ranks(read_after_a_push_that_spans_the_backward_pass, name, is_asynchronous)
     assert first_rows == second_rows
 
 
@@ -1297,3 +1301,35 @@ def increment_buffer_before_epoch(anonymous_client, rank, name):
 def test_code_before_the_saved_epoch_changes_the_buffers_of_ranks_once(run_ranks, name):
     run_ranks(increment_buffer_before_epoch, name)
     assert run_ranks(increment_buffer_before_epoch, name) == [1, 1]
+
+
+def load_best_model_after_the_loop(anonymous_client, rank, name, is_restart):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        model = nn.Sequential(build_counters(client, name), nn.Linear(1, 1, bias=False))
+        wrapper, optimizer = DistributedDataParallel(model), Optimizer(model)
+        for _ in resume(client, {"model": wrapper}).iterate_batches(range(2)):
+            optimizer.step(lambda: wrapper(torch.tensor([0])).sum().backward())
+        for loading_rank in () if is_restart else (1, 0):  # Rank 0 finds the rows loaded already.
+            if rank == loading_rank:
+                model.load_state_dict({key: torch.full((1, 1), 7.0) for key in ("0.weight", "1.weight")})
+            distributed.barrier()
+        return [layer.weight.item() for layer in model]
+
+
+def test_restart_of_ranks_has_the_model_that_they_loaded_after_the_loop(run_ranks, name):
+    run_ranks(load_best_model_after_the_loop, name, False)
+    assert run_ranks(load_best_model_after_the_loop, name, True) == [[7, 7]] * RANK_COUNT
+
+
+def scale_gradients_in_buffer(client, rank, name):
+    embedding = build_counters(client, name)
+    (loss := embedding(torch.tensor([0])).neg().sum()).backward()
+    buffer = torch.empty(1, 1).copy_(embedding.weight.grad)
+    distributed.all_reduce(loss.detach())
+    embedding.weight.grad.copy_(buffer * 2)
+    Optimizer(embedding).step()
+    return read_rows_of_all_ranks(embedding.table, [0])
+
+
+def test_ranks_may_edit_their_own_gradients_in_a_buffer(run_ranks, name):
+    assert run_ranks(scale_gradients_in_buffer, name) == [[4]] * RANK_COUNT

@@ -26,6 +26,7 @@ from chainps.torch.load_policy import (
     authorize_overwrite,
     check_load_ahead,
     has_other_ranks,
+    has_trainers,
     read_cluster_steps,
     select_steps_of_values,
 )
@@ -46,6 +47,9 @@ from chainps.torch.writes import (
 )
 
 _CHECKSUM_MODULUS = 1 << 32
+# Set in the step of the initializer's session from the tensors' creation until any worker's first initial write.
+_NO_INITIAL_WRITE_BIT = 1 << 60
+_PUSH_ERROR_ATTRIBUTE = "_chainps_is_push_error"
 
 # The store that has taken the last step, by the id() of its client and its name.
 _stepping_stores: "weakref.WeakValueDictionary[tuple[int, str], DenseStore]" = weakref.WeakValueDictionary()
@@ -92,6 +96,11 @@ class DenseStore:
             self._open_tensor(key, values.shape, settings)
         self._auxiliary_tables = self._open_tables(get_auxiliary_client(self._client))
         self._published_checksum = self._submitted_checksum = self._compute_checksum(self._known_values)
+        # An initialization that scales a zero bias changes nothing at the first start, so it would not be recorded.
+        nonzero_keys = [key for key in self._parameter_keys if self._known_values[key].any()]
+        self._constructor_checksums = {
+            key: zlib.crc32(self._known_values[key].tobytes()) for key in nonzero_keys or self._parameter_keys
+        }
         if settings.create:
             initialize_once(
                 self._client, self._session_name, lambda: bool(_list_empty(self.tables)), self._assign_empty_tensors
@@ -204,8 +213,8 @@ class DenseStore:
         """Runs in each flush and sync of the client, after which reads must reflect all acknowledged pushes."""
         try:
             self.publish_writes()
-        except NotFoundError:  # A write to a dropped tensor is void, but the error may be that of an earlier push.
-            if not self._has_dropped_tensor():
+        except NotFoundError as error:  # A write to a dropped tensor is void, but an earlier push may have failed.
+            if vars(error).get(_PUSH_ERROR_ATTRIBUTE) or not self._has_dropped_tensor():
                 raise
         if self.phase != Phase.INITIALIZING:
             self.invalidate_parameters(self.parameters.values())
@@ -469,6 +478,8 @@ class DenseStore:
             # The step records the checksum of these values, by which any worker can tell that they are untrained.
             last_step = max(session.last_step, FIRST_AUXILIARY_STEP)
             step = (last_step // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS + self._published_checksum
+            if last_step == FIRST_AUXILIARY_STEP and len(keys) == len(tables):
+                step += _NO_INITIAL_WRITE_BIT
             self._created_values = {key: self._known_values[key] for key in keys}
             self._assign(tables, self._created_values, step)
 
@@ -477,7 +488,13 @@ class DenseStore:
         tables = self._open_tables(session)
         current_values = self._pull(tables, self._parameter_keys)
         checksums = (session.last_step % _CHECKSUM_MODULUS, self._published_checksum, self._submitted_checksum)
-        if self._compute_checksum(current_values) in checksums:
+        is_untrained = self._compute_checksum(current_values) in checksums
+        if session.last_step & _NO_INITIAL_WRITE_BIT:
+            if not is_untrained and self.phase == Phase.INITIALIZING and self._is_scaling_of_trained_values(values):
+                self._refuse_scaling(values)
+            else:
+                session.push({}, session.last_step + _NO_INITIAL_WRITE_BIT)  # Clears the bit, and keeps the checksum.
+        if is_untrained:
             self._submitted_checksum = self._compute_checksum(current_values | values)  # A timeout may still apply it.
             self._assign(tables, values)
             self._published_checksum = self._submitted_checksum
@@ -499,9 +516,34 @@ class DenseStore:
         for key in self._buffer_keys:
             values.pop(key, None)
 
+    def _is_scaling_of_trained_values(self, values: Mapping[str, Rows]) -> bool:
+        """Ignores an assignment of the constructor's values, which has changed nothing at the first start."""
+        return any(
+            _is_multiple(values[key], self._round_known_values(key), torch.finfo(self.parameters[key].dtype).eps)
+            and zlib.crc32(values[key].tobytes()) != checksum
+            and has_trainers(self.tables[key])
+            for key, checksum in self._constructor_checksums.items()
+            if key in values
+        )
+
+    def _refuse_scaling(self, values: Mapping[str, Rows]) -> None:
+        """No start has made an initial write, so the program is not repeating one, unless it has resumed a job."""
+        if not any(map(excuse_ambiguous_write, self.tables.values())):
+            self._known_values.update(values)  # The write is refused once, and the next pull undoes it.
+            self.pull_buffers()
+            raise ConflictError(
+                f"{self._name!r} is trained, and before the first forward pass a scaling is an initialization, which "
+                "would have no effect; edit the values with load_state_dict() in overwrite_server_rows(), or "
+                "initialize the module before passing it to Dense"
+            )
+
     def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None, operator_name: str) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
-        self._client._native.flush(convert_timeout(None))
+        try:
+            self._client._native.flush(convert_timeout(None))
+        except NotFoundError as error:
+            vars(error)[_PUSH_ERROR_ATTRIBUTE] = True
+            raise
         for key, new_values in values.items():
             ids, rows = self._split_blocks(key, new_values)
             window, is_skipped = self._client._get_push_window(), is_next_write_skipped(self.tables[key])
@@ -612,6 +654,15 @@ class DenseStore:
         for key in values:
             forget_saved_rows(self.tables[key])
         return {tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
+
+
+def _is_multiple(values: Rows, old_values: Rows, epsilon: float) -> bool:
+    """Returns whether one nonzero factor explains `values`. A single element is a multiple of any other."""
+    if np.count_nonzero(old_values) < 2 or not values.any() or not np.isfinite(values).all():
+        return False
+    index = np.abs(old_values).argmax()
+    factor = float(values.flat[index]) / float(old_values.flat[index])
+    return np.allclose(values, factor * old_values.astype(np.float64), rtol=max(2 * epsilon, 1e-6), atol=0)
 
 
 def _list_empty(tables: Mapping[str, Table]) -> list[str]:

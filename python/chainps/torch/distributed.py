@@ -125,10 +125,11 @@ class _GradientExchange:
                 key in own_gradients or parameter.has_optimizer
             ):
                 report.last_steps[key] = (client._native.get_worker_hash(), client._native.get_last_step())
+        pass_ids = _track_pending_gradients(other_parameters, report, self._wrapper.process_group)
         reports = self._gather_reports(report)
         norms_by_key = self._compute_norms(reports, own_gradients)
         _expect_rank_pushes(other_parameters, reports)
-        _track_pending_gradients(other_parameters, reports, self._wrapper.process_group)
+        pass_ids.update({worker: report.pass_id for report in reports for worker, _ in report.last_steps.values()})
         for key, parameter in self._wrapped_parameters.items():
             if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
                 _set_average_gradient(parameter, gradients, len(reports))
@@ -188,16 +189,19 @@ def _expect_rank_pushes(parameters: Mapping[_Key, ServerParameter], reports: lis
 
 
 def _track_pending_gradients(
-    parameters: Mapping[_Key, ServerParameter], reports: list[_Report], group: "distributed.ProcessGroup"
-) -> None:
-    own_report = reports[group.rank()]
-    pass_ids = {worker: report.pass_id for report in reports for worker, _ in report.last_steps.values()}
+    parameters: Mapping[_Key, ServerParameter], own_report: _Report, group: "distributed.ProcessGroup"
+) -> dict[int, str]:
+    """Call it before the other ranks receive `own_report`. Returns the `pass_ids`, to which the caller adds theirs."""
+    pass_ids = {worker: own_report.pass_id for worker, _ in own_report.last_steps.values()}
     tables = {key: parameters[key].table for key in own_report.last_steps}
     for client in {parameter.table.client for parameter in parameters.values()}:
         table_ids = {key: table._native.get_id() for key, table in tables.items() if table.client is client}
         gradient_ids = {table_ids[key] for key in table_ids if key in own_report.layouts}
         worker = client._native.get_worker_hash()
         client._pending_gradients = PendingGradients(group, worker, pass_ids, set(table_ids.values()), gradient_ids)
+        if client._has_concurrent_pushes:  # A push in flight advances `last_step` as an optimizer step does.
+            client._pending_gradients.prepare_push()
+    return pass_ids
 
 
 def _can_await_push(client: Client) -> bool:

@@ -343,6 +343,11 @@ def _clear(operator: Operator, gradient: ServerGradient) -> ServerGradient:
     return _make_result(operator, gradient, GradientRows(ids, values, rows.is_bounded, is_cleared=True))
 
 
+def _fill(operator: Operator, gradient: ServerGradient, value: Any) -> Any:
+    gradient.rows.is_applied = False
+    return NotImplemented
+
+
 def _alias(operator: Operator, gradient: ServerGradient) -> ServerGradient:
     with torch._C._InferenceMode(
         gradient.is_inference()
@@ -411,6 +416,7 @@ _HANDLERS: dict[Any, Callable[..., Any]] = {
     aten.new_empty_strided: _allocate,
     aten.copy_: _copy,
     aten.zero_: _clear,
+    aten.fill_: _fill,
     aten.add: _add,
     aten.add_: _add,
     aten.mean: _compute_mean,

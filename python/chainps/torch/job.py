@@ -18,9 +18,18 @@ from chainps.torch.batches import EpochBatches, prefetch_batches
 from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.dense_state import load_listeners
 from chainps.torch.gradient import GradientRows
-from chainps.torch.job_prologue import are_factors_repeated, compute_rate_factors, list_learning_rates, undo_prologue
+from chainps.torch.job_loads import unwatch_loads, watch_loads
+from chainps.torch.job_prologue import (
+    are_factors_repeated,
+    compute_rate_factors,
+    compute_unscheduled_factors,
+    list_learning_rates,
+    list_reset_optimizers,
+    undo_optimizer_resets,
+    undo_prologue,
+)
 from chainps.torch.job_record import JobRecord, Schedule, find_applied_offsets
-from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state
+from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state, replace_lazy_entries
 from chainps.torch.job_store import JOB_PREFIX, JobStore, list_training_jobs, make_progress_assignment
 from chainps.torch.load_policy import is_keeping_rows, keep_server_rows
 from chainps.torch.loop_tracker import track_calling_loop
@@ -93,6 +102,7 @@ class Job:
         self._end_abandoned_batches()
 
         client._complete_jobs.pop(self.name, None)
+        unwatch_loads(client)
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         self._confirm_worker_ids()
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
@@ -173,14 +183,24 @@ class Job:
         """Runs when the first batch is requested, because a program may create the iterators of all epochs at once."""
         if epoch > self.epoch or not self._record.schedules:
             self.epoch, self._earlier_schedules = epoch, []
-            self._record = JobRecord(epoch, 0, batches.describe_batching())
-            self._record.rate_factors = compute_rate_factors(self._objects, self._saved_rates)
+            factors = compute_rate_factors(self._objects, self._saved_rates)
+            self._record = JobRecord(
+                epoch,
+                0,
+                batches.describe_batching(),
+                rate_factors=factors,
+                first_rate_factors=self._record.first_rate_factors if self._record.schedules else factors,
+                unscheduled_rate_factors=compute_unscheduled_factors(self._objects),
+                reset_optimizers=list_reset_optimizers(self._objects),
+            )
         elif epoch == self.epoch and (not is_first_call or self._has_foreign_state()):
             self._load_state()  # Undoes what the program did after each complete epoch, such as stepping a scheduler.
         elif epoch == self.epoch and not self._has_later_load:
             factors = compute_rate_factors(self._objects, self._saved_rates)
-            has_repeated_factors = are_factors_repeated(factors, self._record.rate_factors)
-            undo_prologue(self._objects, decode_state(self._saved_state), has_repeated_factors, len(self._worker_ids))
+            has_repeated_factors = are_factors_repeated(factors, self._record)
+            states = decode_state(self._saved_state)
+            undo_prologue(self._objects, states, has_repeated_factors, len(self._worker_ids))
+            undo_optimizer_resets(self._objects, states, self._record)
         self._saved_state = b""
         self._check_current_epoch(epoch)
 
@@ -228,6 +248,7 @@ class Job:
         self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None, is_first_call: bool
     ) -> Iterator[Any]:
         self._end_abandoned_batches()
+        unwatch_loads(self._client)
         if self._client._resumed_tables.intersection(self._table_ids):
             self._client._run_deferred_writes()  # Those to a Dense are classified only now.
         self._resolve_ignored_writes(epoch)
@@ -242,6 +263,7 @@ class Job:
             if is_repeated and not has_later_stage:
                 self._watch_for_later_stage()
                 self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
+                self._watch_loads()
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
@@ -277,7 +299,7 @@ class Job:
                 _check_first_batch(window)
             if window.offset < STEPS_PER_PUSH <= applied_offset < STEPS_PER_BATCH:  # It omits the last applied push.
                 for rows in self._list_pending_gradients():
-                    rows.is_applied = True
+                    rows.is_applied = bool(rows.values.any())
             self._has_finished_batch = True
             base_step += STEPS_PER_BATCH
             is_save_due = is_save_due or iteration_count % self._save_interval == 0
@@ -285,6 +307,11 @@ class Job:
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
         self._client._skipped_tables = set()
+        self._watch_loads()
+
+    def _watch_loads(self) -> None:
+        if self._store is not None:
+            watch_loads(self._client, self.name, self._store, self._objects)
 
     def _resolve_ignored_writes(self, epoch: int) -> None:
         """A write before the saved epoch, or an earlier one, is a repetition. One before a later epoch is new."""
@@ -504,6 +531,7 @@ class Job:
             )
         with keep_server_rows():
             for key, value in self._objects.items():
+                replace_lazy_entries(value, states[key])
                 value.load_state_dict(states[key])
         self._loaded_objects = list(_iterate_stateful_objects(self._objects))
         for job in _live_jobs:

@@ -75,6 +75,10 @@ class JobRecord:
     all_table_ids: list[int] | None = None  # Those of `table_names`. Earlier records lack them.
     # By which the program has multiplied each learning rate between the previous epoch and this one, if it has.
     rate_factors: list[float] = dataclasses.field(default_factory=list)
+    # The same between `resume` and the job's first epoch, and between the schedulers' last step and this epoch.
+    first_rate_factors: list[float] = dataclasses.field(default_factory=list)
+    unscheduled_rate_factors: list[float] = dataclasses.field(default_factory=list)
+    reset_optimizers: list[str] = dataclasses.field(default_factory=list)  # Those without state at the epoch's start.
 
     @classmethod
     def decode(cls, content: bytes) -> Self:

@@ -21,12 +21,17 @@ _NUMPY_GLOBALS: set[Any] = {
     np.empty(0).__reduce__()[0],
     *(type(np.dtype(code)) for code in "?" + np.typecodes["AllInteger"] + np.typecodes["AllFloat"]),
 }
+_LAZY_GLOBALS: set[Any] = {torch.nn.UninitializedParameter, torch.nn.UninitializedBuffer}
 
 
 def encode_state(objects: Mapping[str, Any]) -> bytes:
     """Raises if the result could not be loaded, so that it never replaces a save that can."""
+    return serialize_states(_get_states(objects))
+
+
+def serialize_states(states: Mapping[str, Any]) -> bytes:
     file = io.BytesIO()
-    torch.save(_get_states(objects), file)
+    torch.save(states, file)
     decode_state(content := file.getvalue())
     return content
 
@@ -37,6 +42,14 @@ def decode_state(content: bytes) -> dict[str, Any]:
             return dict(torch.load(io.BytesIO(content), map_location="cpu", weights_only=True))
     except pickle.UnpicklingError as error:
         raise InvalidArgumentError(f"each state_dict() of objects must hold tensors and plain data: {error}") from None
+
+
+def replace_lazy_entries(value: object, state: Any) -> None:
+    """A tensor that was uninitialized at the save keeps its current values. PyTorch cannot load it into those."""
+    if isinstance(value, torch.nn.Module) and isinstance(state, dict):
+        lazy_keys = {key for key, entry in state.items() if torch.nn.parameter.is_lazy(entry)}
+        if lazy_keys:
+            state.update({key: entry for key, entry in value.state_dict().items() if key in lazy_keys})
 
 
 def check_replicated_objects(objects: Mapping[str, Any]) -> None:
@@ -59,4 +72,5 @@ def _allow_numpy_globals() -> contextlib.AbstractContextManager[object]:
     if torch.__version__ < "2.5":
         return contextlib.nullcontext()
     # The block ends by removing its globals, including any that the program has allowed itself.
-    return torch.serialization.safe_globals(list(_NUMPY_GLOBALS - set(torch.serialization.get_safe_globals())))
+    new_globals = (_NUMPY_GLOBALS | _LAZY_GLOBALS) - set(torch.serialization.get_safe_globals())
+    return torch.serialization.safe_globals(list(new_globals))

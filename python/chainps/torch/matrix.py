@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import weakref
+import zlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -12,9 +13,10 @@ from numpy.typing import NDArray
 from torch import distributed
 
 from chainps._arguments import convert_timeout
-from chainps.client import Client
+from chainps.client import FIRST_AUXILIARY_STEP, Client
 from chainps.errors import ConflictError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
+from chainps.torch.job_store import list_training_jobs
 from chainps.torch.load_policy import (
     WorkerSteps,
     authorize_overwrite,
@@ -40,6 +42,7 @@ from chainps.torch.sessions import (
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
 from chainps.torch.writes import EditKind, edit_rows, is_next_write_skipped, load_once, overwrite_rows
 
+_CHECKSUM_MODULUS = 1 << 32
 _MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bits.
 
 
@@ -65,6 +68,7 @@ class TableMatrix:
         self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
         self._published_ids = np.empty(0, np.int64)  # The rows that this module's initialization stores.
         self._draft: Rows | None = None
+        self._has_job_copy = False  # Whether `copy_` has written to all rows of the draft after `resume`.
         self.loaded_copy: tuple[WorkerSteps, Rows] | None = None  # Valid until a save or any worker's step.
 
     def initialize_rows(self, weight: torch.Tensor) -> None:
@@ -164,6 +168,8 @@ class TableMatrix:
             self._draft = self._published_rows.copy()
             self.table.client._defer_write(self.table.name, self._publish_draft, self)
         yield self._draft[ids.start : ids.stop]
+        if operator_name == "copy_" and len(ids) == self.shape[0] and self.table.client._resumed_jobs:
+            self._has_job_copy = True
 
     def _admit_relative_initialization(self, session: Client) -> None:
         """Refuses a first write such as `mul_` to a table that was trained without any module's initialization.
@@ -231,12 +237,33 @@ class TableMatrix:
 
     def _publish_draft(self) -> None:
         assert self._draft is not None
+        if self._has_job_copy:
+            with contextlib.suppress(NotFoundError):
+                initialize_once(self.table.client, self.table.name, self._has_unknown_rows, self._adopt_initialization)
+            self._has_job_copy = False
         ids = np.flatnonzero((self._draft != self._published_rows).any(1))
         with contextlib.suppress(NotFoundError):  # The initialization of a dropped table is void.
             self._assign_once(lambda table: ids[self._test_untrained(table, ids)], self._draft.__getitem__)
         self._published_ids = np.union1d(self._published_ids, ids)
         self._published_rows, self._draft = self._draft, None
         self.table.client._remove_deferred_write(self.table.name, self)
+
+    def _has_unknown_rows(self) -> bool:
+        """Returns whether neither this module's initialization nor a saved job explains the stored rows."""
+        table = self._auxiliary_table
+        if list_training_jobs(table.client, table.name):
+            return False
+        return not self._is_untrained(table, self._list_stored_ids(table))
+
+    def _adopt_initialization(self, session: Client) -> None:
+        """Treats the unchanged initialization of an earlier process with this worker id as this module's own."""
+        ids = np.arange(self.shape[0])
+        rows = pull_rows(rebind_table(self.table, session), ids)
+        if session.last_step % _CHECKSUM_MODULUS == self._compute_checksum(rows):
+            self._published_rows, self._published_ids = rows, ids
+
+    def _compute_checksum(self, rows: Rows) -> int:
+        return zlib.crc32(np.ascontiguousarray(rows).data, self.table.client._native.get_worker_hash() % (1 << 32))
 
     def _test_untrained(self, table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:
         if not self._is_untrained(table, stored_ids := self._list_stored_ids(table)):
@@ -284,6 +311,9 @@ class TableMatrix:
             ids = select_ids(table)
             for part in split_requests(len(ids), table.dim):
                 table.assign(ids[part], get_rows(ids[part]))
+            if len(ids) > 0 and self._draft is not None:  # The step records the checksum for `_adopt_initialization`.
+                base_step = (max(session.last_step, FIRST_AUXILIARY_STEP) // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS
+                session.push({}, base_step + self._compute_checksum(self._draft))
 
         initialize_once(
             self.table.client, self.table.name, lambda: len(select_ids(self._auxiliary_table)) > 0, assign_rows

@@ -25,7 +25,7 @@ class PendingGradients:
         table_ids: set[int],
         gradient_ids: set[int],
     ) -> None:
-        """Call it after each common backward pass.
+        """Call it at the end of each common backward pass.
 
         Args:
             pass_ids: By worker hash, what identifies this pass in that worker's report.
