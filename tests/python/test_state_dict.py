@@ -1,8 +1,10 @@
 """A saved state brings the same model back, and loading one erases no training unnoticed."""
 
+import contextlib
 import copy
 import io
 import time
+from unittest import mock
 
 import pytest
 import torch
@@ -266,3 +268,32 @@ def test_table_that_exceeds_the_memory_is_refused_when_it_is_saved(client, monke
     monkeypatch.setattr(chainps._native, "get_default_memory_limit", lambda: 0)
     with pytest.raises(chainps.ResourceExhaustedError, match=r"160 bytes for the table 'item'.*save_checkpoint"):
         build_model(client).state_dict()
+
+
+def load_during_first_push(cluster, client, name):
+    model = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1))
+
+    def push_and_overwrite(ids, rows, overwrite_rows=model.weight.matrix.overwrite_rows):
+        with cluster.connect(name) as trainer:
+            trainer.get_table(name).push([0], [[-1]])
+        overwrite_rows(ids, rows)
+
+    with mock.patch.object(model.weight.matrix, "overwrite_rows", push_and_overwrite):
+        model.load_state_dict({"weight": torch.full((1, 1), 7.0)})
+
+
+def test_load_reports_a_worker_that_has_begun_to_train_meanwhile(name):
+    with (
+        chainps.LocalCluster(ranges=4) as cluster,
+        cluster.connect() as client,
+        pytest.raises(chainps.ConflictError, match="began to train"),
+    ):
+        load_during_first_push(cluster, client, name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the servers have no conditional write")
+def test_load_erases_no_simultaneous_push(name):
+    with chainps.LocalCluster(ranges=4) as cluster, cluster.connect() as client:
+        with contextlib.suppress(chainps.ConflictError):
+            load_during_first_push(cluster, client, name)
+        assert client.get_table(name).pull([0]).item() != 7

@@ -163,9 +163,7 @@ def _select_steps_of_table(saved_steps: WorkerSteps, table: Table) -> WorkerStep
         return {}  # The workers of this cluster may have the same ids.
     if _FIRST_TABLE_KEY + table._native.get_id() in saved_steps or max(saved_steps, default=0) < _FIRST_TABLE_KEY:
         return saved_steps
-    client = get_auxiliary_client(table.client)
-    named_trainers = client._native.list_named_trainers(table._native, convert_timeout(None))
-    trainers = {worker.worker_hash for worker in named_trainers} | _read_anonymous_steps(client, table).keys()
+    trainers = _list_trainers(table)
     return {key: step for key, step in saved_steps.items() if key not in trainers}
 
 
@@ -231,6 +229,25 @@ def authorize_overwrite(table: Table, saved_steps: WorkerSteps) -> None:
             "trained; resume with chainps.torch.resume() or at the position that was saved with the state, or load "
             "inside `with chainps.torch.keep_server_rows()`"
         )
+
+
+def is_checked_load_of_untrained_table(table: Table) -> bool:
+    return _policy.get() is _Policy.CHECK and not has_other_ranks() and not _list_trainers(table)
+
+
+def check_no_other_trainers(table: Table) -> None:
+    """Call it after a load has written to an untrained `table`. A push may have followed its first check."""
+    if _list_trainers(table) - {table.client._native.get_worker_hash()}:
+        raise ConflictError(
+            f"another worker began to train {table.name!r} during load_state_dict(), which may have erased its first "
+            "pushes; give independent workers pretrained rows with from_pretrained(), or load those before they start"
+        )
+
+
+def _list_trainers(table: Table) -> set[int]:
+    client = get_auxiliary_client(table.client)
+    named_trainers = client._native.list_named_trainers(table._native, convert_timeout(None))
+    return {worker.worker_hash for worker in named_trainers} | _read_anonymous_steps(client, table).keys()
 
 
 def _check_overwrite(table: Table, saved_steps: WorkerSteps) -> None:

@@ -22,10 +22,12 @@ from chainps.torch.load_policy import (
     authorize_overwrite,
     await_rank_pushes,
     check_load_ahead,
+    check_no_other_trainers,
     check_whole_load,
     find_loading_steps,
     has_other_ranks,
     has_trainers,
+    is_checked_load_of_untrained_table,
     is_keeping_rows,
     read_cluster_steps,
     select_steps_of_values,
@@ -212,11 +214,14 @@ class TableMatrix:
 
     def _write_differences(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
         """Writes only the differences, so that an untrained row still takes no memory on the servers."""
+        is_first_load = is_checked_load_of_untrained_table(self.table)
         is_changed, changes_stored_rows = self._compare_rows(ids, rows)
         if changes_stored_rows:
             authorize_overwrite(self.table, saved_steps)
         self.enter_phase(Phase.TRAINING)
         self.overwrite_rows(ids[is_changed], rows[is_changed])
+        if is_first_load and is_changed.any():
+            check_no_other_trainers(self.table)
         # Ranks may edit the loaded rows before DistributedDataParallel tells which of them writes. Until training, each
         # therefore edits its own copy, as with torch.nn. Equal edits then assign equal values, and so count once.
         if has_other_ranks() and self.is_bounded and np.array_equal(ids, np.arange(min(len(ids) + 1, self.shape[0]))):
