@@ -168,8 +168,13 @@ bool FailureDetector::record_disconnection(ConnectionId connection) {
 
 void FailureDetector::record_stop(const StopNotice& notice, TimePoint now) {
   const auto view = servers_.find(notice.server);
-  if (view == servers_.end() || notice.phase < view->second.stop.phase) return;
+  if (view == servers_.end()) return;
   ServerView& server = view->second;
+  if (notice.save_size.share > server.save_size.share) {
+    server.save_size = notice.save_size;
+    server.save_size_time = now;
+  }
+  if (notice.phase < server.stop.phase) return;
   // The errors of one stop are one series, however long each attempt takes.
   if (!notice.write_error.empty() && now - std::exchange(server.last_write_error_time, now) > kMaxWriteErrorGap &&
       server.stop.write_error.empty())

@@ -10,6 +10,8 @@ namespace {
 constexpr double kSaveShareResolution = 1.0 / 1024;
 /// After this long, the other servers of a file system have measured it with the files of a stopped one.
 constexpr Duration kSaveMeasurementDelay = 2 * kDirectorySpaceInterval;
+/// A heartbeat that arrives this soon after a StopNotice may still lack rows that the notice counts.
+constexpr Duration kSizeReportDelay = 1s;
 /// After a restart, synced snapshots may fill a disk until they have replaced those of the stop.
 constexpr Duration kWriteErrorTimeout = 10s;
 /// The concurrent writes of a stop may fail once, and fit when they are retried.
@@ -24,22 +26,32 @@ double count_save_bytes(const ServerView& server) {
   for (const ThreadView& thread : server.threads) {
     for (const ReplicaReport& report : thread.heartbeat.replicas) byte_count += get_snapshot_bytes(report);
   }
-  return byte_count;
+  return std::max(byte_count, static_cast<double>(server.save_size.byte_count));
 }
 
-/// Extrapolates the size of one snapshot of every range from the ranges that have a complete replica.
+/// Extrapolates the size of one snapshot of every range from the ranges that have a complete replica. While one
+/// of their reports may precede a stop, the size that the stopping server has measured is a lower bound.
 double estimate_ring_bytes(const ClusterMap& map, const ServerViews& servers) {
   double total_share = 0;
   double total_bytes = 0;
+  TimePoint oldest_report_time = TimePoint::max();
   for (const RangeConfig& range : map.ranges) {
     for (const ServerId holder : range.rebuild ? std::vector{range.rebuild->target} : range.members) {
-      const ReplicaReport* report = servers.at(holder).find_report(range);
+      const ServerView& server = servers.at(holder);
+      oldest_report_time =
+          std::min(oldest_report_time, server.threads[range.get_thread_index(server.info)].receive_time);
+      const ReplicaReport* report = server.find_report(range);
       if (report == nullptr || (range.rebuild && report->phase != ReplicaPhase::kCaughtUp)) continue;
       total_share += range.arc.get_share();
       total_bytes += get_snapshot_bytes(*report);
     }
   }
-  return total_share > 0 ? total_bytes / total_share : 0;
+  double ring_bytes = total_share > 0 ? total_bytes / total_share : 0;
+  for (const auto& [id, server] : servers) {
+    if (server.save_size.share > 0 && oldest_report_time < server.save_size_time + kSizeReportDelay)
+      ring_bytes = std::max(ring_bytes, static_cast<double>(server.save_size.byte_count) / server.save_size.share);
+  }
+  return ring_bytes;
 }
 
 bool has_failing_writes(const ServerView& server, TimePoint now) {

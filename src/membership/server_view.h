@@ -76,6 +76,8 @@ struct ServerView {
   TimePoint last_write_error_time;
   StopNotice stop;  // The most advanced.
   TimePoint stop_notice_time;
+  SaveSize save_size;  // From its first StopNotice, which arrived at `save_size_time`.
+  TimePoint save_size_time;
   std::optional<TimePoint> save_time;                    // When this manager learned that its stop is complete.
   std::optional<StoredRegistryReport> relayed_registry;  // From another manager, since the last heartbeat of thread 0.
 

@@ -8,6 +8,7 @@
 #include "chain/replica.h"
 #include "node/owner_prober.h"
 #include "node/session_expiry.h"
+#include "wire/stop_messages.h"
 
 namespace chainps {
 
@@ -41,6 +42,7 @@ class ReplicaSet {
   /// Returns the expired workers of the headed range that has the most session records.
   std::vector<WorkerId> sweep_sessions();
   [[nodiscard]] std::vector<ReplicaReport> build_reports() const;
+  void add_save_size(SaveSize& size) const;
   [[nodiscard]] Replica* find_replica(RangeId range) const;
 
  private:

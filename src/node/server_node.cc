@@ -97,9 +97,9 @@ void ServerNode::handle_sibling_frames(const FrameBatch& batch) {
   }
 }
 
-OrderlyStop& ServerNode::begin_stop() {
+OrderlyStop& ServerNode::begin_stop(SaveSize save_size) {
   if (stop_) return *stop_;
-  stop_.emplace(context_, replicas_.release_replicas(), is_map_inherited_ ? kNoMapVersion : map_.version);
+  stop_.emplace(context_, replicas_.release_replicas(), is_map_inherited_ ? kNoMapVersion : map_.version, save_size);
   clients_.close_connections();
   tick_timer_.fire_within(0s);
   return *stop_;

@@ -1,8 +1,10 @@
 """Repairs and drains on disks that can save little more than their servers' own replicas."""
 
+import re
 import signal
 import subprocess
 import time
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -14,12 +16,25 @@ DIM = 256
 IDS = np.arange(40_000)  # 20 MiB for each of six servers.
 
 
-def start_on_disks(cluster, disk_mib=30, server_count=6):
-    cluster.configure_nodes(servers=server_count, ranges=2 * server_count, thread_count=1)
+def configure_nodes(cluster, **options):
+    """A repair after an eviction ignores the disk space, so a busy machine must not cause one."""
+    cluster.configure_nodes(**options)
+    for name in cluster.managers:
+        path = cluster.hosts[name].directory / "cluster.toml"
+        other_lines = re.sub(r"(?m)^min_failure_timeout_ms.*", "", path.read_text())
+        path.write_text("min_failure_timeout_ms = 500\n" + other_lines)
+
+
+def configure_disks(cluster, disk_mib, server_count=6, thread_count=1):
+    configure_nodes(cluster, servers=server_count, ranges=2 * server_count, thread_count=thread_count)
     for name in cluster.servers:  # The mounts end with the hosts.
         directory = cluster.get_data_directory(name)
         directory.mkdir(parents=True)
         cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={disk_mib}M", "none", directory)
+
+
+def start_on_disks(cluster, disk_mib=30, server_count=6):
+    configure_disks(cluster, disk_mib, server_count)
     start_and_assign_rows(cluster)
 
 
@@ -62,6 +77,23 @@ def test_servers_that_stop_in_turn_need_only_the_disk_space_of_their_own_replica
     cluster.wait_until_ready()
 
 
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_repair_after_a_stop_counts_the_rows_that_no_heartbeat_has_reported(namespace_cluster, thread_count):
+    cluster = namespace_cluster
+    configure_disks(cluster, disk_mib=23, thread_count=thread_count)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", DIM, chainps.SGD(lr=1))
+        # Managers that hear only a minority of the servers evict none for its silence.
+        cluster.network.cut_links(cluster.servers[2:], cluster.managers)
+        table.assign(IDS, np.ones((len(IDS), DIM), np.float32))
+    stop_servers(cluster, signal.SIGINT, cluster.servers[:1])
+    status = cluster.wait_for_status(lambda status: list_servers(status, "stopped"))
+    replica_counts = Counter(server for entry in status["ranges"] for server in entry["members"] + entry["joiners"])
+    assert max(replica_counts.values()) == 6
+
+
 def test_pause_does_not_end_accepted_drains_for_lack_of_disk_space(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=36, server_count=8)
@@ -82,7 +114,7 @@ def test_servers_on_one_file_system_share_its_space(namespace_cluster):
     directory.mkdir()
     # The servers' hosts inherit this mount from the client's.
     cluster.hosts["client"].run_command("mount", "-t", "tmpfs", "-o", "size=160M", "none", directory)
-    cluster.configure_nodes(servers=6, thread_count=1)
+    configure_nodes(cluster, servers=6, thread_count=1)
     for name in cluster.servers:
         cluster.node_commands[name].append(f"--data-dir={directory / name}")
         assert "tmpfs" in cluster.hosts[name].run_command("stat", "-f", directory)
