@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <map>
+#include <thread>
 
 #include "base/containers.h"
 #include "base/error.h"
@@ -292,10 +293,21 @@ Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map,
     if (is_new) entry->second.start_read(request);
   }
   const TimePoint deadline = loop.get_time() + timeout;
+  // A write-back mount shows a new file to other machines after a delay.
+  const TimePoint visibility_deadline = loop.get_time() + timeout * 3 / 5;
+  const auto is_missing = [](const Status& status) {
+    return status.message.ends_with(std::generic_category().message(ENOENT));
+  };
   Status result;
   for (auto& [writer, client] : clients) {
-    const Status status = client.wait_for_read(deadline);
-    if (status.message.ends_with(std::generic_category().message(ENOENT))) {
+    Status status = client.wait_for_read(deadline);
+    // The first repetition is immediate, because that response may have arrived during the wait for another writer.
+    for (Duration delay = 0ms; is_missing(status) && loop.get_time() < visibility_deadline; delay = 100ms) {
+      std::this_thread::sleep_for(delay);
+      client.start_read(request);
+      if (Status next = client.wait_for_read(deadline); next.code != StatusCode::kTimeout) status = std::move(next);
+    }
+    if (is_missing(status)) {
       return make_status(StatusCode::kIoError,
                          "server {:?} does not see the file that server {:?} wrote to {:?}; with checkpoint_storage = "
                          "\"shared\", all servers must mount the same file system there",

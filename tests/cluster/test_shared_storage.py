@@ -1,11 +1,13 @@
 """With checkpoint_storage = "shared", no checkpoint is saved unless its writers see the same directory."""
 
+import contextlib
 import shutil
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import get_error, list_servers, wait_until
+from harness import TIMEOUT_S, get_error, list_servers, wait_until
 from test_command_outcomes import OWN_DISK
 from test_lifecycle import push_row
 from test_safe_drain import set_key
@@ -39,6 +41,46 @@ def test_checkpoint_fails_if_a_server_lacks_the_shared_mount(
     wait_until(lambda: not list(tmp_path.glob("*/saved/*")))
     assert push_row(cluster) == 2
     cluster.run_command("checkpoint", "--output", tmp_path / "complete")
+
+
+def test_checkpoint_waits_for_the_files_on_a_write_back_mount(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=6, thread_count=1)
+    set_key(cluster.source_file, "checkpoint_storage", "shared")
+    directories = [cluster.hosts[name].directory / "saved" for name in cluster.servers]
+
+    def list_range_files():
+        return [path for directory in directories for path in directory.glob("range-*")]
+
+    arguments = ["--cluster", cluster.source_file, "--output", f"{OWN_DISK}/saved"]
+    command = cluster.hosts["client"].start_process("chainps", "checkpoint", *arguments, log_name="checkpoint")
+    paths = wait_until(list_range_files, lambda paths: len(paths) == 6 or command.poll() is not None)
+    time.sleep(0.3)  # The delay of the mount.
+    assert command.poll() is None
+    for path in paths:
+        for directory in set(directories) - {path.parent}:
+            directory.mkdir(exist_ok=True)
+            (directory / path.name).symlink_to(path)
+    assert command.wait(TIMEOUT_S) == 0
+
+
+@pytest.mark.xfail(reason="only the servers refuse workers", raises=chainps.NotFoundError, strict=False)
+def test_down_saves_or_refuses_a_table_that_is_created_meanwhile(cluster, start_process, monkeypatch):
+    set_disk_delays(monkeypatch, open_delay_ms=2000)  # Delays the step after the coordinator's read of the catalog.
+    cluster.start("--threads", 1, ranges=3)
+    created_names = []
+    with contextlib.suppress(chainps.Error), chainps.connect(cluster.file, timeout=5) as client:
+        down = start_process("chainps", "down", "--data-dir", cluster.data_directory)
+        wait_until(lambda: list(cluster.data_directory.glob("checkpoints/*/range-*")))
+        time.sleep(1)
+        created_names.append(client.create_table("late", 1).name)
+        down.wait(TIMEOUT_S)
+    monkeypatch.undo()
+    cluster.stop()
+    cluster.start("--threads", 1, ranges=3)
+    with chainps.connect(cluster.file) as client:
+        for name in created_names:
+            client.get_table(name)
 
 
 def test_shared_checkpoint_sends_no_rows_to_the_command(namespace_cluster):
