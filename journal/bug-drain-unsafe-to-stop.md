@@ -9,3 +9,10 @@
 - **Cost:** Such a checkpoint needs the etcd credentials. Without them `drain` fails until the managers have taken the next one.
   Checkpoints from `chainps checkpoint` are recorded nowhere, so the operator has to gather them first.
 - **Test:** tests/cluster/test_safe_drain.py
+
+## Open
+
+| Expected failure | Cause | Why it is open |
+|---|---|---|
+| `test_drain_ignores_an_outdated_absolute_directory` | The command takes an absolute `checkpoint_directory` from its own file | etcd's history cannot tell an outdated file from a changed one, so the managers would have to report theirs. The checkpoint is complete, and `status` names it. |
+| `test_interrupted_drain_replaces_the_checkpoint` | The managers finish the moves, but only the command takes the checkpoint | It can be taken only after the moves, so the command would have to ignore the signal, or the managers verify checkpoint files. The command has not called the servers safe to stop. |

@@ -1,8 +1,11 @@
 """A server that `drain` calls safe to stop has no replica, and no last copy of a checkpoint."""
 
+import json
 import re
 import shutil
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -13,6 +16,12 @@ from test_etcd_members import run_trainer
 
 def set_key(path, key, value):
     path.write_text(re.sub(rf"(?m)^{key} = .*$", f"{key} = {value!r}", path.read_text()))
+
+
+def wait_for_reported_checkpoint(cluster):
+    for name in cluster.managers:
+        command = ["status", "--json", "--cluster", cluster.write_file_for_manager(f"{name}:7100")]
+        wait_until(lambda command=command: json.loads(run_chainps(*command).stdout).get("checkpoint"))
 
 
 def start_with_periodic_checkpoint(cluster, checkpoint_directory):
@@ -100,6 +109,40 @@ def test_drain_writes_its_checkpoint_to_a_changed_absolute_directory(namespace_c
     set_key(cluster.source_file, "checkpoint_directory", f"{OWN_DISK}/changed")
     run_chainps("drain", *names, "--cluster", cluster.source_file)
     assert list(directory.glob("changed/*/manifest.chainps"))
+
+
+@pytest.mark.xfail(reason="the managers do not report their checkpoint_directory", raises=FileExistsError)
+def test_drain_ignores_an_outdated_absolute_directory(namespace_cluster):
+    cluster = namespace_cluster
+    names, directory = copy_checkpoint_to_a_new_server(cluster)
+    shutil.rmtree(directory / "checkpoints")
+    for name in cluster.managers:
+        set_key(cluster.hosts[name].directory / "cluster.toml", "checkpoint_directory", f"{OWN_DISK}/changed")
+    cluster.restart_nodes(*cluster.managers)
+    cluster.wait_until_ready()
+    wait_for_reported_checkpoint(cluster)
+    run_chainps("drain", *names, "--cluster", cluster.source_file)
+    if (directory / "checkpoints").exists():
+        raise FileExistsError(directory / "checkpoints")
+    assert list(directory.glob("changed/*/manifest.chainps"))
+
+
+@pytest.mark.xfail(reason="only the command replaces a retired checkpoint", raises=FileNotFoundError)
+def test_interrupted_drain_replaces_the_checkpoint(namespace_cluster):
+    cluster = namespace_cluster
+    names, directory = copy_checkpoint_to_a_new_server(cluster)
+    shutil.rmtree(directory / "checkpoints")
+    cluster.network.cut_links(["client"], cluster.servers)  # The command cannot finish before the signal.
+    drain = cluster.hosts["client"].start_process(
+        "chainps", "drain", *names, "--cluster", cluster.source_file, log_name="drain"
+    )
+    cluster.wait_for_status(lambda status: list_servers(status, "draining") == names)
+    drain.send_signal(signal.SIGTERM)  # A shell's background job ignores SIGINT.
+    drain.wait(TIMEOUT_S)
+    cluster.wait_for_status(lambda status: status["settled"])
+    time.sleep(5)
+    if not list(directory.glob("checkpoints/*/manifest.chainps")):
+        raise FileNotFoundError("only the drained servers have a checkpoint")
 
 
 @pytest.mark.parametrize("reuses_names", [False, True])

@@ -173,6 +173,18 @@ TEST_F(ResizeTest, AcceptedDrainWaitsForTheMemoryOfAnEvictedServer) {
   EXPECT_THAT(apply_action(ServerAction::kDrainForRestart, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
 }
 
+TEST_F(ResizeTest, AcceptedRetirementWaitsForTheMemoryOfAnEvictedServer) {
+  start_cluster(5, 64);
+  limits[ServerId{4}] = 0.95;
+  EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({1})), "");
+  map.find_server(ServerId{2})->state = ServerState::kEvicted;
+  const ClusterMap previous_map = map;
+  EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({1})), "");
+  EXPECT_TRUE(map == previous_map);
+  map.find_server(ServerId{2})->state = ServerState::kCrashed;
+  EXPECT_THAT(apply_action(ServerAction::kDrain, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
+}
+
 TEST_F(ResizeTest, ADrainNeedsFewMapsHoweverManyRangesThereAre) {
   start_cluster(4, 1024);
   EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
