@@ -12,5 +12,5 @@
   another disk behind a symbolic link. All pushes stalled, and the advised restart lost the last ones, where the original code had lost none.
 - **Both are undone.** Untried: follow the directory, but adopt one at the path that has the server's `disk-id`; or only fail a stop whose files
   are missing. A permanent write error would evict all servers while the only copy of the model is in their memory.
-- **Related, not attempted.** With memory durability, a stop saves to the original path of a renamed directory.
+- **Related.** Servers now [follow a renamed directory](bug-stop-misses-moved-directory.md).
 - **Tests.** The expected failures in `tests/cluster/test_deleted_files.py`.

@@ -40,9 +40,9 @@ uint64_t get_file_system_id(const std::string& path) {
   return hash_string(read_file("/proc/sys/kernel/random/boot_id")) ^ mix_bits(status.st_dev);
 }
 
-std::function<void()> make_write_operation(decltype(write_file_atomically)* write_content, const std::string& path,
-                                           Buffer content) {
-  return [write_content, path, content = std::move(content)] {
+std::function<void(const std::string&)> make_write_operation(decltype(write_file_atomically)* write_content,
+                                                             Buffer content) {
+  return [write_content, content = std::move(content)](const std::string& path) {
     create_parent_directories(path);
     write_content(path, {reinterpret_cast<const char*>(content.data()), content.size()}, kPrivateFileMode);
   };
@@ -52,8 +52,10 @@ std::function<void()> make_write_operation(decltype(write_file_atomically)* writ
 
 class ThreadedFileSystem::Output final : public OutputFile {
  public:
-  Output(ThreadedFileSystem& parent, const std::string& path) : parent_(parent), path_(path) {
-    parent_.submit_job(path_, [state = state_, path] { state->run_unless_failed([&] { state->file.emplace(path); }); });
+  Output(ThreadedFileSystem& parent, std::string path) : parent_(parent), path_(std::move(path)) {
+    parent_.submit_job(path_, [state = state_](const std::string& resolved_path) {
+      state->run_unless_failed([&] { state->file.emplace(resolved_path); });
+    });
   }
 
   ~Output() override {
@@ -117,7 +119,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
     const size_t byte_count = std::exchange(batch_bytes_, 0);
     state_->queued_bytes += byte_count;
     if (leaves_free_space_) {
-      parent_.submit_job(path_, [state = state_, path = path_, byte_count] {
+      parent_.submit_job(path_, [state = state_, byte_count](const std::string& path) {
         state->run_unless_failed([&] { check_free_space(path, byte_count); });
       });
     }
@@ -149,7 +151,7 @@ class ThreadedFileSystem::Input final : public InputFile {
     const auto bytes = std::make_shared<Buffer>();
     parent_.submit_job(
         path_,
-        [state = state_, path = path_, bytes] {
+        [state = state_, bytes](const std::string& path) {
           if (!state->file) state->file = chainps::open_file(path, O_RDONLY);
           *bytes = read_file_range(state->file, path, state->offset, kMiB);
           state->offset += bytes->size();
@@ -181,6 +183,12 @@ void ThreadedFileSystem::submit_job(const std::string& path, std::function<void(
   });
 }
 
+void ThreadedFileSystem::submit_job(const std::string& path, std::function<void(const std::string&)> operation,
+                                    std::function<void(const Status&)> callback) {
+  submit_job(
+      path, [this, path, operation = std::move(operation)] { operation(resolve_path_(path)); }, std::move(callback));
+}
+
 std::unique_ptr<OutputFile> ThreadedFileSystem::create_file(const std::string& path) {
   return std::make_unique<Output>(*this, path);
 }
@@ -191,16 +199,16 @@ std::unique_ptr<InputFile> ThreadedFileSystem::open_file(const std::string& path
 
 void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
-  submit_job(path, make_write_operation(write_file_atomically, path, std::move(content)), std::move(callback));
+  submit_job(path, make_write_operation(write_file_atomically, std::move(content)), std::move(callback));
 }
 
 void ThreadedFileSystem::publish_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
-  submit_job(path, make_write_operation(chainps::publish_file, path, std::move(content)), std::move(callback));
+  submit_job(path, make_write_operation(chainps::publish_file, std::move(content)), std::move(callback));
 }
 
 void ThreadedFileSystem::remove_file(const std::string& path) {
-  submit_job(path, [path] { std::filesystem::remove(path); });
+  submit_job(path, [](const std::string& resolved_path) { std::filesystem::remove(resolved_path); });
 }
 
 void ThreadedFileSystem::list_directory(const std::string& path,
@@ -208,9 +216,10 @@ void ThreadedFileSystem::list_directory(const std::string& path,
   const auto names = std::make_shared<std::vector<std::string>>();
   submit_job(
       path,
-      [path, names] {
-        if (!std::filesystem::exists(path)) return;
-        for (const auto& entry : std::filesystem::directory_iterator(path)) names->push_back(entry.path().filename());
+      [names](const std::string& directory) {
+        if (!std::filesystem::exists(directory)) return;
+        for (const auto& entry : std::filesystem::directory_iterator(directory))
+          names->push_back(entry.path().filename());
         std::ranges::sort(*names);
       },
       [names, callback = std::move(callback)](const Status& status) { callback(status, std::move(*names)); });
@@ -222,15 +231,15 @@ void ThreadedFileSystem::measure_directory(const std::string& path,
   const auto result = std::make_shared<std::optional<DirectorySpace>>();
   submit_job(
       path,
-      [path, selects_file, result] {
+      [selects_file, result](const std::string& directory) {
         uint64_t file_bytes = 0;
-        for (const auto& entry : std::filesystem::directory_iterator(path)) {
+        for (const auto& entry : std::filesystem::directory_iterator(directory)) {
           std::error_code error;  // The file may have been removed meanwhile.
           const uint64_t byte_count = selects_file(entry.path().filename()) ? entry.file_size(error) : 0;
           if (!error) file_bytes += byte_count;
         }
-        const std::filesystem::space_info space = std::filesystem::space(path);
-        if (space.capacity > 0) *result = DirectorySpace{get_file_system_id(path), space.available, file_bytes};
+        const std::filesystem::space_info space = std::filesystem::space(directory);
+        if (space.capacity > 0) *result = DirectorySpace{get_file_system_id(directory), space.available, file_bytes};
       },
       [result, callback](const Status&) { callback(*result); });
 }
@@ -239,9 +248,9 @@ void ThreadedFileSystem::measure_free_bytes(const std::string& path, const std::
   const auto free_bytes = std::make_shared<uint64_t>(UINT64_MAX);
   submit_job(
       path,
-      [path, free_bytes] {
+      [free_bytes](const std::string& directory) {
         std::error_code error;
-        const std::filesystem::space_info space = std::filesystem::space(path, error);
+        const std::filesystem::space_info space = std::filesystem::space(directory, error);
         if (!error && space.capacity > 0) *free_bytes = space.available;
       },
       [free_bytes, callback](const Status&) { callback(*free_bytes); });

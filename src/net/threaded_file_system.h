@@ -12,8 +12,12 @@ namespace chainps {
 /// Destroy it after `loop` has stopped and before `loop` is destroyed.
 class ThreadedFileSystem final : public FileSystem {
  public:
-  explicit ThreadedFileSystem(EventLoop& loop, size_t max_thread_count = FileJobPool::kMaxThreadCount)
-      : loop_(loop), pool_(max_thread_count) {}
+  /// Maps a path to the one that the system call gets. Background threads call it.
+  using PathResolver = std::function<std::string(const std::string&)>;
+
+  explicit ThreadedFileSystem(EventLoop& loop, size_t max_thread_count = FileJobPool::kMaxThreadCount,
+                              PathResolver resolve_path = std::identity())
+      : loop_(loop), resolve_path_(std::move(resolve_path)), pool_(max_thread_count) {}
 
   std::unique_ptr<OutputFile> create_file(const std::string& path) override;
   std::unique_ptr<InputFile> open_file(const std::string& path) override;
@@ -33,8 +37,12 @@ class ThreadedFileSystem final : public FileSystem {
   /// Runs `operation` in the background, then `callback` on the loop with the error that it threw, if any.
   void submit_job(const std::string& path, std::function<void()> operation,
                   std::function<void(const Status&)> callback = {});
+  /// The same, for an `operation` that takes the resolved `path`.
+  void submit_job(const std::string& path, std::function<void(const std::string&)> operation,
+                  std::function<void(const Status&)> callback = {});
 
   EventLoop& loop_;
+  PathResolver resolve_path_;
   FileJobPool pool_;
 };
 

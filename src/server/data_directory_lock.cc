@@ -13,15 +13,19 @@
 namespace chainps {
 namespace {
 
-DiskId read_or_create_disk_id(const std::filesystem::path& path) {
-  if (!std::filesystem::exists(path)) {
-    write_file_atomically(path, fmt::format("{:016x}\n", generate_random_id()));
-  }
+DiskId read_disk_id(const std::filesystem::path& path) {
   const std::string text = read_file(path);
   uint64_t id = 0;
   std::from_chars(text.data(), text.data() + text.size(), id, 16);
   if (id == 0) throw_error(StatusCode::kDataLoss, "'{}' does not hold a hexadecimal disk id", path.string());
   return DiskId{id};
+}
+
+DiskId read_or_create_disk_id(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) {
+    write_file_atomically(path, fmt::format("{:016x}\n", generate_random_id()));
+  }
+  return read_disk_id(path);
 }
 
 /// A server that is asked to stop must not be the first to learn that it cannot write.
@@ -39,7 +43,7 @@ void create_writable_directory(const std::filesystem::path& path) {
 }  // namespace
 
 DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durability durability, ServerId server)
-    : options_{.path = path} {
+    : server_(server), options_{.path = path} {
   create_writable_directory(path);
   // NFS passes the lock of a regular file to other hosts, but not that of a directory.
   lock_ = open_file(path / "lock", O_RDWR | O_CREAT, kPrivateFileMode);
@@ -62,6 +66,22 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
     if (!options_.has_cluster_files()) return;
   }
   configuration_ = load_configuration(options_, read_file_bytes);
+}
+
+bool DataDirectoryLock::is_own_directory(const std::filesystem::path& directory) const {
+  std::error_code error;
+  if (disk_id_ == DiskId{}) return exists(directory / DataFileName::make_start_marker(server_).format_text(), error);
+  return exists(directory / "disk-id", error) && read_disk_id(directory / "disk-id") == disk_id_;
+}
+
+std::string DataDirectoryLock::resolve_path(const std::string& path) const {
+  const std::filesystem::path original_directory = options_.path;
+  const std::filesystem::path lock_link = fmt::format("/proc/self/fd/{}", lock_.get());
+  std::error_code error;
+  if (!path.starts_with(options_.path) || equivalent(original_directory / "lock", lock_link, error)) return path;
+  const std::filesystem::path directory = read_symlink(lock_link, error).parent_path();
+  if (error || !is_own_directory(directory) || is_own_directory(original_directory)) return path;
+  return directory.native() + path.substr(options_.path.size());
 }
 
 }  // namespace chainps

@@ -18,8 +18,16 @@ class DataDirectoryLock {
   [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }
   [[nodiscard]] const StoredConfiguration& get_configuration() const { return configuration_; }
 
+  /// Returns the current location of `path`, which starts with the directory's original path. It follows a renamed
+  /// directory, unless the original path leads to a copy of it. Thread-safe.
+  [[nodiscard]] std::string resolve_path(const std::string& path) const;
+
  private:
+  /// Whether `directory` has the disk id or, with memory durability, the start marker of this process.
+  [[nodiscard]] bool is_own_directory(const std::filesystem::path& directory) const;
+
   FileDescriptor lock_;
+  ServerId server_;
   DiskId disk_id_{};
   DataDirectoryOptions options_;
   StoredConfiguration configuration_;

@@ -73,9 +73,11 @@ size_t choose_file_thread_count(const ServerInfo& server) {
 }
 
 struct ServerThread {
-  ServerThread(const Credentials& credentials, MemorySource& memory, const ServerNodeOptions& options)
+  ServerThread(const Credentials& credentials, MemorySource& memory, const DataDirectoryLock& directory,
+               const ServerNodeOptions& options)
       : loop(credentials),
-        data_files(loop, choose_file_thread_count(options.info)),
+        data_files(loop, choose_file_thread_count(options.info),
+                   std::bind_front(&DataDirectoryLock::resolve_path, &directory)),
         node(loop, memory, data_files, options),
         checkpoint_files(loop, choose_file_thread_count(options.info)),
         checkpoints({options.info, loop, checkpoint_files, node}) {}
@@ -113,7 +115,7 @@ class ServerProcess::State {
     id_ = info.id;
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
-      ServerThread& thread = threads_.emplace_back(credentials, memory_,
+      ServerThread& thread = threads_.emplace_back(credentials, memory_, *directory_,
                                                    ServerNodeOptions{info,
                                                                      index,
                                                                      options.cluster.managers,

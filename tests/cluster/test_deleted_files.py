@@ -72,7 +72,6 @@ def test_saved_model_is_used_once_its_files_are_readable_again(namespace_cluster
     assert increment_rows(cluster) == {2}
 
 
-@pytest.mark.xfail(reason="with memory durability a stop saves to the original path", raises=FileNotFoundError)
 def test_stop_saves_to_a_moved_directory(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(ranges=3)

@@ -1,0 +1,14 @@
+# Servers wrote to the original path of a moved directory
+
+- **Found by:** an independent, model-run check of the disk changes.
+- **Symptom:** The directory of a running local cluster was renamed. `chainps stop` saved the model at the old path. `up` reported it lost at the new
+  path, and advised moving it away at the old one. With disk durability, each compaction after the rename went to the old path too.
+- **Cause:** Each file operation used the path from the start, and created missing directories.
+- **Fix:** Each operation checks that the path still has the server's open lock file. If not, it uses the directory that now has that file,
+  provided that this has the server's start marker or disk id, and that the original path does not. The last condition covers a copy behind a symbolic
+  link, on which an [earlier attempt](bug-deleted-data-directory.md) failed. In every other case the server behaves as before, and none becomes an error.
+- **Another file system:** Such a move copies and deletes, so nothing can be followed, and the stop still saves at the original path. `up` and `down` at the
+  new path, and `up` at the old one, now find that save, change nothing, and print the commands that recover it.
+- **Cost:** Two `stat` calls on a file thread per creation, removal, read or measurement; none per append or sync. Servers whose directory was renamed must
+  be started on the renamed one. A local cluster still recovers only at its original path, which `down` now says.
+- **Test:** tests/cluster/test_moved_directories.py; `test_stop_saves_to_a_moved_directory`
