@@ -9,7 +9,7 @@
 - **Also fixed:** A waiting server no longer looks as if it held the model, so `up` reports a loss at once instead of after 120 s. `up` advised
   stopping a server that the managers had admitted after `stop`, and then waited for it; it now advises a restart.
 - **Gap:** A second independent check found that a drained and stopped server whose directory was deleted still prevented the backup. A stopped
-  server now counts only if a range references it. It also found that `down` after an interrupted `up` falsely reports a possible loss, which is open.
+  server now counts only if a range references it. It also found that `down` after an interrupted `up` [falsely reported a possible loss](bug-down-reports-saved-external-servers-lost.md).
 - **Upgrade:** That check also found that directories from 4d97cfa have no `lock` file, so their first recovery had no backup. A server now creates the
   file with its link, so it must start before that `up`.
 - **Discard:** `up` refused the directory of a waiting server that was restarted after `down --discard`. Unlocked directories now count as abandoned too.
@@ -24,6 +24,15 @@
   `test_crash_during_a_recovery_with_an_external_server_keeps_the_model_of_the_stop`, `test_up_reports_a_lost_model_promptly_beside_an_external_server`
   (which had wrongly expected an error of one line). The tests of the recovery without a backup and of the refusal beside a new server now use a copy of
   the cluster file. `test_crash_during_a_recovery_with_a_copied_cluster_file_keeps_the_model_of_the_stop` is an expected failure.
+
+## Open
+
+Independent, model-run checks of the operator's tools found both. The options were assessed by reading, and not built.
+
+| Expected failure | Cause | Why it is open |
+|---|---|---|
+| `test_up_recovers_without_a_missing_external_server` | `up` restarts etcd, so the managers wait for each server that may know a later map | `up` cannot tell that its directory was not restored from a backup. Skipping the wait could serve old rows. |
+| `test_recovery_can_be_repeated_after_a_removed_server_with_a_copied_cluster_file_has_joined` | A server that the launcher does not know joins the recovery, and keeps its map after the rollback | Omitting the backup would trade a stall for a loss. Refusing the server needs a new handshake field, and would stall a recovery that needs its files. |
 
 ## Ruled out
 

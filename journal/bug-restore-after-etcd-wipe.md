@@ -13,6 +13,12 @@
 - **What remains:** The checkpoint lists no silent server if all were replaced since, or if another deployment or an earlier release wrote it.
   Then nothing that `restore` can reach differs from a run in which those servers never existed. That run is the documented restore into a new
   cluster, or the upgrade from 0.1.0, and must proceed. Only a lease would stop the old servers: see [bug 15](bug-15-old-server-undoes-restore.md).
+- **Why no check can close it:** Run A takes a checkpoint, kills its servers, and wipes etcd. Run B first moves the ranges to new servers, which are then
+  cut off. `restore` sees the same checkpoint, empty managers and refused addresses in both. Only etcd and the servers' own directories ever named the new
+  servers, and no reachable process has those. So `restore` refuses both or neither.
+- **Second attempt:** It refused both: `--assume-stopped` was required whenever etcd lacked the checkpoint's map. The expected failure passed, and run A,
+  `test_crashed_servers_start_no_empty_cluster_in_a_wiped_etcd_but_take_a_restore`, failed. Run A is also 0.2.0's documented restore into a new cluster on the same machines.
+  Every recovery script would then carry the flag, which also skips the checks for known silent servers. The change was not kept.
 - **Tests:** In tests/cluster/test_replaced_clusters.py: `test_restore_refuses_while_servers_are_silent_after_etcd_was_wiped`,
   `test_restore_into_a_wiped_etcd_needs_the_exit_of_every_server_of_the_checkpoint` and
   `test_restore_refuses_while_servers_are_silent_that_a_rolled_back_etcd_does_not_list`. The rest is the expected failure

@@ -7,7 +7,9 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "base/text.h"
 #include "base/units.h"
+#include "checkpoint/manifest.h"
 #include "disk/configuration_file.h"
 #include "disk/data_directory.h"
 #include "etcd/configuration.h"
@@ -75,9 +77,15 @@ bool has_current_stop_marker(const DataDirectoryOptions& directory) {
          });
 }
 
-/// Like remove_all(), but leaves mount points, their lost+found and their parent directories.
+/// The user may keep checkpoints, even the final one, on a disk that is mounted at servers/.
+bool is_retained_entry(const fs::path& path) {
+  const std::string name = path.filename();
+  return name == kLostAndFoundName || name == kManifestName || parse_range_file_name(name);
+}
+
+/// Like remove_all(), but leaves mount points, their lost+found, checkpoints, and the parent directories of those.
 void remove_node_files(const fs::path& path) {
-  if (path.filename() == kLostAndFoundName) return;
+  if (is_retained_entry(path)) return;
   if (is_directory(symlink_status(path))) {
     for (const fs::path& child : std::vector<fs::path>(fs::directory_iterator(path), {})) remove_node_files(child);
     if (rmdir(path.c_str()) == 0 || errno == ENOTEMPTY || errno == EBUSY) return;
@@ -86,7 +94,7 @@ void remove_node_files(const fs::path& path) {
 }
 
 bool has_node_files(const fs::path& path) {
-  return path.filename() != kLostAndFoundName &&
+  return !is_retained_entry(path) &&
          (!is_directory(symlink_status(path)) || std::ranges::any_of(fs::directory_iterator(path), has_node_files));
 }
 
@@ -94,7 +102,7 @@ bool has_node_files(const fs::path& path) {
 bool is_abandoned_directory(const fs::path& path, const ClusterRecord& record) {
   const auto is_server_file = [](const fs::path& file) {
     return is_server_state_file(file) || file.filename() == kServerLockFileName || file.filename() == "disk-id" ||
-           file.extension() == kTemporaryFileExtension;
+           file.extension() == kTemporaryFileExtension || !has_node_files(file);
   };
   return record.abandoned_directories.contains(path.filename()) && is_directory(path) &&
          std::ranges::all_of(fs::directory_iterator(path), is_server_file);
@@ -102,8 +110,27 @@ bool is_abandoned_directory(const fs::path& path, const ClusterRecord& record) {
 
 }  // namespace
 
+bool has_save_without_cluster_file(const fs::path& directory) try {
+  std::error_code error;
+  return !exists(directory / kClusterFileName, error) &&
+         std::ranges::any_of(fs::directory_iterator(directory / kServersDirectoryName, error),
+                             [&](const fs::path& path) {
+                               return path.filename() != kLostAndFoundName && is_directory(path, error) &&
+                                      list_server_directory(path).has_saved_cluster();
+                             });
+} catch (const Error&) {
+  return false;  // It belongs to another user.
+}
+
 void check_directory_unused(const fs::path& data_directory, const std::optional<ClusterRecord>& record) {
   if (record && record->phase != ClusterPhase::kStopped) return;
+  if (!record && has_save_without_cluster_file(data_directory)) {
+    throw_error(StatusCode::kConflict,
+                "servers have saved a model in data directory {0}. If it was moved while they ran, recover the model "
+                "with: cp -an MOVED_DIRECTORY/. {0}; chainps down --data-dir {0} && chainps up --data-dir {0}\n"
+                "Otherwise choose another --data-dir",
+                quote_shell_word(data_directory));
+  }
   // A stopped cluster leaves its cluster file. The credentials that belong to that file are replaced with it.
   const auto is_replaceable = [&](std::string_view name) {
     if (!has_node_files(data_directory / name)) return true;

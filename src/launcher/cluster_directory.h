@@ -13,6 +13,8 @@ inline constexpr const char* kLostAndFoundName = "lost+found";
 
 /// Refuses a directory without node data of a local cluster, in which a new cluster would overwrite the user's files.
 void check_directory_unused(const std::filesystem::path& data_directory, const std::optional<ClusterRecord>& record);
+/// Whether `directory` has no cluster file, but servers have saved their replicas below it.
+bool has_save_without_cluster_file(const std::filesystem::path& directory);
 /// Counts the servers that were asked to stop, and have saved their replicas.
 size_t count_stop_markers(const std::filesystem::path& data_directory, const ClusterRecord& record);
 /// Whether the nodes may have acknowledged pushes that must be kept and that no final checkpoint holds. Only a record

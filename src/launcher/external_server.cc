@@ -1,5 +1,9 @@
 #include "launcher/external_server.h"
 
+#include <fcntl.h>
+
+#include <cstdlib>
+#include <system_error>
 #include <thread>
 
 #include "base/containers.h"
@@ -10,6 +14,7 @@
 #include "launcher/cluster_directory.h"
 #include "launcher/node_processes.h"
 #include "launcher/recovery_backup.h"
+#include "os/polling.h"
 
 namespace chainps {
 namespace {
@@ -49,10 +54,10 @@ std::optional<ClusterRecord> ExternalServer::try_read_record() const try {
 void ExternalServer::prepare_directory(const std::filesystem::path& server_directory) {
   if (is_current_process_a_node(data_directory_)) return;
   std::optional<ClusterRecord> record = try_read_record();
-  if (!record || !link_external_server_directory(data_directory_, *record, server_directory) ||
-      record->options.is_temporary || record->options.durability != Durability::kMemory) {
-    return;
-  }
+  if (!record || !link_external_server_directory(data_directory_, *record, server_directory)) return;
+  cluster_directory_ = open_file(data_directory_, O_PATH);
+  nodes_ = record->nodes;
+  if (record->options.is_temporary || record->options.durability != Durability::kMemory) return;
   for (bool has_logged = false;; std::this_thread::sleep_for(kNodePollInterval)) {
     start_lock_ = lock_external_server_starts(data_directory_);
     record = try_read_record();
@@ -81,7 +86,32 @@ bool ExternalServer::wait_for_recovery() {
     write_warning("the recovery of the local cluster was interrupted, so this server starts again");
     return false;
   }
+  try {
+    if (cluster_directory_) {
+      replacement_monitor_ = start_polling_thread("read the record of the local cluster",
+                                                  [this](const std::stop_token&) { exit_if_replaced(); });
+    }
+  } catch (const std::system_error& error) {
+    write_warning("cannot monitor the record of the local cluster: {}", error.what());
+  }
   return true;
+}
+
+// The managers of the next cluster have other addresses, so none tells this server to refuse its workers.
+void ExternalServer::exit_if_replaced() {
+  const std::optional<ClusterRecord> record =
+      ClusterRecord::read(fmt::format("/proc/self/fd/{}", cluster_directory_.get()));
+  if (!record) return;
+  if (find_element(record->nodes, manager_address_, &LocalNode::address) != nullptr) {
+    nodes_ = record->nodes;
+  } else if (record->phase == ClusterPhase::kStarted && std::ranges::any_of(record->nodes, is_running_server) &&
+             std::ranges::none_of(nodes_, is_running, &LocalNode::process)) {
+    const std::string message = fmt::format(
+        "chainps: the local cluster in {:?} has been replaced; start this server again to join the new one\n",
+        data_directory_.native());
+    std::fputs(message.c_str(), stderr);
+    std::_Exit(EXIT_FAILURE);  // A save would write the replaced model to the directory of the new cluster.
+  }
 }
 
 }  // namespace chainps

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "launcher/cluster_record.h"
 
@@ -24,18 +25,24 @@ class ExternalServer {
   /// adds it to the backup of a recovery. Throws kCancelled if it is interrupted.
   void prepare_directory(const std::filesystem::path& server_directory);
   /// Call it once the server has locked its directory. Returns false if the recovery that it has joined is to be
-  /// rolled back: it must then release the directory without saving, and may start again.
+  /// rolled back: it must then release the directory without saving, and may start again. Otherwise the process exits
+  /// with 1 once another cluster serves from the same data directory.
   [[nodiscard]] bool wait_for_recovery();
 
  private:
   /// Returns nothing unless the server belongs to a local cluster that has nodes, and is at its original path.
   [[nodiscard]] std::optional<ClusterRecord> try_read_record() const;
+  void exit_if_replaced();
 
   std::filesystem::path data_directory_;  // Of the local cluster.
   std::string manager_address_;
   std::function<bool()> is_interrupted_;
   FileDescriptor start_lock_;
   std::string recovery_id_;  // Empty unless the server has joined a recovery.
+  // Open only for a linked server. The path may name another directory later.
+  FileDescriptor cluster_directory_;
+  std::vector<LocalNode> nodes_;  // Of this server's cluster, as last recorded.
+  std::jthread replacement_monitor_;
 };
 
 }  // namespace chainps

@@ -89,6 +89,28 @@ std::jthread monitor_unlinked_servers(const fs::path& data_directory, const Clus
   });
 }
 
+/// Returns the status once no server is saving its replicas, or the last one before a timeout.
+StatusResponse wait_for_saves(const ClusterFile& cluster) {
+  constexpr Duration kSilenceTimeout = 5s;
+  const auto is_saving = [&](const ServerStatus& server) {
+    return server.stop_phase == StopPhase::kSaving && server.stop_error.empty() && server.silence < kSilenceTimeout;
+  };
+  StatusResponse status = fetch_status(cluster, kSilenceTimeout);
+  const auto have_saves_ended = [&] {
+    if (std::ranges::none_of(status.servers, is_saving)) return true;
+    // A manager that has just started has no map.
+    if (StatusResponse next = fetch_status(cluster, kSilenceTimeout); !next.map.ranges.empty())
+      status = std::move(next);
+    return false;
+  };
+  try {
+    if (!status.map.ranges.empty()) poll_until(have_saves_ended, kCheckpointTimeout, 50ms);
+  } catch (const Error& error) {
+    write_warning("cannot wait for the servers that are saving their replicas: {}", error.what());
+  }
+  return status;
+}
+
 /// Asks the managers which servers the ranges need. Returns how many external ones have saved their replicas.
 uint32_t record_needed_servers(const fs::path& data_directory, ClusterRecord& record) try {
   std::set<std::string> names;
@@ -100,7 +122,7 @@ uint32_t record_needed_servers(const fs::path& data_directory, ClusterRecord& re
   if (!has_manager) return 0;
   const size_t saved_count = count_stop_markers(data_directory, record);
   const bool lacks_saves = saved_count > 0 && names.size() - saved_count >= record.options.replica_count;
-  const StatusResponse status = fetch_status(ClusterFile::read(data_directory / kClusterFileName), 5s);
+  const StatusResponse status = wait_for_saves(ClusterFile::read(data_directory / kClusterFileName));
   const ClusterMap& map = status.map;
   if (map.ranges.empty()) return 0;
   std::set<std::string> external_servers;
@@ -135,6 +157,7 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord
   std::string location = "the cluster had no model to save";
   StopOutcome outcome;
   if (is_resumable(data_directory, record)) {
+    const bool is_moved = !is_at_original_path(data_directory, record);
     std::erase_if(record.nodes, [&](const LocalNode& node) { return record.unused_servers.contains(node.name); });
     const size_t server_count =
         std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role) + record.external_server_count;
@@ -152,6 +175,7 @@ StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord
             ? "there is no final checkpoint; the next 'chainps up' recovers the model from the servers' files"
             : "there is no final checkpoint, and only some servers saved their replicas; the next 'chainps "
               "up' recovers the model from their files, or says what is lost";
+    if (is_moved) location = outcome.warning += ". First move the data directory back to its original path";
   } else if (model.get_state() == ModelState::kSaved) {
     std::error_code error;
     if (!record.options.is_temporary && fs::equivalent(output_directory, model.get_final_checkpoint(), error))
@@ -246,6 +270,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
       std::ranges::all_of(previous->nodes, is_running, &LocalNode::process))
     cluster.admit_workers(*previous);
   if (previous) {
+    if (options.restore_directory.empty()) check_no_save_at_original_path(directory, *previous);
     kill_leftover_processes(directory, *previous);
     roll_back_recovery(directory, *previous);
   }
@@ -369,6 +394,11 @@ void LocalCluster::complete_start(const std::optional<CheckpointDirectory>& chec
   ClusterRecord record = read_own_record(data_directory_);
   if (record.launcher != get_current_process() || std::ranges::none_of(record.nodes, is_running_server))
     throw_error(StatusCode::kCancelled, "the cluster in data directory '{}' was stopped", data_directory_.string());
+  try {
+    // Once the backup is gone, no rollback restores the files of the external servers.
+    if (std::exchange(record.stopped_external_count, 0) > 0) record.write(data_directory_);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the write is repeated below, with more free space.
+  }
   if (std::exchange(record.is_recovering, false)) {
     remove_recovery_backup(data_directory_, record);  // First, because that frees space.
     record.may_lack_ranges = false;
@@ -510,6 +540,7 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
     return {};
   }
   check_nodes_visible(data_directory_, record);
+  if (!options.discards_model) check_no_save_at_original_path(data_directory_, record);
   roll_back_recovery(data_directory_, record);
   const bool needs_checkpoint = record.options.is_temporary
                                     ? record.phase == ClusterPhase::kStarted && !options.output_directory.empty()

@@ -10,6 +10,7 @@
 #include "base/containers.h"
 #include "base/text.h"
 #include "launcher/cluster_directory.h"
+#include "launcher/recovery_backup.h"
 #include "os/polling.h"
 
 namespace chainps {
@@ -40,6 +41,19 @@ void check_original_path(const std::filesystem::path& data_directory, const Clus
   if (is_at_original_path(data_directory, record)) return;
   throw_error(StatusCode::kConflict, "the cluster in data directory '{}' can recover only at its original path '{}'",
               data_directory.string(), get_original_directory(record).string());
+}
+
+void check_no_save_at_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record) {
+  if (record.nodes.empty() || is_at_original_path(data_directory, record) || has_running_node(record) ||
+      !has_unsaved_model(data_directory, record) || count_stop_markers(data_directory, record) > 0) {
+    return;
+  }
+  const std::filesystem::path original = get_original_directory(record);
+  if (!has_save_without_cluster_file(original)) return;
+  throw_error(StatusCode::kConflict,
+              "the data directory was moved while its servers ran, and they have saved the model at its original "
+              "path; recover it with: cp -an {0}/. {1}; chainps down --data-dir {1} && chainps up --data-dir {1}",
+              quote_shell_word(data_directory), quote_shell_word(original));
 }
 
 void clear_foreign_processes(const std::filesystem::path& data_directory, ClusterRecord& record) {
@@ -88,7 +102,8 @@ void spawn_node(const std::filesystem::path& data_directory, ClusterRecord& reco
   if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_SH)) != 0) throw_errno("cannot lock '{}'", data_directory.string());
   node.process =
       spawn_process(node.spec, is_detached ? ProcessLifetime::kDetached : ProcessLifetime::kEndsWithCaller, lock.get());
-  record.stopped_external_count = 0;  // With a manager, their next processes can outdate their files.
+  // With a manager, their next processes can outdate their files, unless a rollback restores those.
+  if (!has_recovery_backup(data_directory, record)) record.stopped_external_count = 0;
   try {
     record.write(data_directory);
   } catch (const Error&) {

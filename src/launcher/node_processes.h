@@ -18,6 +18,9 @@ namespace chainps {
 bool is_at_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record);
 /// Throws kConflict unless is_at_original_path().
 void check_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record);
+/// Throws kConflict if the servers have saved the model at the original path, which holds no local cluster. They cannot
+/// follow a move to another file system.
+void check_no_save_at_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record);
 /// Clears the process ids unless they were started for `data_directory`, and since the machine's last restart.
 void clear_foreign_processes(const std::filesystem::path& data_directory, ClusterRecord& record);
 /// Throws kConflict if nodes that this process cannot signal use `data_directory`.

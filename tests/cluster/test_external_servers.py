@@ -144,7 +144,6 @@ def test_up_accepts_the_directory_of_a_server_that_was_restarted_after_a_discard
     assert push_row(cluster) == 1
 
 
-@pytest.mark.xfail(reason="a rollback does not restore the count of saved external servers", raises=AssertionError)
 def test_down_after_an_interrupted_up_reports_the_model_of_external_servers_as_saved(
     cluster, start_process, tmp_path, reserve_ports
 ):
@@ -164,7 +163,18 @@ def test_down_after_an_interrupted_up_reports_the_model_of_external_servers_as_s
     run_down(cluster)
 
 
-@pytest.mark.xfail(reason="down does not wait for external servers that are saving", strict=False)
+def test_down_reports_a_crash_of_external_servers_after_their_recovery(cluster, start_process, tmp_path, reserve_ports):
+    servers, start_servers = replace_own_servers(cluster, start_process, tmp_path, reserve_ports(3))
+    stop_servers(cluster)
+    for server in servers:
+        server.wait(TIMEOUT_S)
+    start_servers()
+    cluster.start()
+    assert json.loads((cluster.data_directory / "processes.json").read_text())["stopped_external_count"] == 0
+    crash_cluster(cluster)
+    assert "lost" in run_down(cluster, expect_success=False).stderr
+
+
 def test_down_waits_for_the_saves_of_external_servers(cluster, start_process, monkeypatch):
     cluster.start("--threads", 1, ranges=12)
     with monkeypatch.context() as context:
@@ -175,6 +185,7 @@ def test_down_waits_for_the_saves_of_external_servers(cluster, start_process, mo
     own_pids = [pid for name, pid in read_node_pids(cluster).items() if "server" in name]
     for pid in own_pids + [server.pid for server in servers]:
         os.kill(pid, signal.SIGINT)
+    wait_until(lambda: all("saving the remaining replicas" in server.log_file.read_text() for server in servers))
     result = subprocess.run(
         ["chainps", "down", "--data-dir", cluster.data_directory],
         capture_output=True,
@@ -184,6 +195,50 @@ def test_down_waits_for_the_saves_of_external_servers(cluster, start_process, mo
     )
     assert [server.wait(TIMEOUT_S) for server in servers] == [0, 0, 0]
     assert "may be lost" not in result.stderr
+
+
+def start_recovery(cluster, start_process):
+    """Returns whether `up` serves within 20 s."""
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    deadline = time.monotonic() + 20
+    wait_until(lambda: "serving" in up.log_file.read_text() or time.monotonic() > deadline)
+    return "serving" in up.log_file.read_text()
+
+
+@pytest.mark.xfail(reason="the managers wait for a server that may know a later map", raises=TimeoutError)
+def test_up_recovers_without_a_missing_external_server(cluster, start_process):
+    cluster.start("--threads", 1, ranges=4)
+    server = start_external_server(cluster, start_process)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    push_row(cluster)
+    stop_servers(cluster)
+    server.wait(TIMEOUT_S)
+    if not start_recovery(cluster, start_process):
+        raise TimeoutError(cluster.get_status()["etcd_error"])
+    assert push_row(cluster) == 2
+
+
+@pytest.mark.xfail(reason="the server keeps the map that a rollback has removed", raises=TimeoutError, strict=False)
+def test_recovery_can_be_repeated_after_a_removed_server_with_a_copied_cluster_file_has_joined(cluster, start_process):
+    cluster.start("--threads", 1, ranges=4)
+    cluster_file = copy_cluster_file(cluster)
+    server = start_external_server(cluster, start_process, cluster_file=cluster_file)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    push_row(cluster)
+    server.terminate()
+    server.wait(TIMEOUT_S)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 3 and status["settled"])
+    cluster.run_command("remove", "external")
+    wait_until(lambda: not json.loads((cluster.data_directory / "processes.json").read_text())["has_unlinked_server"])
+    stop_servers(cluster)
+    start_external_server(cluster, start_process, cluster_file=cluster_file)
+    up = pause_recovery(cluster, start_process)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    up.kill()
+    up.wait()
+    if not start_recovery(cluster, start_process):
+        raise TimeoutError(cluster.get_status()["etcd_error"])
+    assert push_row(cluster) == 2
 
 
 @pytest.mark.parametrize("ending", ["signal", "discard"])
@@ -219,6 +274,41 @@ def test_server_that_has_outlived_down_joins_the_next_cluster_after_a_restart(cl
         cluster.start("--threads", 1, ranges=4)
     add_server()
     assert push_row(cluster) == 2
+
+
+UNLINKED_SERVER_MARK = pytest.mark.xfail(reason="a copy has no path to the record", raises=subprocess.TimeoutExpired)
+
+
+@pytest.mark.parametrize(
+    ("ending", "has_copied_file"),
+    [("discard", False), ("crash", False), pytest.param("discard", True, marks=UNLINKED_SERVER_MARK)],
+)
+def test_server_exits_once_a_restore_has_replaced_its_cluster(
+    cluster, start_process, tmp_path, ending, has_copied_file
+):
+    cluster.start("--threads", 1, ranges=4)
+    cluster_file = copy_cluster_file(cluster) if has_copied_file else None
+    server = start_external_server(cluster, start_process, cluster_file=cluster_file)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    push_row(cluster)
+    cluster.run_command("checkpoint", "--output", tmp_path / "saved")
+    cluster.stop("--discard") if ending == "discard" else kill_processes(list(read_node_pids(cluster).values()))
+    cluster.start("--threads", 1, "--restore", tmp_path / "saved", ranges=4)
+    assert server.wait(5 if has_copied_file else TIMEOUT_S) == 1
+    assert "has been replaced" in server.log_file.read_text()
+    assert push_row(cluster) == 2
+
+
+def test_server_keeps_running_if_another_directory_takes_the_path(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, ranges=4)
+    server = start_external_server(cluster, start_process, "external", "--data-dir", tmp_path / "external")
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    kill_processes(list(read_node_pids(cluster).values()))
+    run_down(cluster, expect_success=False)
+    cluster.data_directory.rename(tmp_path / "moved")
+    cluster.start("--threads", 1, ranges=4)
+    time.sleep(2)  # The server reads the record twice a second.
+    assert server.poll() is None
 
 
 def test_down_fails_if_three_external_servers_crashed_beside_stopped_own_ones(cluster, start_process):

@@ -146,6 +146,21 @@ def test_commands_on_a_copy_leave_the_original_running(cluster, tmp_path):
     assert push_row(cluster) == 2
 
 
+@pytest.mark.parametrize("kind", ["output", "link", "manual"])
+def test_down_keeps_a_checkpoint_below_the_directory_of_the_servers(cluster, kind):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    directory = cluster.data_directory / "servers/saved"
+    directory.mkdir()
+    if kind == "link":
+        (cluster.data_directory / "checkpoints").symlink_to(directory)
+    if kind == "manual":
+        cluster.run_command("checkpoint", "--output", directory)
+    cluster.stop(*(["--output", directory] if kind == "output" else []))
+    cluster.start("--threads", 1, *(["--restore", directory] if kind == "manual" else []), ranges=3)
+    assert push_row(cluster) == 2
+
+
 def test_down_saves_a_cluster_whose_directory_was_moved(cluster, start_process, tmp_path):
     up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
     wait_until(lambda: "serving" in up.log_file.read_text())

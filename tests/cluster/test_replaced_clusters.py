@@ -180,7 +180,7 @@ def test_restore_refuses_while_servers_are_silent_that_a_rolled_back_etcd_does_n
     assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
 
 
-@pytest.mark.xfail(reason="neither etcd nor the checkpoint lists the silent servers")
+@pytest.mark.xfail(reason="neither etcd nor the checkpoint lists the silent servers", raises=AssertionError)
 def test_restore_into_a_wiped_etcd_refuses_while_servers_newer_than_the_checkpoint_are_silent(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)
