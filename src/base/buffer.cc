@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <csignal>
 #include <future>
 #include <mutex>
 #include <new>
-#include <system_error>
 #include <thread>
 
 #include "base/huge_page_arena.h"
@@ -47,11 +47,16 @@ class Buffer::BlockPool {
     std::packaged_task<void()> create_arena([byte_count] {
       arena_ = new HugePageArena(sizeof(Block) + kBlockBytes, byte_count / (sizeof(Block) + kBlockBytes));
     });
+    // The thread inherits the mask. It must not receive a signal that the caller blocks later.
+    sigset_t all_signals{};
+    sigset_t previous_mask{};
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
     try {
       std::thread(std::move(create_arena)).detach();
-    } catch (const std::system_error&) {
-      return;
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the arena is optional.
     }
+    pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   }
 
   static Block* acquire_block(size_t capacity) {

@@ -1,13 +1,30 @@
 #include "base/buffer.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 #include <vector>
 
 namespace chainps {
 namespace {
+
+TEST(BufferDeathTest, ArenaThreadReceivesNoSignal) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A process creates its arena only once.
+  const auto send_blocked_signal = [] {
+    Buffer::reserve_blocks(64 * kMiB);
+    sigset_t signals{};
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    kill(getpid(), SIGTERM);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    _exit(0);
+  };
+  EXPECT_EXIT(send_blocked_signal(), testing::ExitedWithCode(0), "");
+}
 
 TEST(BufferTest, AllocationsAreExactAlignedAndDisjoint) {
   for (int round = 0; round < 2; ++round) {  // The second round reuses pooled blocks.
