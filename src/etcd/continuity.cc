@@ -10,13 +10,16 @@ namespace {
 constexpr Duration kMemberPollInterval = 500ms;
 constexpr Duration kMemberReconnectInterval = 100ms;
 constexpr Duration kMemberPollTimeout = 2s;
+/// From the start of one poll to the end of the next.
+constexpr Duration kMaxPollGap = kMemberPollInterval + kMemberPollTimeout;
 constexpr Duration kOwnProofTimeout = 100ms;
 /// Every running manager reads etcd twice in this time. A later proof only costs an unnecessary recovery.
 constexpr Duration kPeerProofTimeout = 1s;
 
 }  // namespace
 
-EtcdContinuity::EtcdContinuity(const ClusterFile& cluster) : key_prefix_(cluster.etcd_prefix) {
+EtcdContinuity::EtcdContinuity(const ClusterFile& cluster)
+    : key_prefix_(cluster.etcd_prefix), may_have_proxy_(cluster.etcd_peers.empty()) {
   for (const std::string& endpoint : cluster.etcd_endpoints)
     members_.emplace_back(cluster, endpoint).idle_member = &idle_members_.emplace_back(cluster, endpoint);
   const auto start_thread = [this](Member& member) {
@@ -25,7 +28,7 @@ EtcdContinuity::EtcdContinuity(const ClusterFile& cluster) : key_prefix_(cluster
   std::ranges::for_each(members_, start_thread);
   // An idle connection to an HTTP proxy outlives the member. Only the managers' own etcd cannot have such a proxy,
   // because it uses mutual TLS with a private CA.
-  if (!cluster.etcd_peers.empty()) std::ranges::for_each(idle_members_, start_thread);
+  if (!may_have_proxy_) std::ranges::for_each(idle_members_, start_thread);
 }
 
 void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_token) {
@@ -41,6 +44,9 @@ void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_tok
       if (is_down) member.connection.close();
     }
     std::unique_lock lock(mutex_);
+    // Behind a proxy, only a failed poll reveals a restart, and a paused manager makes none.
+    if (may_have_proxy_ && TimePoint::clock::now() - member.poll_start_time > kMaxPollGap)
+      member.first_term = member.latest_term = 0;
     member.poll_start_time = start_time;
     member.was_down_at_start = member.was_down_at_start.value_or(is_down);
     member.latest_term = std::max(member.latest_term, keyspace.get_latest_term());

@@ -52,6 +52,7 @@ class EtcdContinuity {
   [[nodiscard]] bool may_peer_have_proof() const;
 
   std::string key_prefix_;
+  bool may_have_proxy_;
   bool has_confirmed_term_ = false;
   uint64_t unproven_term_ = 0;
   TimePoint unproven_term_time_;  // When this manager first read it.
