@@ -149,5 +149,5 @@ recovery that follows waits only for the servers of M's map. If A, B and every w
 
 No check in the manager closes this. Reading etcd's term before each swap would add a round trip to every failover, and the swap can
 also wait in the Raft log of M's member, which then has the longest log and commits it. The reachable processes see the same as if the two
-managers had lost power at the time of their images, and A and B had died. Waiting for A and B too
-[did not close it](bug-pending-swap-serves-old-rows.md).
+managers had lost power at the time of their images, and A and B had died. The managers therefore
+[wait for A and B too](bug-pending-swap-serves-old-rows.md), unless C has adopted their eviction.

@@ -63,6 +63,7 @@ void ForeignServers::handle_heartbeat(ConnectionId connection, const ServerHeart
                                       HistoryRelation relation, const ClusterMap& map) {
   Server& server = servers_[connection];
   server.receive_time = transport_.get_time();
+  server.thread = {heartbeat.server.id, heartbeat.thread_index};
   if (std::exchange(server.relation, relation) == relation) return;
   server.description = describe_history(heartbeat, relation, map);
   if (heartbeat.thread_index == 0) write_error("{}", server.description);
@@ -83,6 +84,14 @@ Status ForeignServers::check_conflicts() const {
     if (!is_resolved && is_heard(server)) return {StatusCode::kDataLoss, server.description};
   }
   return {};
+}
+
+ServerThreads ForeignServers::list_replaced_threads() const {
+  ServerThreads threads;
+  for (const auto& [connection, server] : servers_) {
+    if (server.relation == HistoryRelation::kReplaced && is_heard(server)) threads.insert(server.thread);
+  }
+  return threads;
 }
 
 bool ForeignServers::has_fork() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "wire/control_messages.h"
@@ -22,6 +23,9 @@ enum class HistoryRelation : uint8_t {
 HistoryRelation compare_cluster(const ClusterMap& map, ClusterId cluster, const ClusterOrigin& origin);
 HistoryRelation compare_history(const ClusterMap& map, const ServerHeartbeat& heartbeat);
 
+/// Pairs of a server and a thread index.
+using ServerThreads = std::set<std::pair<ServerId, uint32_t>>;
+
 /// The connected servers that follow another history than this manager. They take no part in its cluster.
 class ForeignServers {
  public:
@@ -36,12 +40,15 @@ class ForeignServers {
   [[nodiscard]] Status check_conflicts() const;
   /// Whether such a server has followed this very cluster further, so that connected workers must wait too.
   [[nodiscard]] bool has_fork() const;
+  /// Returns the threads that are heard, and have adopted a map of a replaced cluster.
+  [[nodiscard]] ServerThreads list_replaced_threads() const;
 
  private:
   struct Server {
     HistoryRelation relation = HistoryRelation::kSame;
     std::string description;
     TimePoint receive_time;
+    ServerThreads::value_type thread;
   };
 
   [[nodiscard]] bool is_heard(const Server& server) const;

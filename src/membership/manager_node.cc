@@ -30,6 +30,7 @@ bool is_valid_heartbeat(const ServerHeartbeat& heartbeat) {
 bool may_send_map(const MapPublisher& publisher, const ServerHeartbeat& heartbeat) {
   const ClusterMap& map = publisher.get_map();
   const bool has_adopted_map = heartbeat.map_version != kNoMapVersion && !heartbeat.is_map_inherited;
+  if (has_adopted_map && has_unconfirmed_eviction(map, publisher.get_fence())) return false;
   if (has_adopted_map || publisher.has_recent_store_access() || map.find_server(heartbeat.server.id) != nullptr)
     return true;
   // A server whose map a recovery has abandoned needs the recovered map to report the fork, also without the store.
@@ -202,7 +203,8 @@ void ManagerNode::handle_message(ConnectionId connection, TableRequest& request)
 
 Status ManagerNode::get_store_status() const {
   if (const Status& status = publisher_.get_store_status(); !status.is_ok()) return status;
-  return publisher_.get_fence() ? publisher_.get_recovery_status(detector_.get_servers()) : check_lost_cluster();
+  if (!publisher_.get_fence()) return check_lost_cluster();
+  return publisher_.get_recovery_status(detector_.get_servers(), foreign_servers_.list_replaced_threads());
 }
 
 // Invariant: only a restore starts a cluster with the servers of an earlier one. After a wipe of the store, a silent
@@ -281,7 +283,7 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
     return {};
   }
   if (publisher_.get_fence() && request.action == ServerAction::kRemove && request.accepts_data_loss) {
-    publisher_.advance_recovery(detector_.get_servers(), request.servers);
+    publisher_.advance_recovery(detector_.get_servers(), foreign_servers_.list_replaced_threads(), request.servers);
   }
   if (const Status status = get_store_status(); !status.is_ok()) return {StatusCode::kUnavailable, status.message};
   if (!can_reconfigure()) return {StatusCode::kUnavailable, "the manager is loading the latest map"};
@@ -339,7 +341,7 @@ void ManagerNode::load_registry() {
 
 void ManagerNode::handle_new_map(bool is_proposer) {
   channels_.set_map(get_map());
-  if (is_proposer) channels_.broadcast_map();
+  if (is_proposer && !has_unconfirmed_eviction(get_map(), publisher_.get_fence())) channels_.broadcast_map();
   detector_.update_map(get_map(), transport_.get_time());
   recoveries_.update_map(get_map());
   update_probes();
@@ -375,7 +377,8 @@ bool ManagerNode::can_reconfigure() const {
 
 void ManagerNode::reconfigure_cluster() {
   detector_.update_crash_verdicts(transport_.get_time());
-  if (publisher_.get_fence()) publisher_.advance_recovery(detector_.get_servers());
+  if (publisher_.get_fence())
+    publisher_.advance_recovery(detector_.get_servers(), foreign_servers_.list_replaced_threads());
   if (!can_reconfigure()) return;
   Observations observations = detector_.get_observations(get_map(), transport_.get_time());
   progress_.remove_faulty_candidates(observations.candidates);

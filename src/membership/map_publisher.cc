@@ -46,14 +46,16 @@ RecoveryCause MapPublisher::get_recovery_cause() const {
   return get_evidence().version > stored_version_ ? RecoveryCause::kRollback : stored_cause_;
 }
 
-Status MapPublisher::get_recovery_status(const ServerViews& servers) const {
-  return describe_recovery(map_, assess_recovery(map_, *fence_, get_recovery_cause(), servers));
+Status MapPublisher::get_recovery_status(const ServerViews& servers, const ServerThreads& replaced_threads) const {
+  return describe_recovery(map_, assess_recovery(map_, *fence_, get_recovery_cause(), servers, replaced_threads));
 }
 
-void MapPublisher::advance_recovery(const ServerViews& servers, const std::vector<ServerId>& removed_servers) {
+void MapPublisher::advance_recovery(const ServerViews& servers, const ServerThreads& replaced_threads,
+                                    const std::vector<ServerId>& removed_servers) {
   const TimePoint now = transport_.get_time();
   if (!can_write() || (!removed_servers.empty() && now - start_time_ < kMapCollectionPeriod)) return;
-  const RecoveryProgress progress = assess_recovery(map_, *fence_, get_recovery_cause(), servers, removed_servers);
+  const RecoveryProgress progress =
+      assess_recovery(map_, *fence_, get_recovery_cause(), servers, replaced_threads, removed_servers);
   if (!progress.has_quorum) return quorum_time_.reset();
   const bool is_automatic = progress.removed_witnesses.empty();
   quorum_time_ = quorum_time_.value_or(now);

@@ -39,9 +39,10 @@ class MapPublisher {
   /// Tries to store a successor of get_map(). Requires can_propose().
   void propose_map(MapDecision decision);
   /// Returns what the recovery waits for. Requires get_fence().
-  [[nodiscard]] Status get_recovery_status(const ServerViews& servers) const;
+  [[nodiscard]] Status get_recovery_status(const ServerViews& servers, const ServerThreads& replaced_threads) const;
   /// Takes the next step of a recovery, if it can do without `removed_servers`. Requires get_fence().
-  void advance_recovery(const ServerViews& servers, const std::vector<ServerId>& removed_servers = {});
+  void advance_recovery(const ServerViews& servers, const ServerThreads& replaced_threads,
+                        const std::vector<ServerId>& removed_servers = {});
   /// Takes a map that has been stored, unless it is not a successor of get_map(). Requires has_read_store().
   Status offer_map(ClusterMap map);
 

@@ -79,16 +79,34 @@ bool is_one_machine(const ClusterMap& map, const std::vector<ServerId>& servers)
   });
 }
 
-bool has_confirmed_map(const ServerView& server, const ClusterMap& map, const MapFence& fence) {
-  return std::ranges::all_of(server.threads, [&](const ThreadView& thread) {
-    const ServerHeartbeat& heartbeat = thread.heartbeat;
-    if (heartbeat.cluster_id != map.cluster_id || heartbeat.map_version > map.version) return false;
-    // Only a rollback that nothing revealed can have forked the lineage. An operator must then choose a branch.
-    if (map.version - heartbeat.map_version < map.lineage.size() && !contains_value(map.lineage, heartbeat.map_tag))
-      return false;
-    if (map.version >= fence.min_version) return heartbeat.promise.map_version == map.version;
-    return heartbeat.promise.fence == fence;
-  });
+bool has_confirmed_map(const ClusterMap& map, const MapFence& fence, const ThreadView& thread) {
+  const ServerHeartbeat& heartbeat = thread.heartbeat;
+  if (heartbeat.cluster_id != map.cluster_id || heartbeat.map_version > map.version) return false;
+  // Only a rollback that nothing revealed can have forked the lineage. An operator must then choose a branch.
+  if (map.version - heartbeat.map_version < map.lineage.size() && !contains_value(map.lineage, heartbeat.map_tag))
+    return false;
+  if (map.version >= fence.min_version) return heartbeat.promise.map_version == map.version;
+  return heartbeat.promise.fence == fence;
+}
+
+/// Returns the former members that are still members in the latest epoch that a confirming member has adopted. The swap
+/// that evicted them may have been pending during the rollback, while they continued under the lost maps.
+std::set<ServerId> list_unadopted_evictions(const ClusterMap& map, const ServerViews& servers,
+                                            const std::map<ServerId, const ServerInfo*>& confirmers) {
+  std::set<ServerId> evicted_servers;
+  for (const RangeConfig& range : map.ranges) {
+    Epoch adopted_epoch = kNoEpoch;
+    for (const ServerId member : range.members) {
+      const ReplicaReport* report = confirmers.contains(member) ? servers.at(member).find_report(range) : nullptr;
+      if (report != nullptr) adopted_epoch = std::max(adopted_epoch, report->epoch);
+    }
+    if (adopted_epoch == kNoEpoch) continue;
+    for (const auto& [server, eviction_epoch] : range.former_members) {
+      if (eviction_epoch == range.epoch && adopted_epoch < range.epoch && !map.is_removed(server))
+        evicted_servers.insert(server);
+    }
+  }
+  return evicted_servers;
 }
 
 /// A lost map may have promoted these joiners, and told the former members, which are no witnesses, to drop their
@@ -110,13 +128,18 @@ void promote_caught_up_joiners(const ClusterMap& map, const ServerViews& servers
 }  // namespace
 
 RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, RecoveryCause cause,
-                                 const ServerViews& servers, const std::vector<ServerId>& removed_servers) {
+                                 const ServerViews& servers, const ServerThreads& replaced_threads,
+                                 const std::vector<ServerId>& removed_servers) {
   const bool is_recovered = map.version >= fence.min_version;
   std::set<ServerId> witnesses = list_witnesses(map);
   std::map<ServerId, const ServerInfo*> confirmers;
   for (const auto& [id, server] : servers) {
-    if (has_confirmed_map(server, map, fence)) confirmers[id] = &server.info;
+    const auto has_confirmed = [&](const ThreadView& thread) { return has_confirmed_map(map, fence, thread); };
+    if (std::ranges::all_of(server.threads, has_confirmed)) confirmers[id] = &server.info;
   }
+  std::set<ServerId> range_witnesses = list_range_witnesses(map);
+  if (!is_recovered) range_witnesses.merge(list_unadopted_evictions(map, servers, confirmers));
+  witnesses.insert(range_witnesses.begin(), range_witnesses.end());
   const auto is_confirmed = [&](ServerId witness) {
     const ServerInfo& info = map.find_server(witness)->info;
     return std::ranges::any_of(confirmers, [&](const auto& entry) {
@@ -135,6 +158,15 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
     add_witnesses_for_old_directories(map, witnesses);
   }
   const bool has_confirmed_witness = std::erase_if(witnesses, is_confirmed) > 0;
+  // A server may be registered while a map of a replaced cluster is on its way to it. A thread that has adopted that
+  // map has had none of this cluster, and never adopts one.
+  const auto needs_no_promise = [&](ServerId witness) {
+    uint32_t thread_index = 0;
+    return std::ranges::all_of(servers.at(witness).threads, [&](const ThreadView& thread) {
+      return replaced_threads.contains({witness, thread_index++}) || has_confirmed_map(map, fence, thread);
+    });
+  };
+  if (has_confirmed_witness) std::erase_if(witnesses, needs_no_promise);
 
   RecoveryProgress progress{.missing_witnesses = {witnesses.begin(), witnesses.end()},
                             .is_conclusive = is_recovered || (witnesses.empty() && !relies_on_files)};
@@ -142,7 +174,6 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
   for (const ServerId witness : witnesses)
     (contains_value(removed_servers, witness) ? progress.removed_witnesses : awaited).push_back(witness);
 
-  const std::set<ServerId> range_witnesses = list_range_witnesses(map);
   const auto is_range_witness = [&](ServerId witness) { return range_witnesses.contains(witness); };
   if (std::ranges::any_of(progress.removed_witnesses, is_range_witness)) {
     progress.basis = RecoveryBasis::kAcceptedLoss;
@@ -161,6 +192,13 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
                           (progress.basis == RecoveryBasis::kLiveWitnesses || std::ranges::all_of(awaited, is_empty) ||
                            (is_recovered && has_confirmed_witness && is_one_machine(map, awaited))));
   return progress;
+}
+
+bool has_unconfirmed_eviction(const ClusterMap& map, const std::optional<MapFence>& fence) {
+  if (!fence || (*fence != MapFence{} && map.version >= fence->min_version)) return false;
+  return std::ranges::any_of(map.ranges, [](const RangeConfig& range) {
+    return find_element(range.former_members, range.epoch, &FormerMember::eviction_epoch) != nullptr;
+  });
 }
 
 Status describe_recovery(const ClusterMap& map, const RecoveryProgress& progress) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "membership/foreign_servers.h"
 #include "membership/map_decision.h"
 #include "membership/map_record.h"
 #include "membership/server_view.h"
@@ -18,7 +19,8 @@
 //  4. Once each witness has that map too, they remove the fence, and reconfiguration resumes.
 //
 // The witnesses are the available servers, and those from whose data any later epoch of a range must start. If no
-// member of a range confirms, that includes its former members and past joiners.
+// member of a range confirms, that includes its former members and past joiners. It also includes a former member whose
+// eviction no member has adopted, because the store may have committed that eviction after its rollback.
 // After a mere restart of the store, spares may be missing among them, or else machines that have returned empty.
 // journal/configuration-store.md explains why no smaller quorum suffices, and which rollbacks remain undetectable.
 namespace chainps {
@@ -37,7 +39,12 @@ struct RecoveryProgress {
 };
 
 RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, RecoveryCause cause,
-                                 const ServerViews& servers, const std::vector<ServerId>& removed_servers = {});
+                                 const ServerViews& servers, const ServerThreads& replaced_threads,
+                                 const std::vector<ServerId>& removed_servers = {});
+
+/// Whether `map` awaits step 2, and evicts a member in the latest epoch of some range. A manager must not send it to a
+/// server that follows an earlier map: the remaining members would serve without pushes that the evicted ones have.
+bool has_unconfirmed_eviction(const ClusterMap& map, const std::optional<MapFence>& fence);
 
 /// Returns kDataLoss, with a message that tells an operator what the recovery waits for.
 Status describe_recovery(const ClusterMap& map, const RecoveryProgress& progress);

@@ -347,10 +347,7 @@ def run_http_proxy(backend_address):
             proxy.shutdown()
 
 
-@pytest.mark.parametrize(
-    "is_paused",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="no poll of a paused manager fails", strict=False))],
-)
+@pytest.mark.parametrize("is_paused", [False, True])
 def test_http_proxy_does_not_hide_a_restart_of_etcd_during_a_partition(namespace_cluster, is_paused):
     cluster = namespace_cluster
     host = cluster.network.add_host("etcd")
@@ -381,9 +378,8 @@ def is_etcd_leader(host):
     return False
 
 
-@pytest.mark.xfail(reason="the eviction in the log of the former etcd leader commits after the rollback", strict=False)
-def test_old_images_of_two_managers_serve_no_old_rows_after_a_partition_of_the_third(namespace_cluster):
-    cluster = namespace_cluster
+def revert_two_managers_after_a_partition_of_the_third(cluster):
+    """Afterwards only the stopped server-1 and server-2 have the last 5 of 10 steps."""
     cluster.start(spares=1, ranges=3, thread_count=1)
     assert run_trainer(cluster, 5) == 5
     leader, *others = cluster.managers  # The first member leads unless an election has occurred.
@@ -402,8 +398,28 @@ def test_old_images_of_two_managers_serve_no_old_rows_after_a_partition_of_the_t
     cluster.network.heal_links()
     cluster.network.power_on_hosts(*others)
     cluster.start_nodes(*others)
+
+
+def test_old_images_of_two_managers_serve_no_old_rows_after_a_partition_of_the_third(namespace_cluster):
+    cluster = namespace_cluster
+    revert_two_managers_after_a_partition_of_the_third(cluster)
     with contextlib.suppress(chainps.Error):
         assert run_trainer(cluster, timeout=15) == 10
+    cluster.start_nodes("server-1", "server-2")
+    with contextlib.suppress(chainps.Error):
+        assert run_trainer(cluster, timeout=15) == 10
+        return
+    # etcd has another map than these two servers. Without it, the managers take theirs.
+    cluster.kill_nodes(*cluster.managers)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    assert run_trainer(cluster, timeout=60) == 10
+
+
+@pytest.mark.xfail(reason="etcd commits the former leader's pending eviction", raises=chainps.Error, strict=False)
+def test_old_images_of_two_managers_need_no_operator_after_a_partition_of_the_third(namespace_cluster):
+    cluster = namespace_cluster
+    revert_two_managers_after_a_partition_of_the_third(cluster)
     cluster.start_nodes("server-1", "server-2")
     assert run_trainer(cluster, timeout=60) == 10
 

@@ -277,6 +277,45 @@ TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_abandoned), "is_abandoned");
 }
 
+/// Returns the map that a manager proposes if it hears no member of the range except `survivor`.
+ClusterMap make_eviction_map(ClusterMap map, ServerId survivor) {
+  ++map.version;
+  map.lineage.push_back(1);
+  RangeConfig& range = map.ranges.front();
+  ++range.epoch;
+  for (ServerRecord& record : map.servers) {
+    if (!range.has_member(record.info.id)) {
+      range.joiners.push_back(record.info.id);
+    } else if (record.info.id != survivor) {
+      record.state = ServerState::kEvicted;
+      range.former_members.push_back({record.info.id, range.epoch});
+    }
+  }
+  range.members = {survivor};
+  map.record_serving_epoch(range);
+  return map;
+}
+
+TEST(StoreRestart, AnEvictionThatCommitsAfterTheRollbackWaitsForTheEvictedServers) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    SimulationOptions options = make_store_restart_options(3, durability);
+    options.cluster.spare_count = 1;
+    run_scenario(options, [](Scenario& scenario) {
+      Cluster& cluster = scenario.cluster;
+      SimulatedServer& stale_server = scenario.get_member(kTail);
+      const std::vector current_servers = {&scenario.get_member(kHead), &scenario.get_member(kMiddle)};
+      const MapVersion version = cluster.get_map().version;
+      VirtualStore::Records image = cluster.get_store().records;
+      image[kMapKey] = encode_record(make_eviction_map(cluster.get_map(), stale_server.info.id));
+      for (const SimulatedServer* server : current_servers) scenario.isolate_process(*server);
+      revert_manager_disks(scenario, image);
+      scenario.wait_until("the read of the eviction", [&] { return cluster.get_map().version > version; });
+      expect_wait_for_servers(scenario, current_servers);
+      EXPECT_EQ(stale_server.nodes[0].get_map().version, version);
+    });
+  }
+}
+
 TEST(StoreRestart, LosesNothingIfAnOperatorRemovesAMemberThatIsGone) {
   for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
     run_scenario(make_store_restart_options(4, durability), [](Scenario& scenario) {

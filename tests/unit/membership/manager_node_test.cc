@@ -58,6 +58,8 @@ struct ManagerNodeTest : testing::Test {
                                 .map_tag = map.lineage.empty() ? 0 : map.lineage.back(),
                                 .promise = {fence, map.version},
                                 .origin = map.origin};
+      if (server.id == replaced_server)
+        heartbeat = {.server = server, .cluster_id = ClusterId{2}, .map_version = MapVersion{1}};
       for (const ServerInfo& peer : servers) heartbeat.survey_results.push_back({peer.id, true});
       transport.deliver_frame(transport.find_connection(server.name), encode_message(heartbeat));
     }
@@ -96,6 +98,7 @@ struct ManagerNodeTest : testing::Test {
   ClusterMap map;
   MapFence fence;
   Registry registry;
+  ServerId replaced_server{};  // It follows a cluster with restore generation 0 instead of `map`.
 };
 
 TEST_F(ManagerNodeTest, BootstrapsAndPreparesTheSpare) {
@@ -152,6 +155,16 @@ TEST_F(RestoredManagerNodeTest, ARollbackDoesNotResumeTheRestore) {
   run_for(2s);
   EXPECT_TRUE(open_session_after_rollback(backup).is_ok());
   EXPECT_TRUE(open_session_after_rollback({}).is_ok());
+}
+
+TEST_F(RestoredManagerNodeTest, ARecoveryOmitsAListedServerThatFollowsTheReplacedCluster) {
+  replaced_server = servers.back().id;
+  run_for(100ms);
+  ASSERT_TRUE(map.is_available(replaced_server));
+  store.records[kMapKey] = mark_map_record(store.records[kMapKey], RecoveryCause::kRollback);
+  run_for(3s);
+  EXPECT_EQ(map.recoveries.size(), 1);
+  EXPECT_TRUE(node->get_status().store_status.is_ok());
 }
 
 TEST_F(RestoredManagerNodeTest, ExpiresNoSessionUntilTheRestoreHasFinished) {
