@@ -168,6 +168,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
     admit_server(decision, server, observations.catch_up_candidates);
   rule_out_stops(decision, observations);
   assign_spares(decision, observations);
+  restore_failure_domains(decision, observations);
   grow_ring(decision, observations);
   reconfigure_ranges(decision, observations);
   prune_servers(decision.map);

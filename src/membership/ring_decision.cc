@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "membership/move_budget.h"
 #include "ring/balance.h"
 #include "ring/placement.h"
@@ -95,6 +96,27 @@ void replace_ring_servers(MapDecision& decision, const ChooseSpare& choose_spare
   }
 }
 
+/// Returns the index in `map.ring` of the server that `spare` should replace, so that the chains span more failure
+/// domains, or use those evenly of which each holds a replica of every range.
+std::optional<size_t> find_surplus_domain_index(const ClusterMap& map, ServerId spare) {
+  const auto count_domain_servers = [&](ServerId server) {
+    return std::ranges::count_if(
+        map.ring, [&](ServerId other) { return other == server || map.share_failure_domain(server, other); });
+  };
+  const auto is_first_of_domain = [&](const ServerId& server) {
+    return std::none_of(map.ring.data(), &server, std::bind_front(&ClusterMap::share_failure_domain, &map, server));
+  };
+  const ptrdiff_t peer_count = count_domain_servers(spare);
+  if (std::ranges::count_if(map.ring, is_first_of_domain) + (peer_count == 0 ? 1 : 0) > map.replica_count)
+    return std::nullopt;
+  const auto replaced = std::ranges::max_element(map.ring, {}, [&](ServerId server) {
+    return std::pair(count_domain_servers(server), map.find_server(server)->info.starts_as_spare);
+  });
+  // A difference of 2 makes each exchange lower the sum of the squared counts, so no exchange undoes another.
+  if (count_domain_servers(*replaced) < peer_count + 2) return std::nullopt;
+  return replaced - map.ring.begin();
+}
+
 }  // namespace
 
 void assign_spares(MapDecision& decision, const Observations& observations) {
@@ -122,6 +144,37 @@ void assign_spares(MapDecision& decision, const Observations& observations) {
     ServerRecord* spare = select_spare(map, record.info, observations);
     return spare != nullptr && !is_too_small(*spare) ? spare : nullptr;
   });
+}
+
+void restore_failure_domains(MapDecision& decision, const Observations& observations) {
+  const auto is_candidate = [&](const ServerRecord& record) {
+    return record.state == ServerState::kSpare && !record.info.starts_as_spare &&
+           !observations.slow_servers.contains(record.info.id);
+  };
+  const ClusterMap& map = decision.map;
+  const auto is_serving = [&](ServerId server) { return map.find_server(server)->state == ServerState::kServing; };
+  if (std::ranges::none_of(map.servers, is_candidate) || !std::ranges::all_of(map.ring, is_serving) || !is_settled(map))
+    return;
+  MapDecision next = decision;
+  for (ServerRecord& spare : next.map.servers) {
+    const auto index = is_candidate(spare) ? find_surplus_domain_index(next.map, spare.info.id) : std::nullopt;
+    if (!index) continue;
+    const ServerId replaced = next.map.ring[*index];
+    replace_ring_servers(next,
+                         [&](const ServerRecord& record) { return record.info.id == replaced ? &spare : nullptr; });
+  }
+  if (next.map.ring == map.ring) return;
+  const MoveBudget budget(next.map, observations.share_limits, observations.save_limits.spaces);
+  const auto has_capacity = [&](ServerId server) {
+    const double added_share = budget.get_save_share(server) - budget.get_share(server);
+    const SaveSpace* space = budget.find_save_space(server);
+    constexpr double kRoundingTolerance = 1e-9;
+    return added_share <= kRoundingTolerance ||
+           (budget.has_memory_for(server, added_share) && (space == nullptr || budget.can_save_share(*space, 0)));
+  };
+  if (!std::ranges::all_of(next.map.ring, has_capacity)) return;
+  record_probe("failure_domain_restored");
+  decision = std::move(next);
 }
 
 void grow_ring(MapDecision& decision, const Observations& observations) {

@@ -9,6 +9,10 @@ namespace chainps {
 /// lacks a participant, it does the same for a server that has too little memory for its share.
 void assign_spares(MapDecision& decision, const Observations& observations);
 
+/// Returns restarted servers to a settled ring if the spares that replaced them have left the chains too few failure
+/// domains. It does nothing unless every server has memory and disk space for the replicas that it would gain.
+void restore_failure_domains(MapDecision& decision, const Observations& observations);
+
 /// Adds the idle servers to the ring, except as many as were started as spares. Waits for running copies.
 void grow_ring(MapDecision& decision, const Observations& observations);
 
