@@ -16,7 +16,14 @@ that needs a new stored field. It would also miss a joiner of a lost epoch that 
 
 **Cost.** In that case an operator must also remove the former members that are gone. `status` lists them.
 
-**What remains.** If a member does confirm, a former member with a lost map still has to be emptied. That is one more failure of the
+**Members with only logs.** Crashed members of a synced epoch confirm through their directories, but before their first snapshots a rebuild needs
+the former member too. A server that is not registered within 250 ms now reads its synced snapshots, and reports the complete ones. Unless a confirming
+server has a replica in memory, in stop files or in such a snapshot, the former members are witnesses. Waiting for them after every crash of the
+members was rejected: a power loss beside one dead machine would need an operator. That recovery now waits for one more read of the snapshots instead.
+
+**What remains.** If a member confirms and has a replica, a former member with a lost map still has to be emptied. That is one more failure of the
 range, which has a current replica at that time.
 
-**Test.** `StoreRestart.ARangeWithoutAConfirmedMemberWaitsForItsFormerMembers`.
+**Tests.** `StoreRestart.ARangeWithoutAConfirmedMemberWaitsForItsFormerMembers`, `StoreRestart.ARangeWhoseMembersHaveSnapshotsNeedsNoFormerMember` and
+`StoreRestart.ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember`. As an expected failure, the last had let the snapshots finish, contrary to its name.
+It now asserts that they have not.

@@ -45,6 +45,27 @@ void add_witnesses_for_rebuild(const ClusterMap& map, const RangeConfig& range, 
   }
 }
 
+/// Members that have crashed confirm with the files of their synced epochs. Returns whether the confirming servers also
+/// have a replica to which a rebuild can apply those logs: in memory, in stop files or in a complete snapshot.
+bool has_confirmed_replica(const ClusterMap& map, const RangeConfig& range, const ServerViews& servers,
+                           const std::map<ServerId, const ServerInfo*>& confirmers) {
+  std::vector<ServerId> writers = range.members;
+  for (const FormerMember& former_member : range.former_members) writers.push_back(former_member.server);
+  const auto is_snapshot = [&](const StoredReplicaReport& report) {
+    return report.range == range.id && report.position && report.position->epoch >= range.get_first_logged_epoch();
+  };
+  const auto has_snapshot = [&](const ThreadView& thread) {
+    return std::ranges::any_of(thread.heartbeat.stored_replicas, is_snapshot);
+  };
+  return std::ranges::any_of(writers, [&](ServerId writer) {
+    const ServerInfo& info = map.find_server(writer)->info;
+    return std::ranges::any_of(confirmers, [&](const auto& entry) {
+      return entry.second->has_data_of(info) || (entry.second->has_directory_of(info) &&
+                                                 std::ranges::any_of(servers.at(entry.first).threads, has_snapshot));
+    });
+  });
+}
+
 /// Whether the machine of `witness` has returned without its data, so that waiting for it would reveal nothing.
 bool has_returned_without_data(const ServerInfo& witness, const ServerViews& servers) {
   // A later process with its data may still confirm, unless it has fallen silent before the return, as in a power loss.
@@ -147,7 +168,8 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
     });
   };
   for (const RangeConfig& range : map.ranges) {
-    if (!is_recovered && std::ranges::none_of(range.members, is_confirmed))
+    if (is_recovered) break;
+    if (std::ranges::none_of(range.members, is_confirmed) || !has_confirmed_replica(map, range, servers, confirmers))
       add_witnesses_for_rebuild(map, range, witnesses);
   }
   const bool relies_on_files = std::ranges::any_of(
@@ -158,7 +180,7 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
     add_witnesses_for_old_directories(map, witnesses);
   }
   const bool has_confirmed_witness = std::erase_if(witnesses, is_confirmed) > 0;
-  // A server may be registered while a map of a replaced cluster is on its way to it. A thread that has adopted that
+  // A delayed heartbeat may have registered a server of a replaced cluster. A thread that has adopted such a
   // map has had none of this cluster, and never adopts one.
   const auto needs_no_promise = [&](ServerId witness) {
     uint32_t thread_index = 0;

@@ -5,12 +5,39 @@
 #include "base/log.h"
 
 namespace chainps {
+namespace {
+/// Unless they are down or recover the map, the managers register a new server within this time.
+constexpr Duration kRegistrationTimeout = 250ms;
+}  // namespace
+
+FileSurvey::FileSurvey(const ServerContext& server)
+    : server_(server),
+      timer_(server.transport, [this] { read_next_replica(); }),
+      registration_timer_(server.transport, [this] {
+        is_registration_overdue_ = server_.map.find_server(server_.id) == nullptr;
+        if (is_registration_overdue_) adopt_map();
+      }) {
+  if (server.map.version != kNoMapVersion && !server.is_durable())
+    registration_timer_.fire_within(kRegistrationTimeout);
+}
+
+std::vector<StoredReplicaReport> FileSurvey::list_synced_replicas() const {
+  std::vector<StoredReplicaReport> replicas;
+  for (const RangeConfig& range : server_.map.ranges) {
+    for (const ServerId writer : range.list_referenced_servers()) {
+      if (range.has_synced_participant(writer) && !server_.directory.list_replica_files(range, writer).empty())
+        replicas.push_back({range.id, writer});
+    }
+  }
+  return replicas;
+}
 
 std::vector<StoredReplicaReport> FileSurvey::list_needed_replicas() const {
   const ClusterMap& map = server_.map;
   const ServerRecord* record = map.find_server(server_.id);
   std::vector<StoredReplicaReport> replicas;
-  if (record == nullptr) return replicas;
+  if (record == nullptr)
+    return is_registration_overdue_ && server_.thread_index == 0 ? list_synced_replicas() : replicas;
   for (const RangeConfig& range : map.ranges) {
     if (range.get_thread_index(record->info) != server_.thread_index) continue;
     if (std::ranges::any_of(range.members, [&](ServerId member) { return map.is_available(member); })) continue;
@@ -63,6 +90,8 @@ void FileSurvey::handle_result(const ReplicaLoader::Result& result) {
     report.position = result.position;
     write_log("the files of range {} end at index {} of epoch {}", to_underlying(report.range),
               result.position.last_index, result.position.epoch);
+  } else if (server_.map.find_server(server_.id) == nullptr) {
+    reports_.pop_back();  // A rebuild may come much later, and reads these files again.
   } else if (result.lacks_snapshot && !server_.is_durable()) {
     report.position = {kFirstEpoch, kNoLogIndex};  // Its logs of the synced epochs are then complete.
   } else {

@@ -11,11 +11,11 @@ namespace chainps {
 
 /// Finds the log positions of the replicas that earlier processes left in the data directory, so that the managers can
 /// rebuild from the most advanced. It reads only the ranges of this thread that have no available member, one at a
-/// time.
+/// time. A server that waits to be registered reads the snapshots of its synced epochs instead, because a recovery of
+/// the map must know whether it needs the former members.
 class FileSurvey {
  public:
-  explicit FileSurvey(const ServerContext& server)
-      : server_(server), timer_(server.transport, [this] { read_next_replica(); }) {}
+  explicit FileSurvey(const ServerContext& server);
 
   /// Follows the server's map.
   void adopt_map();
@@ -24,11 +24,14 @@ class FileSurvey {
  private:
   /// Returns a report without a position for each replica that a rebuild may need.
   [[nodiscard]] std::vector<StoredReplicaReport> list_needed_replicas() const;
+  [[nodiscard]] std::vector<StoredReplicaReport> list_synced_replicas() const;
   void read_next_replica();
   void handle_result(const ReplicaLoader::Result& result);
 
   const ServerContext& server_;
   Timer timer_;
+  Timer registration_timer_;
+  bool is_registration_overdue_ = false;
   std::deque<StoredReplicaReport> unread_replicas_;
   std::optional<StoredReplicaReport> current_replica_;  // `loader_` is reading it.
   std::optional<ReplicaLoader> loader_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/test_hooks.h"
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
@@ -249,21 +247,25 @@ TEST(StoreRestart, ARangeWithoutAConfirmedMemberWaitsForItsFormerMembers) {
   }
 }
 
-// Expected failure: the crashed members confirm the map with their log files, although a rebuild needs the former
-// member.
+// The crashed members confirm the map with their log files, but a rebuild also needs the former member.
 TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
   SimulationOptions options = make_store_restart_options(3, Durability::kMemory);
+  options.cluster.limits = {.copy_window_bytes = 1, .snapshot_step_bytes = 1};  // A snapshot takes a sync for each row.
+  options.workload.initial_row_count = 1000;
   options.workload.worker_count = 0;
   Scenario scenario(options, /*seed=*/1, /*is_traced=*/false);
   scenario.start();
   Cluster& cluster = scenario.cluster;
   SimulatedServer& former_member = scenario.get_member(kTail);
+  Worker& writer = scenario.open_worker("writer");
   RuleId isolation = scenario.isolate_process(former_member);
   scenario.wait_for_eviction(former_member);
-  scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+  scenario.wait_for_success(writer.push({scenario.create_row()}));
   const VirtualStore::Records image = cluster.get_store().records;
   const MapVersion version = cluster.get_map().version;
 
+  for (const ChainPosition position : {kHead, kMiddle})
+    ASSERT_EQ(scenario.get_member(position).nodes[0].build_heartbeat().replicas.at(0).snapshot_epoch, kNoEpoch);
   scenario.crash_members();
   scenario.network.remove_rule(isolation);
   scenario.wait_until("a later map", [&] { return former_member.nodes[0].get_map().version > version; });
@@ -273,8 +275,23 @@ TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
   scenario.scheduler.run_for(5s);
   scenario.network.remove_rule(isolation);
   scenario.scheduler.run_for(5s);
-  const bool is_abandoned = former_member.nodes[0].build_heartbeat().abandoning_recovery.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_abandoned), "is_abandoned");
+  EXPECT_FALSE(former_member.nodes[0].build_heartbeat().abandoning_recovery);
+  scenario.finish();
+}
+
+TEST(StoreRestart, ARangeWhoseMembersHaveSnapshotsNeedsNoFormerMember) {
+  run_scenario(make_store_restart_options(3, Durability::kMemory), [](Scenario& scenario) {
+    SimulatedServer& former_member = scenario.get_member(kTail);
+    const RuleId isolation = scenario.isolate_process(former_member);
+    scenario.wait_for_eviction(former_member);
+    scenario.train_for(2s);
+    scenario.cluster.get_store().restart_members();
+    scenario.crash_members();
+    scenario.cluster.restart_managers();
+    restore_power(scenario.cluster);
+    scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+    scenario.network.remove_rule(isolation);
+  });
 }
 
 /// Returns the map that a manager proposes if it hears no member of the range except `survivor`.
