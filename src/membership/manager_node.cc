@@ -382,6 +382,8 @@ void ManagerNode::reconfigure_cluster() {
   if (!can_reconfigure()) return;
   Observations observations = detector_.get_observations(get_map(), transport_.get_time());
   progress_.remove_faulty_candidates(observations.candidates);
+  for (const auto& thread : foreign_servers_.list_replaced_threads())
+    std::erase_if(observations.candidates, [&](const ServerInfo& info) { return info.id == thread.first; });
   observations.slow_servers = progress_.list_slow_servers();
   // Another failure may be the cause of a stall.
   if (observations.failures.empty() && detector_.is_witness(transport_.get_time()))

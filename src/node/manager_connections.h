@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "wire/chain_messages.h"
@@ -20,6 +21,7 @@ class ManagerConnections final : public ConnectionHandler {
       : transport_(transport),
         addresses_(std::move(addresses)),
         connections_(addresses_.size()),
+        skipped_heartbeats_(addresses_.size()),
         frame_handler_(std::move(frame_handler)) {}
 
   /// Reconnects where necessary. Skips a manager for which an earlier heartbeat is still queued.
@@ -29,7 +31,9 @@ class ManagerConnections final : public ConnectionHandler {
     for (size_t index = 0; index < addresses_.size(); ++index) {
       ConnectionId& connection = connections_[index];
       if (connection == ConnectionId{}) connection = transport_.open_connection({addresses_[index]}, *this);
-      if (transport_.get_queued_bytes(connection) > 0) continue;
+      const bool is_skipped = transport_.get_queued_bytes(connection) > 0;
+      skipped_heartbeats_[index] = is_skipped ? heartbeat : Buffer{};
+      if (is_skipped) continue;
       transport_.send_frame(connection, heartbeat);
       if (!is_ping_due) continue;
       transport_.send_frame(connection, encode_message(LinkPing{}));
@@ -38,7 +42,14 @@ class ManagerConnections final : public ConnectionHandler {
   }
 
   /// A crash verdict waits for the end of these connections, which like chain links close early when the process dies.
-  void handle_open(ConnectionId connection) override { transport_.set_send_mode(connection, SendMode::kChainLink); }
+  void handle_open(ConnectionId connection) override {
+    transport_.set_send_mode(connection, SendMode::kChainLink);
+    // The queued heartbeat may be seconds old. If it precedes the first map, a manager of any cluster would accept it.
+    for (size_t index = 0; index < connections_.size(); ++index) {
+      if (connections_[index] == connection && !skipped_heartbeats_[index].empty())
+        transport_.send_frame(connection, std::exchange(skipped_heartbeats_[index], {}));
+    }
+  }
   void handle_frame(ConnectionId connection, Buffer frame) override {
     if (get_frame_type(frame) != LinkPing::kType) frame_handler_(connection, frame);
   }
@@ -53,6 +64,7 @@ class ManagerConnections final : public ConnectionHandler {
   Transport& transport_;
   std::vector<std::string> addresses_;
   std::vector<ConnectionId> connections_;
+  std::vector<Buffer> skipped_heartbeats_;  // For each manager: the latest heartbeat, or empty if that was sent.
   FrameHandler frame_handler_;
   TimePoint next_ping_time_;
 };

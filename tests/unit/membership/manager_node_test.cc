@@ -167,6 +167,15 @@ TEST_F(RestoredManagerNodeTest, ARecoveryOmitsAListedServerThatFollowsTheReplace
   EXPECT_TRUE(node->get_status().store_status.is_ok());
 }
 
+TEST_F(RestoredManagerNodeTest, AdmitsNoServerWhoseLaterHeartbeatHasTheReplacedCluster) {
+  servers = make_servers(3, 2);
+  transport.open_connection({servers.back().name}, *node);
+  run_servers();
+  replaced_server = servers.back().id;
+  run_for(1s);
+  EXPECT_EQ(node->get_map().find_server(replaced_server), nullptr);
+}
+
 TEST_F(RestoredManagerNodeTest, ExpiresNoSessionUntilTheRestoreHasFinished) {
   const auto starts_recovery = [&] {
     const ServerHeartbeat heartbeat{.server = servers[0],
