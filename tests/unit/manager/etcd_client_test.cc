@@ -137,6 +137,11 @@ TEST_F(EtcdClientTest, TheLogOfAStoppedMemberEndsWhereEtcdReportedIt) {
   for (int count = 0; count < 63; ++count)
     connection.post_request("/v3/kv/put", request, 60s);  // Fills the first file.
   const nlohmann::json status = connection.post_request("/v3/maintenance/status", nlohmann::json::object(), 60s);
+  // A sole member may answer before it has written the entry to its log.
+  const auto has_written_log = [&] {
+    return read_etcd_log(wal_directory).last_position.index >= std::stoull(status.value("raftIndex", ""));
+  };
+  ASSERT_TRUE(poll_until(has_written_log, 60s, 20ms));
   TearDown();
 
   const EtcdLogSummary summary = read_etcd_log(wal_directory);
