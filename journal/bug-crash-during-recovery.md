@@ -28,3 +28,14 @@ Independent, model-run checks of the fix and of the tools found these. The tests
 | After a move of its directory, a recovered cluster refused workers. | A missing parent counted as a backup. | The listeners hold the parent open. |
 | A recovery that stalled ignored Ctrl-C for 240 s, as it had before the fix. | Signals were blocked from its start. | They are blocked only once the nodes may have the only copy. |
 | A server from `local add-server` during a recovery blocked the next one. | It had no backup, and saved a newer map. | The command refuses while there is a backup. |
+
+## Failed attempt for several machines
+
+Without a launcher, keeping the stop files is not enough: after a crash, nothing shows whether the restarted members have acknowledged a push.
+
+A prototype made every epoch a synced one, also with three members, while a member had started from stop files. In one run,
+`test_crash_during_a_recovery_with_a_copied_cluster_file_keeps_the_model_of_the_stop` passed. But 4 of the 15 tests of `test_stop.py` and
+`test_second_stop.py` ended in timeouts: three on disks that hold one save, and `test_stop_command_saves_the_model_and_ends_every_server`, which was not analyzed.
+It was not kept. Every restart would need the disk space and the latency of synced epochs, and ending them after a checkpoint needs a new field in the map.
+
+A checkpoint directly after each restart was not tried. It would shorten the interval without closing it.
