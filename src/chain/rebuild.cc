@@ -113,6 +113,11 @@ void RebuildTarget::start_step() {
   }
   write_log("range {}: rebuilt {} rows, up to index {}", to_underlying(config_.id),
             former_log_->get_state().tables.get_row_count(), former_log_->get_last_index());
+  // Invariant: the catalog has the drops of every range, or the other ranges would accept pushes to a table that no
+  // checkpoint saves. Version 0.2.0 recorded a drop in the catalog last, so its files may have one that is missing
+  // there.
+  for (const TableId table : former_log_->get_state().tables.get_dropped_tables())
+    server_.rebuilt_drops.apply_update({.changes = {{.table = {table}, .is_drop = true}}});
   if (LogPersistence* persistence = former_log_->get_persistence()) persistence->start_snapshot();
   server_.attach_persistence(*former_log_, config_.arc);
   if (LogPersistence* persistence = former_log_->get_persistence()) persistence->record_epoch(config_.epoch);

@@ -8,6 +8,7 @@
 #include "chain/server_limits.h"
 #include "disk/replica_writer.h"
 #include "range/range_log.h"
+#include "wire/registry.h"
 
 namespace chainps {
 
@@ -47,6 +48,8 @@ struct ServerContext {
   mutable RepairTraffic repair_traffic{};
   mutable DownstreamMemory downstream_memory{};
   mutable StreamStarts stream_starts{};
+  /// The drops that rebuilt ranges have recorded, until they are sent to a manager.
+  mutable Registry rebuilt_drops{};
   DiskContext disk{.transport = transport,
                    .memory = memory,
                    .directory = directory,

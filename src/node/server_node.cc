@@ -172,6 +172,9 @@ void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& fra
     for (Buffer& reply : registry_.encode_updates(query->known, map_.cluster_id))
       transport_.send_frame(connection, std::move(reply));
   } else {
+    // A map ends every rebuild, and only a manager that has a map accepts these updates.
+    for (Buffer& drops : std::exchange(context_.rebuilt_drops, {}).encode_updates({}, map_.cluster_id))
+      transport_.send_frame(connection, std::move(drops));
     adopt_map(frame);
   }
 }
@@ -243,6 +246,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   if (replaces_cluster(update->map)) {
     configuration_file_.archive_configuration({map_, {registry_.get_highest_owner(), registry_.get_changes()}, fence_});
     registry_ = {};
+    context_.rebuilt_drops = {};  // A restore may bring these tables back.
     fence_ = {};
   }
   const bool is_eviction = map_.is_available(options_.info.id) && !update->map.is_available(options_.info.id);

@@ -67,6 +67,28 @@ TEST(Catalog, ADropOfADeadWorkerTakesEffectEverywhereOrNowhere) {
   }
 }
 
+TEST(Catalog, ARestartCompletesADropThatOnlyOneRangeHasRecorded) {
+  SimulationOptions options = kCatalogOptions;
+  options.cluster.durability = Durability::kDisk;
+  run_scenario(options, [](Scenario& scenario) {
+    const TableId table = request_item_table(scenario, scenario.open_worker("writer"), TableAction::kCreate);
+    // Version 0.2.0 sent a drop to the ranges first, so a worker that died meanwhile left this state.
+    const RangeConfig range = scenario.get_range();
+    for (const ServerId member : range.members) {
+      RangeLog& log = *scenario.cluster.get_server(member).find_role(range)->get_log();
+      log.get_state().tables.drop_table(table);
+      log.get_persistence()->start_snapshot();
+    }
+    scenario.scheduler.run_for(2s);
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    restore_power(scenario.cluster);
+    scenario.scheduler.run_for(10s);
+
+    EXPECT_EQ(count_ranges_that_dropped(scenario, table), scenario.cluster.get_map().ranges.size());
+    EXPECT_NE(request_item_table(scenario, scenario.open_worker("reader"), TableAction::kCreate), table);
+  });
+}
+
 TEST(Catalog, ARepeatOfACancelledDropKeepsTheNextTable) {
   run_scenario(kCatalogOptions, [](Scenario& scenario) {
     Worker& worker = scenario.open_worker("writer");
