@@ -173,3 +173,25 @@ def test_write_invalidates_a_prefetch(client, name):
     for parameter in model.parameters():
         nn.init.ones_(parameter)
     assert read_values(model).eq(1).all()
+
+
+@pytest.mark.parametrize("read_weight", [torch.Tensor.detach, torch.Tensor.clone])
+def test_initialization_that_reads_the_weight_is_completed_in_new_rows(client, name, read_weight):
+    for row_count, expected in [(2, [8, 7]), (4, [9, 7, 7, 7])]:
+        embedding = Embedding(row_count, 1, client=client, name=name, optimizer=chainps.SGD(1))
+        nn.init.constant_(embedding.weight, 3)
+        embedding.weight.data = read_weight(embedding.weight.data) * 2
+        embedding.weight.data = embedding.weight.data + 1
+        assert embedding.weight.sum().item() == sum(expected) - 1
+        embedding.table.push([0], [[-1]])
+        assert embedding(torch.arange(row_count)).flatten().tolist() == expected
+
+
+def test_rest_of_an_initialization_keeps_new_rows_that_were_trained_meanwhile(cluster, client, name):
+    embedding = Embedding(3, 1, client=client, name=name, optimizer=chainps.SGD(1))
+    embedding.table.assign([0], [[7]])
+    nn.init.constant_(embedding.weight, 3).clone()
+    with cluster.connect() as trainer:
+        trainer.get_table(name).push([1], [[-1]])
+    embedding.weight.data.mul_(2)
+    assert embedding(torch.arange(2)).flatten().tolist() == [7, 4]

@@ -69,6 +69,7 @@ class TableMatrix:
         self._padding_id: int | None = None
         self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
         self._published_ids = np.empty(0, np.int64)  # The rows that this module's initialization stores.
+        self._added_ids = np.empty(0, np.int64)  # Those of them that this module's drafts have assigned.
         self._draft: Rows | None = None
         self._has_job_copy = False  # Whether `copy_` has written to all rows of the draft after `resume`.
         self.loaded_copy: tuple[WorkerSteps, Rows] | None = None  # Valid until a save or any worker's step.
@@ -124,13 +125,26 @@ class TableMatrix:
 
     def read_rows(self, ids: range) -> Rows:
         self.check_size(len(ids))
-        if self._draft is not None and self._is_untrained(table := self._auxiliary_table, self._list_stored_ids(table)):
-            return self._draft[ids.start : ids.stop].copy()  # Publishing it would expose half an initialization.
+        if self._draft is not None:
+            with self.table.client._deferred_write_lock:  # Another thread may be publishing it.
+                if self._draft is not None:
+                    return self._read_draft(self._draft, ids)
         await_rank_pushes(self.table.client)
         table = self.get_exact_table()
         if (loaded_rows := self._get_loaded_rows()) is not None:
             return loaded_rows[ids.start : ids.stop].copy()
         return pull_rows(table, np.arange(ids.start, ids.stop))
+
+    def _read_draft(self, draft: Rows, ids: range) -> Rows:
+        """Returns the rows that publishing `draft` would give. Doing that would expose half an initialization."""
+        rows, table = draft[ids.start : ids.stop].copy(), self._auxiliary_table
+        await_rank_pushes(self.table.client)
+        self.table.client._native.flush(convert_timeout(None))
+        if not self._is_untrained(table, stored_ids := self._list_stored_ids(table)):
+            kept_ids = self._omit_added_rows(table, stored_ids)
+            kept_ids = kept_ids[(kept_ids >= ids.start) & (kept_ids < ids.stop)]
+            rows[kept_ids - ids.start] = pull_rows(table, kept_ids)
+        return rows
 
     @contextlib.contextmanager
     def edit_rows(self, ids: range, kind: EditKind, operator_name: str) -> Iterator[Rows]:
@@ -272,8 +286,15 @@ class TableMatrix:
 
     def _test_untrained(self, table: Table, ids: NDArray[np.int64]) -> NDArray[np.bool_]:
         if not self._is_untrained(table, stored_ids := self._list_stored_ids(table)):
-            return ~np.isin(ids, stored_ids)
+            return ~np.isin(ids, self._omit_added_rows(table, stored_ids))
         return np.ones(len(ids), bool) if self._draft is None else ~self._test_drafted(table, ids, stored_ids)
+
+    def _omit_added_rows(self, table: Table, stored_ids: NDArray[np.int64]) -> NDArray[np.int64]:
+        """A copy of `weight` publishes the draft, and the rest of the initialization must still reach its new rows."""
+        ids = self._added_ids if self.phase == Phase.INITIALIZING else stored_ids[:0]
+        parts = split_requests(len(ids), table.dim)
+        is_unchanged = len(ids) > 0 and all(self._has_initial_rows(table, ids[part]) for part in parts)
+        return np.setdiff1d(stored_ids, ids) if is_unchanged else stored_ids
 
     def _list_stored_ids(self, table: Table) -> NDArray[np.int64]:
         ids = table.list_ids()
@@ -319,6 +340,7 @@ class TableMatrix:
             if len(ids) > 0 and self._draft is not None:  # The step records the checksum for `_adopt_initialization`.
                 base_step = (max(session.last_step, FIRST_AUXILIARY_STEP) // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS
                 session.push({}, base_step + self._compute_checksum(self._draft))
+                self._added_ids = np.union1d(self._added_ids, ids)
 
         initialize_once(
             self.table.client, self.table.name, lambda: len(select_ids(self._auxiliary_table)) > 0, assign_rows
