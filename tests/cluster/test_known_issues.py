@@ -7,6 +7,7 @@ import time
 
 import numpy as np
 import pytest
+from harness import list_servers
 
 import chainps
 
@@ -93,3 +94,20 @@ def test_paused_server_with_two_large_ranges_rejoins_them(namespace_cluster):
             table.push(np.arange(len(gradients)), gradients)
     cluster.resume_nodes("server-2")
     cluster.wait_for_status(lambda status: status["healthy"])
+
+
+@pytest.mark.xfail(reason="a rebuild is planned across the cut", raises=chainps.TimeoutError, strict=False)
+def test_training_continues_after_a_crash_on_the_evicted_side_of_a_cut(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=8, ranges=8, thread_count=1)
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 1, chainps.SGD(lr=1))
+        cluster.network.cut_links(cluster.servers[:4], cluster.servers[4:])
+        status = cluster.wait_for_status(lambda status: len(list_servers(status, "evicted")) >= 4)
+        cluster.kill_nodes(min(server["name"] for server in status["servers"] if server["state"] == "evicted"))
+        deadline = time.monotonic() + 12
+        try:
+            while time.monotonic() < deadline:
+                table.push(np.arange(100), np.ones((100, 1), np.float32), timeout=5)
+        finally:
+            cluster.network.heal_links()
