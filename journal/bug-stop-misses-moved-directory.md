@@ -11,4 +11,5 @@
   new path, and `up` at the old one, now find that save, change nothing, and print the commands that recover it.
 - **Cost:** Two `stat` calls on a file thread per creation, removal, read or measurement; none per append or sync. Servers whose directory was renamed must
   be started on the renamed one. A local cluster still recovers only at its original path, which `down` now says.
+- **What remains:** Files that are open during a copy, as in a synced epoch, are still appended to in the original, so the copy lacks their end.
 - **Test:** tests/cluster/test_moved_directories.py; `test_stop_saves_to_a_moved_directory`

@@ -98,11 +98,11 @@ Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, 
   if (std::ranges::none_of(servers, std::bind_front(is_in_use, std::cref(map)))) return {};
   const auto may_return = [&](ServerId server) { return may_return_to_service(*map.find_server(server)); };
   if (!is_restart) {
-    // A repeated request changes nothing, and the memory of a server that is only paused still counts.
+    // A repeated request changes nothing, and a server that is only paused still counts.
     const bool awaits_server = is_accepted && std::ranges::find_first_of(servers, map.ring) == servers.end() &&
                                std::ranges::any_of(map.ring, may_return);
-    const Status status = shrink_ring(decision, servers, limits);
-    return awaits_server && status.code == StatusCode::kResourceExhausted ? Status{} : status;
+    return awaits_server ? check_serving_count(map, /*counts_evicted_servers=*/true)
+                         : shrink_ring(decision, servers, limits);
   }
   assign_spares(decision, {.share_limits = limits});
   // A refusal stops the server for good, so a pause of another must not end all accepted drains at once.

@@ -161,6 +161,19 @@ def test_down_keeps_a_checkpoint_below_the_directory_of_the_servers(cluster, kin
     assert push_row(cluster) == 2
 
 
+@pytest.mark.xfail(reason="down counts the stop marker of an empty server", raises=AssertionError, strict=False)
+def test_down_reports_a_loss_if_only_a_restarted_empty_server_has_stopped(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.control_nodes("kill", "server-0", "server-1", "server-2")
+    cluster.control_nodes("restart", "server-0")
+    pid = read_node_pids(cluster)["server-0"]
+    wait_until(lambda: (cluster.data_directory / "logs/server-0.log").read_text().count("is admitted") >= 2)
+    os.kill(pid, signal.SIGINT)
+    wait_until(lambda: has_exited(pid))
+    assert "lost" in run_down(cluster, expect_success=False).stderr
+
+
 def test_down_saves_a_cluster_whose_directory_was_moved(cluster, start_process, tmp_path):
     up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
     wait_until(lambda: "serving" in up.log_file.read_text())

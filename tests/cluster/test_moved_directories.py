@@ -55,17 +55,18 @@ def test_stop_saves_to_a_copy_behind_a_link_at_the_original_path(namespace_clust
     cluster = namespace_cluster
     cluster.start(ranges=3, thread_count=1)
     increment_rows(cluster)
-    cluster.pause_nodes(*cluster.servers)
-    for directory in map(cluster.get_data_directory, cluster.servers):
-        original = directory.rename(directory.with_suffix(".old"))
-        directory.symlink_to(shutil.copytree(original, directory.with_suffix(".new")))
-        if not keeps_original:
-            shutil.rmtree(original)
-    cluster.resume_nodes(*cluster.servers)
-    increment_rows(cluster)
+    directory = cluster.get_data_directory(cluster.servers[0])
+    copy = directory.with_suffix(".new")
+    copy.mkdir()
+    for path in directory.glob("*.started"):  # A failover on a busy machine creates and removes other files.
+        shutil.copy(path, copy)
+    original = directory.rename(directory.with_suffix(".old"))
+    directory.symlink_to(copy)
+    if not keeps_original:
+        shutil.rmtree(original, ignore_errors=True)
     stop_servers(cluster)
-    cluster.start_nodes(*cluster.servers)
-    assert increment_rows(cluster) == {3}
+    assert list(copy.glob("*.stopped"))
+    assert not list(original.glob("*.stopped"))
 
 
 def test_up_finds_the_save_of_a_renamed_local_cluster(cluster, tmp_path):

@@ -185,6 +185,16 @@ TEST_F(ResizeTest, AcceptedRetirementWaitsForTheMemoryOfAnEvictedServer) {
   EXPECT_THAT(apply_action(ServerAction::kDrain, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
 }
 
+TEST_F(ResizeTest, AcceptedRetirementWaitsForAnEvictedThirdServer) {
+  start_cluster(4, 12);
+  EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({1})), "");
+  map.find_server(ServerId{2})->state = ServerState::kEvicted;
+  EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({1})), "");
+  EXPECT_THAT(apply_action(ServerAction::kDrain, make_ids({3})), HasSubstr("serving servers would remain"));
+  map.find_server(ServerId{2})->state = ServerState::kCrashed;
+  EXPECT_THAT(apply_action(ServerAction::kDrain, make_ids({1})), HasSubstr("2 serving servers would remain"));
+}
+
 TEST_F(ResizeTest, ADrainNeedsFewMapsHoweverManyRangesThereAre) {
   start_cluster(4, 1024);
   EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
