@@ -10,7 +10,10 @@
   had removed, which blocked `up`, and one without its disk never exited.
 - **Second attempt (ad14e2d).** The server followed its directory through a descriptor, and created none. The next check moved the directories to
   another disk behind a symbolic link. All pushes stalled, and the advised restart lost the last ones, where the original code had lost none.
-- **Both are undone.** Untried: follow the directory, but adopt one at the path that has the server's `disk-id`; or only fail a stop whose files
-  are missing. A permanent write error would evict all servers while the only copy of the model is in their memory.
+- **Both are undone.** Untried: follow the directory, but adopt one at the path that has the server's `disk-id`.
+  A permanent write error would evict all servers while the only copy of the model is in their memory.
 - **Related.** Servers now [follow a renamed directory](bug-stop-misses-moved-directory.md).
+- **Partial fix.** With disk durability, a server checks at its stop whether its lock file is unlinked and its path has no `disk-id`. If so, it refuses the request of
+  `chainps stop`, which fails, and keeps serving, so that a checkpoint can save the model. After a signal it exits with 1. Nothing is written again, and the deletion of
+  single files is not detected. Test: `test_stop_fails_and_keeps_the_model_after_its_files_were_deleted`.
 - **Tests.** The expected failures in `tests/cluster/test_deleted_files.py`.

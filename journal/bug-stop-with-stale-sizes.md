@@ -10,5 +10,6 @@
   stop, because the finished repair has made the stopped server's files obsolete.
 - **Cost.** The notice has 16 more bytes. On tight disks, large pending pushes may delay a repair by 1 s. No stored format changed.
 - **Tests.** `test_repair_after_a_stop_counts_the_rows_that_no_heartbeat_has_reported` failed 12 of 12 runs before the fix, and passed 80 of 80 after it.
-  The two removal tests passed 80 of 80 with up to 60 ms between the signals. The tests of that file now set `min_failure_timeout_ms = 500`: at a load average
+  The two removal tests passed 80 of 80 with up to 60 ms between the signals and the default failure timeout.
+  The tests of that file now set `min_failure_timeout_ms = 500`: at a load average
   of 80 on 32 cores, running servers were evicted, and a repair after an eviction ignores the space by design.

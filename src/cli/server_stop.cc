@@ -127,6 +127,7 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
   std::this_thread::sleep_for(3 * kHeartbeatInterval);  // Lets the StopNotice reach every manager.
   if (holds_data && cluster.durability == Durability::kMemory)
     wait_until_stop_is_confirmed(process.get_id(), cluster, deadline);
+  if (holds_data) throw_if_error(process.check_files());
   write_log("stopped");
 }
 

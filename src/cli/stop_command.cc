@@ -20,6 +20,12 @@ bool has_stopped(const StatusResponse& status, const ServerStatus& server) {
 
 /// Throws if `server` can be expected not to finish its stop.
 void check_stop_progress(const ServerStatus& server, Duration timeout) {
+  if (!server.stop_error.empty() && server.stop_phase == StopPhase::kRunning) {
+    throw_error(StatusCode::kIoError,
+                "server {:?} keeps running, because {}. Start the servers that have stopped, save a checkpoint, and "
+                "then stop this one with a signal",
+                server.info.name, server.stop_error);
+  }
   if (!server.stop_error.empty()) {
     throw_error(StatusCode::kIoError, "server {:?} cannot save its replicas, and retries while a range needs them: {}",
                 server.info.name, server.stop_error);

@@ -17,9 +17,9 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
                       .map_version = heartbeat.map_version,
                       .allocated_bytes = heartbeat.allocated_bytes,
                       .memory_limit_bytes = heartbeat.memory_limit_bytes};
+  status.stop_error = server.stop.write_error;
   if (server.stop.phase != StopPhase::kRunning) {
     status.stop_phase = server.stop.phase;
-    status.stop_error = server.stop.write_error;
     status.silence = std::min(status.silence, now - server.stop_notice_time);
   }
   for (const ThreadView& thread : server.threads) {

@@ -151,7 +151,10 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
 
 void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& frame) {
   if (decode_message<StopRequest>(frame)) {
-    options_.on_stop_request();
+    const Status status = options_.check_files();
+    if (status.is_ok() || replicas_.build_reports().empty()) return options_.on_stop_request();
+    transport_.send_frame(connection,
+                          encode_message(StopNotice{options_.info.id, StopPhase::kRunning, status.message}));
   } else if (const auto request = decode_message<MapRequest>(frame)) {
     answer_map_request(connection, *request);
   } else if (const auto fence_request = decode_message<MapFenceRequest>(frame)) {

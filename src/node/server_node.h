@@ -28,6 +28,8 @@ struct ServerNodeOptions {
   StoredConfiguration inherited_configuration;
   std::function<void()> on_stop_request = [] {};
   BatchPoster post_batch;  // Required if the server has several threads.
+  /// An error refuses a StopRequest, because the replicas then exist only in memory.
+  std::function<Status()> check_files = [] { return Status{}; };
 };
 
 /// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -82,6 +83,15 @@ std::string DataDirectoryLock::resolve_path(const std::string& path) const {
   const std::filesystem::path directory = read_symlink(lock_link, error).parent_path();
   if (error || !is_own_directory(directory) || is_own_directory(original_directory)) return path;
   return directory.native() + path.substr(options_.path.size());
+}
+
+Status DataDirectoryLock::check_files() const {
+  // A renamed directory still has the lock file, and a copy at the same path has the disk id.
+  struct stat lock_status{};
+  if (disk_id_ == DiskId{} || fstat(lock_.get(), &lock_status) != 0 || lock_status.st_nlink > 0) return {};
+  std::error_code error;
+  if (std::filesystem::exists(options_.path + "/disk-id", error) || error) return {};
+  return make_status(StatusCode::kDataLoss, "the files in data directory {:?} have been deleted", options_.path);
 }
 
 }  // namespace chainps

@@ -17,6 +17,8 @@ class DataDirectoryLock {
   [[nodiscard]] DiskId get_disk_id() const { return disk_id_; }
   [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }
   [[nodiscard]] const StoredConfiguration& get_configuration() const { return configuration_; }
+  /// With durability = "disk", returns kDataLoss if another program has emptied or deleted the directory.
+  [[nodiscard]] Status check_files() const;
 
   /// Returns the current location of `path`, which starts with the directory's original path. It follows a renamed
   /// directory, unless the original path leads to a copy of it. Thread-safe.

@@ -123,7 +123,8 @@ class ServerProcess::State {
                                                                      directory_->get_options(),
                                                                      directory_->get_configuration(),
                                                                      options.on_stop_request,
-                                                                     std::bind_front(&State::post_batch, this)});
+                                                                     std::bind_front(&State::post_batch, this),
+                                                                     std::bind_front(&State::check_files, this)});
       targets.push_back({&thread.loop, &thread.node});
     }
     listener_.start(std::move(targets), id_);
@@ -183,6 +184,8 @@ class ServerProcess::State {
     return progress;
   }
 
+  [[nodiscard]] Status check_files() const { return directory_->check_files(); }
+
  private:
   void post_batch(uint32_t thread_index, FrameBatch batch) {
     ServerThread& thread = threads_[thread_index];
@@ -233,6 +236,8 @@ ServerId ServerProcess::get_id() const { return state_->get_id(); }
 const std::string& ServerProcess::get_data_directory() const { return state_->get_data_directory(); }
 
 bool ServerProcess::lacks_drain_targets() const { return state_->lacks_drain_targets(); }
+
+Status ServerProcess::check_files() const { return state_->check_files(); }
 
 StopProgress ServerProcess::advance_stop() { return state_->advance_stop(); }
 

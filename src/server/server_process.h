@@ -47,6 +47,8 @@ class ServerProcess {
   [[nodiscard]] const std::string& get_data_directory() const;
   /// Whether the server's own map has too few other serving servers and spares to take over its ranges.
   [[nodiscard]] bool lacks_drain_targets() const;
+  /// See DataDirectoryLock::check_files().
+  [[nodiscard]] Status check_files() const;
   /// The first call ends the server's part in every range. Repeat it until the server has stopped.
   StopProgress advance_stop();
 

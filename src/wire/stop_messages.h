@@ -38,7 +38,7 @@ struct SaveSize {
   double share = 0;  // Of the ring.
 };
 
-/// Replaces the heartbeats of a server thread that has stopped serving.
+/// Replaces the heartbeats of a server thread that has stopped serving. With kRunning, it refuses a StopRequest.
 struct StopNotice {
   static constexpr FrameType kType = FrameType::kStopNotice;
   ServerId server{};

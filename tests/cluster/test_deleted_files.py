@@ -1,11 +1,12 @@
 """Another program deletes or replaces the files in the data directory of a running server."""
 
 import shutil
+import signal
 import time
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, wait_until
+from harness import TIMEOUT_S, get_error, wait_until
 
 import chainps
 
@@ -25,7 +26,20 @@ def delete_files(cluster, name):
         path.unlink(missing_ok=True)
 
 
-@pytest.mark.xfail(reason="a server does not notice that its open files were deleted")
+def test_stop_fails_and_keeps_the_model_after_its_files_were_deleted(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--durability", "disk", ranges=3)
+    increment_rows(cluster)
+    for name in cluster.servers:
+        delete_files(cluster, name)
+    assert "have been deleted" in get_error("stop", "--cluster", cluster.file)
+    assert increment_rows(cluster) == {2}
+    cluster.run_command("checkpoint", "--output", cluster.directory / "checkpoint")
+    cluster.signal_nodes(signal.SIGINT, *cluster.servers)
+    assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [1, 1, 1]
+
+
+@pytest.mark.xfail(reason="a server does not write deleted files again, so the stop fails", raises=AssertionError)
 def test_stop_saves_the_model_after_its_files_were_deleted(namespace_cluster):
     cluster = namespace_cluster
     cluster.start("--durability", "disk", ranges=3)
@@ -38,7 +52,7 @@ def test_stop_saves_the_model_after_its_files_were_deleted(namespace_cluster):
     assert increment_rows(cluster) == {2}
 
 
-@pytest.mark.xfail(reason="a server writes its start marker only once")
+@pytest.mark.xfail(reason="a server writes its start marker only once", raises=chainps.Error)
 def test_synced_files_are_used_after_the_directories_were_deleted(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(ranges=3)

@@ -169,6 +169,19 @@ def test_stop_fits_after_training_without_a_stopped_server(namespace_cluster):
     stop_servers(cluster, signal.SIGINT, cluster.servers[1:], timeout_s=10)
 
 
+@pytest.mark.xfail(
+    reason="a repair after an eviction ignores the space", raises=subprocess.TimeoutExpired, strict=False
+)
+def test_stop_fits_after_the_repair_of_a_paused_server(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks(cluster, disk_mib=23)
+    cluster.pause_nodes(cluster.servers[0])
+    wait_for_repair(cluster, cluster.servers[:1])
+    cluster.signal_nodes(signal.SIGINT, cluster.servers[0])
+    cluster.resume_nodes(cluster.servers[0])
+    stop_servers(cluster, signal.SIGINT, cluster.servers[1:], timeout_s=10)
+
+
 def test_server_with_a_full_disk_exits_beside_a_stopped_one(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=23)
@@ -212,7 +225,9 @@ def test_scale_down_by_sigterm_uses_the_space_of_all_disks(namespace_cluster):
     stop_servers(cluster, signal.SIGINT, cluster.servers[3:])
 
 
-@pytest.mark.xfail(reason="no disk can save another replica, so each drain is refused", strict=False)
+@pytest.mark.xfail(
+    reason="no disk can save another replica, so each drain is refused", raises=chainps.TimeoutError, strict=False
+)
 def test_scale_down_by_sigterm_stops_no_range_if_the_other_disks_are_full(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=22)
@@ -222,7 +237,9 @@ def test_scale_down_by_sigterm_stops_no_range_if_the_other_disks_are_full(namesp
         assert (client.get_table("item").pull(IDS) == 1).all()
 
 
-@pytest.mark.xfail(reason="the exit of another server counts as progress of a drain", strict=False)
+@pytest.mark.xfail(
+    reason="the exit of another server counts as progress of a drain", raises=subprocess.TimeoutExpired, strict=False
+)
 def test_drains_without_disk_space_time_out_together(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=20, server_count=12)
