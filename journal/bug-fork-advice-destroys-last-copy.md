@@ -10,8 +10,4 @@ without its newer map. The operator emptied its directory, as told, and the rang
 
 **Test.** `ForkedHistory.NewerDisksKeepTheirFilesAndStopAClusterThatContinuedFromAnOldDirectory` checks the message.
 
-**Not fixed.** The fork itself, which seed 80575089 shows too (2 of 600,000 seeds). The crashed members confirm the map with their
-log files, so [the former member is no witness](bug-recovery-abandons-former-member.md), although the rebuild needs it. The range
-waits, and serves no old row. Waiting for it whenever the members have crashed would need an operator after every power loss of
-two servers whose third is gone, even if they have snapshots. Untried: servers report during the recovery whether they have
-snapshots. `StoreRestart.ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember` is the expected failure.
+The fork itself, which seed 80575089 shows too (2 of 600,000 seeds), has [its own fix](bug-recovery-abandons-former-member.md).

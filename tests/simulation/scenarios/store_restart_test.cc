@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/test_hooks.h"
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
@@ -247,11 +249,13 @@ TEST(StoreRestart, ARangeWithoutAConfirmedMemberWaitsForItsFormerMembers) {
   }
 }
 
-// The crashed members confirm the map with their log files, but a rebuild also needs the former member.
-TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
+/// Returns whether a recovery abandons the later map of a former member, after both members have crashed.
+bool is_former_member_abandoned(bool has_snapshots) {
   SimulationOptions options = make_store_restart_options(3, Durability::kMemory);
-  options.cluster.limits = {.copy_window_bytes = 1, .snapshot_step_bytes = 1};  // A snapshot takes a sync for each row.
-  options.workload.initial_row_count = 1000;
+  if (!has_snapshots) {
+    options.cluster.limits = {.copy_window_bytes = 1, .snapshot_step_bytes = 1};  // A sync for each row.
+    options.workload.initial_row_count = 1000;
+  }
   options.workload.worker_count = 0;
   Scenario scenario(options, /*seed=*/1, /*is_traced=*/false);
   scenario.start();
@@ -261,11 +265,13 @@ TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
   RuleId isolation = scenario.isolate_process(former_member);
   scenario.wait_for_eviction(former_member);
   scenario.wait_for_success(writer.push({scenario.create_row()}));
+  if (has_snapshots) scenario.scheduler.run_for(1s);
   const VirtualStore::Records image = cluster.get_store().records;
   const MapVersion version = cluster.get_map().version;
 
   for (const ChainPosition position : {kHead, kMiddle})
-    ASSERT_EQ(scenario.get_member(position).nodes[0].build_heartbeat().replicas.at(0).snapshot_epoch, kNoEpoch);
+    EXPECT_EQ(scenario.get_member(position).nodes[0].build_heartbeat().replicas.at(0).snapshot_epoch != kNoEpoch,
+              has_snapshots);
   scenario.crash_members();
   scenario.network.remove_rule(isolation);
   scenario.wait_until("a later map", [&] { return former_member.nodes[0].get_map().version > version; });
@@ -275,8 +281,20 @@ TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
   scenario.scheduler.run_for(5s);
   scenario.network.remove_rule(isolation);
   scenario.scheduler.run_for(5s);
-  EXPECT_FALSE(former_member.nodes[0].build_heartbeat().abandoning_recovery);
+  if (former_member.nodes[0].build_heartbeat().abandoning_recovery) return true;
   scenario.finish();
+  return false;
+}
+
+// The crashed members confirm the map with their log files, but a rebuild also needs the former member.
+TEST(StoreRestart, ARangeWhoseMembersHaveOnlyLogsWaitsForItsFormerMember) {
+  EXPECT_FALSE(is_former_member_abandoned(/*has_snapshots=*/false));
+}
+
+// Expected failure: the former member cannot tell that the lost map served nothing.
+TEST(StoreRestart, AFormerMemberWithALostMapRejoins) {
+  const bool is_abandoned = is_former_member_abandoned(/*has_snapshots=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_abandoned), "is_abandoned");
 }
 
 TEST(StoreRestart, ARangeWhoseMembersHaveSnapshotsNeedsNoFormerMember) {
