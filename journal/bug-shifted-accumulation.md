@@ -8,4 +8,4 @@
 - **Limit.** DDP around the whole model replaces the gradient, and so loses the mark. docs/resuming.md says to accumulate within a batch.
 - **Test.** `test_accumulation_that_a_restart_shifts_is_refused`.
 - **Regressions.** A second check found that a restart with fewer ranks was refused. Admitting a step whose push is skipped lost the batches of a rank that had died before its push, so the refusal stays (`test_accumulation_resumes_with_fewer_ranks` is an expected failure).
-  Open, with an expected failure: `grad.fill_(0)` keeps the mark.
+- **Open**, without an attempt: with more ranks, a batch that was applied within a later batch's push is unmarked, and another rank pushes it again (`test_accumulation_resumes_with_more_ranks`).

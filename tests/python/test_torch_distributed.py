@@ -1333,3 +1333,23 @@ def scale_gradients_in_buffer(client, rank, name):
 
 def test_ranks_may_edit_their_own_gradients_in_a_buffer(run_ranks, name):
     assert run_ranks(scale_gradients_in_buffer, name) == [[4]] * RANK_COUNT
+
+
+def accumulate_two_iterations(anonymous_client, rank, name, rank_count):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        optimizer = Optimizer(embedding := build_counters(client, name, 6))
+        for index in resume(client, {}).iterate_batches(range(6)):
+            embedding([index]).neg().sum().backward()
+            if index // rank_count % 2 == 0:
+                optimizer.step()
+                optimizer.zero_grad()
+            if index >= 4:
+                return
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another rank's step includes an applied batch")
+def test_accumulation_resumes_with_more_ranks(run_ranks, client, name):
+    accumulate_two_iterations(client, 0, name, 1)
+    run_ranks(accumulate_two_iterations, name, RANK_COUNT)
+    client.sync()
+    assert client.get_table(name).pull(range(6)).ravel().tolist() == [1] * 6

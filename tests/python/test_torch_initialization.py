@@ -1,5 +1,6 @@
 """Initial values are written once per cluster, and any module can open the resulting tables."""
 
+import contextlib
 import copy
 from concurrent.futures import ThreadPoolExecutor
 
@@ -195,3 +196,52 @@ def test_rest_of_an_initialization_keeps_new_rows_that_were_trained_meanwhile(cl
         trainer.get_table(name).push([1], [[-1]])
     embedding.weight.data.mul_(2)
     assert embedding(torch.arange(2)).flatten().tolist() == [7, 4]
+
+
+@pytest.mark.parametrize("has_earlier_write", [False, True])
+def test_trained_rows_that_an_initialization_writes_back_stay_trained(client, name, has_earlier_write):
+    for step in range(2):
+        embedding = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1))
+        if has_earlier_write:
+            nn.init.ones_(embedding.weight).clone()
+        embedding.weight.data = embedding.weight.data.clamp(-9, 9)
+        client.flush()
+        nn.init.constant_(embedding.weight, 7)
+        assert embedding([0]).item() == 7 + step
+        embedding.table.push([0], [[-1]])
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_partial_load_does_not_end_the_initialization(cluster, name, is_dense):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            options = {"client": client, "name": name, "optimizer": chainps.SGD(1)}
+            layer = Dense(nn.Embedding(1, 1), **options) if is_dense else Embedding(1, 1, **options)
+            model = nn.Sequential(layer, nn.Linear(1, 1))
+            job = chainps.torch.resume(client, {"model": model})
+            model.load_state_dict(model.state_dict() | {"1.weight": torch.ones(1, 1)})
+            nn.init.constant_(*layer.parameters(), 7)
+            for _ in job.iterate_batches(range(1)):
+                layer(torch.tensor(0)).neg().backward()
+                Optimizer(layer).step()
+            assert layer(torch.tensor(0)).item() == 8
+
+
+def test_scaling_reaches_the_new_rows_of_a_larger_pretrained_matrix(client, name):
+    for row_count in (1, 2):
+        embedding = Embedding.from_pretrained(torch.ones(row_count, 1), client=client, name=name)
+        embedding.weight.data.mul_(3)
+        assert embedding([row_count - 1]).item() == 3
+        embedding.table.push([0], [[1]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deferred load follows the read of last_step")
+def test_restart_keeps_or_reports_rows_that_it_initializes_through_a_state(name):
+    with chainps.LocalCluster(ranges=4) as cluster:  # The steps of any other worker make the load raise.
+        for step_count in (1, 2):
+            with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
+                embedding = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1))
+                nn.init.zeros_(embedding.state_dict()["weight"])
+                for _ in range(client.last_step, step_count):
+                    embedding.table.push([0], [[-1]])
+                assert embedding([0]).item() == step_count

@@ -429,10 +429,20 @@ class DenseStore:
         with self._lock:
             self.enter_phase(Phase.READING)
             values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
-            load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, saved_steps))
+            # After a partial load that ended the initialization, `nn.init` would erase the values at each restart.
+            if self.phase == Phase.TRAINING or not self._are_own_entries(tensors) or self._list_changed_keys(values):
+                load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, saved_steps))
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
             self._record_writes(values)
+
+    def _are_own_entries(self, tensors: Mapping[str, torch.Tensor]) -> bool:
+        """Returns whether `tensors` are those of this module's `state_dict()`, and no load has written to them."""
+        with torch._C.DisableTorchFunctionSubclass():
+            return not any(alias._version for alias, _ in self._entry_versions.values()) and all(
+                type(tensor) is torch.Tensor and tensor.data_ptr() == self._get_tensor(key).data_ptr()
+                for key, tensor in tensors.items()
+            )
 
     def check_load(self, tensors: Mapping[str, torch.Tensor], saved_steps: WorkerSteps) -> None:
         """Raises what `load_tensors` would, and changes no tensor on the servers."""

@@ -69,7 +69,8 @@ class TableMatrix:
         self._padding_id: int | None = None
         self._published_rows: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
         self._published_ids = np.empty(0, np.int64)  # The rows that this module's initialization stores.
-        self._added_ids = np.empty(0, np.int64)  # Those of them that this module's drafts have assigned.
+        self._added_ids = np.empty(0, np.int64)  # Those of them that this module has assigned.
+        self._has_read_servers = False  # If so, a draft may hold trained rows that the program has written back.
         self._draft: Rows | None = None
         self._has_job_copy = False  # Whether `copy_` has written to all rows of the draft after `resume`.
         self.loaded_copy: tuple[WorkerSteps, Rows] | None = None  # Valid until a save or any worker's step.
@@ -131,6 +132,7 @@ class TableMatrix:
                     return self._read_draft(self._draft, ids)
         await_rank_pushes(self.table.client)
         table = self.get_exact_table()
+        self._has_read_servers = True
         if (loaded_rows := self._get_loaded_rows()) is not None:
             return loaded_rows[ids.start : ids.stop].copy()
         return pull_rows(table, np.arange(ids.start, ids.stop))
@@ -144,6 +146,7 @@ class TableMatrix:
             kept_ids = self._omit_added_rows(table, stored_ids)
             kept_ids = kept_ids[(kept_ids >= ids.start) & (kept_ids < ids.stop)]
             rows[kept_ids - ids.start] = pull_rows(table, kept_ids)
+            self._has_read_servers = True
         return rows
 
     @contextlib.contextmanager
@@ -215,6 +218,13 @@ class TableMatrix:
     def load_rows(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
         load_once(self.table, lambda: self._write_differences(ids, rows, saved_steps))
 
+    def is_unchanged_entry(self, entry: object) -> bool:
+        """Returns whether `entry` is the current matrix from this module's `state_dict()`, as in a partial load."""
+        if not isinstance(entry, torch.Tensor) or self.saved_entry is None or self.saved_entry[1]() is not entry:
+            return False
+        rows = entry.float().numpy(force=True)
+        return entry._version == 0 and not self._compare_rows(np.arange(len(rows)), rows)[0].any()
+
     def check_load(self, ids: NDArray[np.int64], rows: Rows, saved_steps: WorkerSteps) -> None:
         check_load_ahead(self.table, saved_steps, lambda: self._compare_rows(ids, rows)[1])
 
@@ -261,9 +271,13 @@ class TableMatrix:
                 initialize_once(self.table.client, self.table.name, self._has_unknown_rows, self._adopt_initialization)
             self._has_job_copy = False
         ids = np.flatnonzero((self._draft != self._published_rows).any(1))
+        assigned_ids = ids[:0]
         with contextlib.suppress(NotFoundError):  # The initialization of a dropped table is void.
-            self._assign_once(lambda table: ids[self._test_untrained(table, ids)], self._draft.__getitem__)
-        self._published_ids = np.union1d(self._published_ids, ids)
+            assigned_ids = self._assign_once(
+                lambda table: ids[self._test_untrained(table, ids)], self._draft.__getitem__
+            )
+        own_ids = assigned_ids if self._has_read_servers else ids
+        self._published_ids = np.union1d(np.setdiff1d(self._published_ids, ids), own_ids)
         self._published_rows, self._draft = self._draft, None
         self.table.client._remove_deferred_write(self.table.name, self)
 
@@ -329,22 +343,26 @@ class TableMatrix:
 
     def _assign_once(
         self, select_ids: Callable[[Table], NDArray[np.int64]], get_rows: Callable[[NDArray[np.int64]], Rows]
-    ) -> None:
+    ) -> NDArray[np.int64]:
+        """Returns the ids that it has assigned."""
         forget_saved_rows(self.table)
+        assigned_ids = [np.empty(0, np.int64)]
 
         def assign_rows(session: Client) -> None:
             table = rebind_table(self.table, session)
-            ids = select_ids(table)
+            assigned_ids.append(ids := select_ids(table))
             for part in split_requests(len(ids), table.dim):
                 table.assign(ids[part], get_rows(ids[part]))
             if len(ids) > 0 and self._draft is not None:  # The step records the checksum for `_adopt_initialization`.
                 base_step = (max(session.last_step, FIRST_AUXILIARY_STEP) // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS
                 session.push({}, base_step + self._compute_checksum(self._draft))
+            if self._published_rows is not None:
                 self._added_ids = np.union1d(self._added_ids, ids)
 
         initialize_once(
             self.table.client, self.table.name, lambda: len(select_ids(self._auxiliary_table)) > 0, assign_rows
         )
+        return np.concatenate(assigned_ids)
 
     def overwrite_rows(self, ids: NDArray[np.int64], rows: Rows) -> None:
         self.write_count += 1

@@ -19,6 +19,7 @@ from chainps.torch.load_policy import (
     select_steps_of_values,
 )
 from chainps.torch.matrix import TableMatrix, compute_initial_rows
+from chainps.torch.parameter import Phase
 from chainps.torch.saved_checksums import record_saved_rows
 from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_rows
 from chainps.torch.writes import is_interruption
@@ -101,6 +102,8 @@ class WeightState:
 
     def load_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
         self.discard_writes()
+        if self.matrix.phase != Phase.TRAINING and self.matrix.is_unchanged_entry(entry):
+            return  # Ending the initialization would let a later `nn.init` erase the rows at each restart.
         self.matrix.load_rows(*self._convert_entry(key, entry, saved_steps))
 
     def check_entry(self, key: str, entry: object, saved_steps: WorkerSteps) -> None:
