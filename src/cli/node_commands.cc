@@ -22,12 +22,12 @@
 namespace chainps {
 namespace {
 
-void run_server(ServerOptions options, const TerminationSignals& signals) try {
+void run_server(ServerOptions options, const TerminationSignals& signals, std::optional<Duration> drain_timeout) try {
   while (true) {
     ExternalServer external(options.cluster, [&] { return signals.has_pending_signal(); });
     options.prepare_directory = std::bind_front(&ExternalServer::prepare_directory, &external);
     ServerProcess process(options);
-    if (external.wait_for_recovery()) return stop_server_on_signal(process, options.cluster, signals);
+    if (external.wait_for_recovery()) return stop_server_on_signal(process, options.cluster, signals, drain_timeout);
   }
 } catch (const Error& error) {
   if (error.get_code() != StatusCode::kCancelled || !signals.has_pending_signal()) throw;
@@ -38,13 +38,21 @@ ServerOptions& configure_server_command(CLI::App& command) {
   const auto cluster_file = std::make_shared<std::string>();
   const auto options = std::make_shared<ServerOptions>();
   add_cluster_option(command, *cluster_file);
-  command.callback([cluster_file, options] {
+  const auto drain_timeout = std::make_shared<std::optional<Duration>>();
+  command
+      .add_option_function<uint32_t>(
+          "--drain-timeout", [drain_timeout](uint32_t timeout_s) { *drain_timeout = timeout_s * 1s; },
+          "Seconds to drain on SIGTERM before saving, or 0 for no limit (default: 10, but no limit with disk "
+          "durability or while another server of its ranges is stopped)")
+      ->type_name("N")
+      ->take_last();
+  command.callback([cluster_file, options, drain_timeout] {
     options->cluster = ClusterFile::read(*cluster_file);
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.
     Buffer::reserve_blocks(64 * kMiB);
-    run_server(*options, signals);
+    run_server(*options, signals, *drain_timeout);
   });
   return *options;
 }

@@ -18,6 +18,8 @@ namespace {
 constexpr DrainTimeouts kStopDrainTimeouts{.manager_call = 2s, .progress = 10s};
 /// How long a drain continues while every member of one of the server's ranges is stopping.
 constexpr Duration kLastCopyDrainTimeout = 10s;
+/// The part of a scheduler's grace period that docs/stopping.md reserves for the drain.
+constexpr Duration kDefaultDrainTimeout = 10s;
 constexpr Duration kSavePollInterval = 10ms;
 
 /// Whether every range that names `server` has another member that is not about to stop.
@@ -50,7 +52,27 @@ std::jthread watch_drain_targets(ServerProcess& process, std::atomic<bool>& lack
   }
 }
 
-void try_drain_server(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals) {
+/// Returns 0, which means no limit, if a SIGKILL leaves the replicas on disk anyway, or if a range of `server` has a
+/// stopped server that has not been restarted. A scale-down of one server after another would otherwise stop all
+/// members of that range before its first copy ends.
+Duration choose_drain_timeout(const ClusterMap& map, ServerId server) {
+  const auto is_still_stopped = [&](ServerId other) {
+    return map.is_stopped(other) && std::ranges::none_of(map.servers, [&](const ServerRecord& record) {
+             const ServerInfo& stopped = map.find_server(other)->info;
+             return record.is_available() &&
+                    (record.info.name == stopped.name || record.info.has_directory_of(stopped));
+           });
+  };
+  const bool has_stopped_peer = std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
+    return range.has_member(server) &&
+           std::ranges::any_of(range.former_members, is_still_stopped, &FormerMember::server);
+  });
+  return has_stopped_peer || map.durability == Durability::kDisk ? Duration{} : kDefaultDrainTimeout;
+}
+
+void try_drain_server(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals,
+                      std::optional<Duration> drain_timeout) {
+  const TimePoint start_time = TimePoint::clock::now();
   const ServerId server = process.get_id();
   std::atomic<bool> lacks_targets = false;
   const std::jthread watcher = watch_drain_targets(process, lacks_targets);
@@ -62,6 +84,9 @@ void try_drain_server(ServerProcess& process, const ClusterFile& cluster, const 
     if (lacks_targets) throw_error(StatusCode::kCancelled, "too few servers remain");
     if (has_other_serving_members(map, server)) deadline = now + kLastCopyDrainTimeout;
     if (now >= deadline) throw_error(StatusCode::kTimeout, "every member of a range is stopping");
+    if (!drain_timeout) drain_timeout = choose_drain_timeout(map, server);
+    if (*drain_timeout > 0s && now - start_time >= *drain_timeout)
+      throw_error(StatusCode::kTimeout, "--drain-timeout of {} s has expired", *drain_timeout / 1s);
   };
   try {
     drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server}}, kStopDrainTimeouts,
@@ -133,8 +158,9 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
 
 }  // namespace
 
-void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals) {
-  if (signals.wait_for_signal() != SIGINT) try_drain_server(process, cluster, signals);
+void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals,
+                           std::optional<Duration> drain_timeout) {
+  if (signals.wait_for_signal() != SIGINT) try_drain_server(process, cluster, signals, drain_timeout);
   save_replicas(process, cluster);
 }
 

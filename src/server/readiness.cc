@@ -5,6 +5,23 @@
 #include "ring/placement.h"
 
 namespace chainps {
+namespace {
+
+/// Whether a running copy of `range` may replace a replica of an earlier process of `server`. A range without a running
+/// copy does not count, because it may wait for servers that a scheduler starts only after `server` is ready.
+bool is_replacing_predecessor(const ClusterMap& map, const RangeConfig& range, const ServerRecord& server) {
+  const auto member_count =
+      std::ranges::count_if(range.members, [&](ServerId member) { return map.is_available(member); });
+  if (member_count == 0 || range.joiners.empty()) return false;
+  // The map may no longer list the predecessor of a spare, or list it under another name.
+  if (server.state == ServerState::kSpare && member_count < map.replica_count) return true;
+  return std::ranges::any_of(range.list_referenced_servers(), [&](ServerId other) {
+    const ServerRecord* record = map.find_server(other);
+    return record != nullptr && (server.info.name == record->info.name || server.info.has_directory_of(record->info));
+  });
+}
+
+}  // namespace
 
 Status check_server_readiness(const ClusterMap& map, ServerId server) {
   if (!map.is_available(server)) return {StatusCode::kUnavailable, "the managers have not admitted the server"};
@@ -13,7 +30,7 @@ Status check_server_readiness(const ClusterMap& map, ServerId server) {
     const bool is_ready = range.has_member(server)
                               ? map.is_stable(range)
                               : !range.has_joiner(server) && !contains_value(get_target_chain(map, range), server);
-    if (!is_ready)
+    if (!is_ready || is_replacing_predecessor(map, range, *map.find_server(server)))
       return make_status(StatusCode::kUnavailable, "range {} is being repaired or moved", to_underlying(range.id));
   }
   return {};
