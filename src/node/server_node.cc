@@ -364,7 +364,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
                                  : std::nullopt,
           .has_final_checkpoint = service_ != nullptr && service_->has_final_checkpoint(),
           .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced(),
-          .directory_space = directory_.get_space()};
+          .directory_space = directory_.get_space(),
+          .excludes_workers = excludes_workers_};
 }
 
 }  // namespace chainps

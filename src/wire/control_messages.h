@@ -210,6 +210,7 @@ struct ServerHeartbeat {
   bool is_stored_map_stale = false;  // It relies on synced files that no range needs, so new epochs wait for a write.
   /// Of the data directory and this cluster's snapshots in it. Only from thread 0, with memory durability.
   std::optional<DirectorySpace> directory_space;
+  bool excludes_workers = false;  // During and after a final checkpoint.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -64,7 +64,6 @@ def test_checkpoint_waits_for_the_files_on_a_write_back_mount(namespace_cluster)
     assert command.wait(TIMEOUT_S) == 0
 
 
-@pytest.mark.xfail(reason="only the servers refuse workers", raises=chainps.NotFoundError, strict=False)
 def test_down_saves_or_refuses_a_table_that_is_created_meanwhile(cluster, start_process, monkeypatch):
     set_disk_delays(monkeypatch, open_delay_ms=2000)  # Delays the step after the coordinator's read of the catalog.
     cluster.start("--threads", 1, ranges=3)
