@@ -17,3 +17,6 @@
   `chainps stop`, which fails, and keeps serving, so that a checkpoint can save the model. After a signal it exits with 1. Nothing is written again, and the deletion of
   single files is not detected. Test: `test_stop_fails_and_keeps_the_model_after_its_files_were_deleted`.
 - **Tests.** The expected failures in `tests/cluster/test_deleted_files.py`.
+
+An independent, model-run check of the refusal found that a thread without replicas accepted the request, and stopped the whole server. The map
+now decides whether the server is needed. The test's case with 8 threads fails without that. No cost.

@@ -1,5 +1,6 @@
 #include "node/server_node.h"
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
@@ -152,7 +153,11 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
 void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& frame) {
   if (decode_message<StopRequest>(frame)) {
     const Status status = options_.check_files();
-    if (status.is_ok() || replicas_.build_reports().empty()) return options_.on_stop_request();
+    // The request may reach a thread without replicas, and it stops all threads.
+    const auto needs_server = [this](const RangeConfig& range) {
+      return contains_value(range.list_referenced_servers(), options_.info.id);
+    };
+    if (status.is_ok() || std::ranges::none_of(map_.ranges, needs_server)) return options_.on_stop_request();
     transport_.send_frame(connection,
                           encode_message(StopNotice{options_.info.id, StopPhase::kRunning, status.message}));
   } else if (const auto request = decode_message<MapRequest>(frame)) {

@@ -26,9 +26,10 @@ def delete_files(cluster, name):
         path.unlink(missing_ok=True)
 
 
-def test_stop_fails_and_keeps_the_model_after_its_files_were_deleted(namespace_cluster):
+@pytest.mark.parametrize("thread_count", [2, 8])  # Of 8 threads, most have no replica.
+def test_stop_fails_and_keeps_the_model_after_its_files_were_deleted(namespace_cluster, thread_count):
     cluster = namespace_cluster
-    cluster.start("--durability", "disk", ranges=3)
+    cluster.start("--durability", "disk", ranges=3, thread_count=thread_count)
     increment_rows(cluster)
     for name in cluster.servers:
         delete_files(cluster, name)
