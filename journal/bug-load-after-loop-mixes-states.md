@@ -1,13 +1,13 @@
-# A restart after the load of a best model mixed two states
+# A restart after the load of a best model mixes two states
 
 - **Found by** an independent, model-run check of the clients.
-- **Symptom.** A program loaded its best model after the loop, and was killed. The restart had the best rows and the last local layers.
-- **Cause.** The load of the rows is durable, and that of the local layers was not.
-- **Fix.** After a complete epoch, once a load has changed the job's rows, rank 0 replaces the loaded parameters and buffers in the saved state (`job_loads.py`).
-  It omits a tensor that has changed since the epoch, because a restart repeats that change. A later write that is no load restores the epoch's state, because it may swap the trained values back.
-- **Rejected.** A full save would need all ranks, although one may load alone, and would make a scheduler's step after the epoch count twice.
-  A refusal in `resume` would stop the programs that load a file again.
-- **Cost.** A checksum of the local layers per epoch, and a read and a write of the job's state per such load; not measured. `Module.load_state_dict` is wrapped.
-- **Limit.** The mixture remains after a kill inside the load, a `break` from the batches, a later write, or a load that rank 0 does not make. An expected failure shows the write.
-- **Tests.** `test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_layers`, `test_job_saves_the_local_layers_that_match_the_loaded_rows`,
-  `test_restart_of_ranks_has_the_model_that_they_loaded_after_the_loop`.
+- **Symptom.** A program loads its best model after the loop, and is killed. The restart has the best rows and the last local layers. The bug is **open**.
+  If it loads the best state from a file again, the result is right. If that state was only in memory, the program ends with the mixture.
+- **Cause.** The load of the rows is durable, and that of the local layers is not.
+- **Failed attempt.** A wrapper around `Module.load_state_dict` replaced the loaded tensors in the saved state, and a later write to the rows restored that state. The test below passed.
+  A second check found two regressions, so it was undone. After a temporary load and a swap back through a state's entries or `Table.assign`, a restart had lost the trained local layers
+  (`test_temporary_load_after_the_loop_keeps_the_saved_local_layers`). A load of values computed from the current ones counted twice
+  (`test_load_of_an_edited_state_after_the_loop_changes_local_layers_once`). Of 54 cases, 42 matched `torch.nn` with the wrapper, and all without it.
+- **Rejected.** A save after the load would need all ranks, although one may load alone, and would make a scheduler's step after the epoch count twice.
+  A refusal in `resume` would stop the programs that load the file again.
+- **Test.** `test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_layers` is an expected failure.

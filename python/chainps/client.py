@@ -121,8 +121,6 @@ class Client:
         # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
         # a function that stores that training has continued outside it.
         self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
-        self._loaded_tables: set[str] = set()  # The names of those that a load has changed since a job's last epoch.
-        self._edit_handler: Callable[[], None] | None = None  # Precedes each write to a parameter that is no load.
         # Table ids and operator names of the scalings and additions that were interrupted since the last push.
         self._interrupted_edits: set[tuple[int, str]] = set()
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.

@@ -140,6 +140,29 @@ def test_copy_in_a_new_job_replaces_only_an_unused_initialization_of_its_worker(
         assert model.weight.tolist() == ([[7]] * 4 if history == "failed start" else old_rows)
 
 
+@pytest.mark.parametrize(
+    "read_rows",
+    [
+        pytest.param(lambda model: model.weight.data, id="data"),
+        pytest.param(lambda model: model.weight.data[torch.arange(4)], id="index"),
+        pytest.param(lambda model: model.state_dict()["weight"], id="state"),
+        pytest.param(
+            lambda model: torch.from_numpy(model.table.pull(range(4))),
+            id="pull",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the module does not record a pull"),
+        ),
+    ],
+)
+def test_failed_starts_scale_the_initial_rows_once(cluster, name, read_rows):
+    for _ in range(3):
+        with cluster.connect(name) as client:
+            model = Embedding(4, 1, client=client, name=name)
+            torch.nn.init.constant_(model.weight, 8)
+            assert resume(client, {"model": model}).is_new
+            model.weight.data.copy_(read_rows(model) * 0.5)
+            assert model.weight.tolist() == [[4]] * 4
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Dense cannot tell copy_ from nn.init")
 def test_new_job_applies_or_refuses_a_copy_to_a_dense_after_a_failed_start(cluster, name):
     for is_restart in (False, True):

@@ -254,6 +254,7 @@ def test_scaling_of_rows_that_an_anonymous_worker_has_trained_is_refused_after_a
             model.weight.data.mul_(2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load outside the loop saves no local state")
 def test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_layers(cluster, name):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
@@ -272,12 +273,6 @@ def test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_
 def load_layers_in_turn(model):
     for layer in reversed(model):
         layer.load_state_dict({key: torch.full((2, 1), 7.0) for key in layer.state_dict()})
-
-
-def load_and_clamp(model):
-    load_layers_in_turn(model)
-    for parameter in model.parameters():
-        parameter.data.clamp_(max=5)
 
 
 def load_local_layer(model):
@@ -302,23 +297,19 @@ def swap_back_by_copies(model):
         parameter.data.copy_(backup)
 
 
+def swap_back_through_entries(model):
+    backup = copy.deepcopy(model.state_dict())
+    load_layers_in_turn(model)
+    for key, entry in model.state_dict().items():
+        entry.copy_(backup[key])
+    model[0](IDS)
+
+
 @pytest.mark.parametrize("is_dense", [False, True])
 @pytest.mark.parametrize(
-    ("epilogue", "expected"),
-    [
-        (load_layers_in_turn, 7),
-        (load_local_layer, 2),
-        (swap_by_loads, 2),
-        (scale_and_swap, 2),
-        (swap_back_by_copies, 2),
-        pytest.param(
-            load_and_clamp,
-            5,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write may undo the load"),
-        ),
-    ],
+    "epilogue", [load_local_layer, swap_by_loads, scale_and_swap, swap_back_by_copies, swap_back_through_entries]
 )
-def test_job_saves_the_local_layers_that_match_the_loaded_rows(cluster, name, is_dense, epilogue, expected):
+def test_temporary_load_after_the_loop_keeps_the_saved_local_layers(cluster, name, is_dense, epilogue):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
             local_layer = torch.nn.Embedding.from_pretrained(torch.zeros(2, 1), freeze=False)
@@ -330,7 +321,22 @@ def test_job_saves_the_local_layers_that_match_the_loaded_rows(cluster, name, is
                 with chainps.torch.overwrite_server_rows():
                     epilogue(model)
                 raise SimulatedCrashError
-            assert [layer(IDS).flatten().tolist() for layer in model] == [[expected] * 2] * 2
+            assert [layer(IDS).flatten().tolist() for layer in model] == [[2, 2]] * 2
+
+
+def test_load_of_an_edited_state_after_the_loop_changes_local_layers_once(cluster, name):
+    for _ in range(2):
+        with open_attempt(cluster, name) as client:
+            local_layer = torch.nn.Embedding.from_pretrained(torch.full((2, 1), 8.0), freeze=False)
+            model = torch.nn.ModuleList([build_counter(client, name), local_layer])
+            for _ in resume(client, {"model": model}).iterate_batches(range(2)):
+                increment_counter(model[0])
+            state = model.state_dict()
+            state["0.weight"], state["1.weight"] = state["0.weight"].clamp(max=1), state["1.weight"] / 2
+            with chainps.torch.overwrite_server_rows():
+                model.load_state_dict(state)
+            assert [layer(IDS).flatten().tolist() for layer in model] == [[1, 1], [4, 4]]
+            raise SimulatedCrashError
 
 
 def test_load_after_the_loop_accepts_any_buffer_and_a_deleted_job(cluster, name):

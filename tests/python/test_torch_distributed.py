@@ -1316,6 +1316,7 @@ def load_best_model_after_the_loop(anonymous_client, rank, name, is_restart):
         return [layer.weight.item() for layer in model]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load outside the loop saves no local state")
 def test_restart_of_ranks_has_the_model_that_they_loaded_after_the_loop(run_ranks, name):
     run_ranks(load_best_model_after_the_loop, name, False)
     assert run_ranks(load_best_model_after_the_loop, name, True) == [[7, 7]] * RANK_COUNT

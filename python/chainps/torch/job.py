@@ -18,7 +18,6 @@ from chainps.torch.batches import EpochBatches, prefetch_batches
 from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.dense_state import load_listeners
 from chainps.torch.gradient import GradientRows
-from chainps.torch.job_loads import unwatch_loads, watch_loads
 from chainps.torch.job_prologue import (
     are_factors_repeated,
     compute_rate_factors,
@@ -102,7 +101,6 @@ class Job:
         self._end_abandoned_batches()
 
         client._complete_jobs.pop(self.name, None)
-        unwatch_loads(client)
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         self._confirm_worker_ids()
         record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
@@ -248,7 +246,6 @@ class Job:
         self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None, is_first_call: bool
     ) -> Iterator[Any]:
         self._end_abandoned_batches()
-        unwatch_loads(self._client)
         if self._client._resumed_tables.intersection(self._table_ids):
             self._client._run_deferred_writes()  # Those to a Dense are classified only now.
         self._resolve_ignored_writes(epoch)
@@ -263,7 +260,6 @@ class Job:
             if is_repeated and not has_later_stage:
                 self._watch_for_later_stage()
                 self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
-                self._watch_loads()
             return
         rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
         schedule = self._save_snapshot(boundaries)
@@ -307,11 +303,6 @@ class Job:
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
         self._client._skipped_tables = set()
-        self._watch_loads()
-
-    def _watch_loads(self) -> None:
-        if self._store is not None:
-            watch_loads(self._client, self.name, self._store, self._objects)
 
     def _resolve_ignored_writes(self, epoch: int) -> None:
         """A write before the saved epoch, or an earlier one, is a repetition. One before a later epoch is new."""

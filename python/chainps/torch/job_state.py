@@ -26,12 +26,8 @@ _LAZY_GLOBALS: set[Any] = {torch.nn.UninitializedParameter, torch.nn.Uninitializ
 
 def encode_state(objects: Mapping[str, Any]) -> bytes:
     """Raises if the result could not be loaded, so that it never replaces a save that can."""
-    return serialize_states(_get_states(objects))
-
-
-def serialize_states(states: Mapping[str, Any]) -> bytes:
     file = io.BytesIO()
-    torch.save(states, file)
+    torch.save(_get_states(objects), file)
     decode_state(content := file.getvalue())
     return content
 

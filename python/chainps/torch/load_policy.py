@@ -29,7 +29,6 @@ from chainps.torch.sessions import get_auxiliary_client
 # each entry that they describe.
 WorkerSteps: TypeAlias = Mapping[int, int]
 
-_LOAD_CODE = inspect.unwrap(torch.nn.Module.load_state_dict).__code__
 _POLL_INTERVAL_S = 0.005
 _ANONYMOUS_WORKER_BIT = 1 << 63
 _STEPS_KEY = "chainps_worker_steps"  # In a module's part of a state dictionary's `_metadata`.
@@ -86,7 +85,7 @@ def is_loading_tied_entries(is_tied: Callable[[torch.nn.Parameter], bool]) -> bo
 
 def _find_load_frame() -> FrameType | None:
     frame = inspect.currentframe()
-    while frame is not None and frame.f_code is not _LOAD_CODE:
+    while frame is not None and frame.f_code is not torch.nn.Module.load_state_dict.__code__:
         frame = frame.f_back
     return frame
 

@@ -188,7 +188,7 @@ class TableMatrix:
             self.table.client._defer_write(self.table.name, self._publish_draft, self)
         yield self._draft[ids.start : ids.stop]
         if operator_name == "copy_" and len(ids) == self.shape[0] and self.table.client._resumed_jobs:
-            self._has_job_copy = True
+            self._has_job_copy = not self._has_read_servers  # The source may derive from an earlier start's result.
 
     def _admit_relative_initialization(self, session: Client) -> None:
         """Refuses a first write such as `mul_` to a table that was trained without any module's initialization.

@@ -78,8 +78,6 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
 
 def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load: bool = True) -> None:
     """With `is_load`, call it inside `load_once`."""
-    if is_load and len(ids) > 0:
-        table.client._loaded_tables.add(table.name)
     for part in split_requests(len(ids), table.dim):
         _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part], is_load=is_load)
     if restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id()):
@@ -164,8 +162,6 @@ def _send_transform(
     """A job numbers the edits of a batch with its pushes. Other writes must not advance `last_step`."""
     has_job_step = not is_load and table.client._get_push_window() is not None
     if has_job_step or (len(ids) > 0 and (is_load or not is_next_write_skipped(table))):
-        if not is_load and (handle_edit := table.client._edit_handler) is not None:
-            handle_edit()
         forget_saved_rows(table)
         coefficients = np.concatenate([scales, offsets], axis=1)
         push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
