@@ -385,6 +385,7 @@ void ManagerNode::reconfigure_cluster() {
   for (const auto& thread : foreign_servers_.list_replaced_threads())
     std::erase_if(observations.candidates, [&](const ServerInfo& info) { return info.id == thread.first; });
   observations.slow_servers = progress_.list_slow_servers();
+  observations.backoff_domains = progress_.list_backoff_domains();
   // Another failure may be the cause of a stall.
   if (observations.failures.empty() && detector_.is_witness(transport_.get_time()))
     observations.failures = progress_.list_failures();

@@ -59,6 +59,7 @@ struct Observations {
   std::map<RangeId, LogIndex> last_applied_indexes;  // See RangeConfig::min_rebuilt_index.
   bool has_recent_stop_drain = false;  // The other servers may be about to stop too, so no planned move starts.
   SaveLimits save_limits;
+  std::set<std::string> backoff_domains;  // Failure domains whose idle servers may not displace a serving one yet.
 
   bool operator==(const Observations&) const = default;
 };

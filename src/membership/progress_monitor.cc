@@ -15,6 +15,10 @@ constexpr int kDiskOutlierFactor = 8;
 constexpr Duration kDiskTimeConstant = 4s;
 constexpr Duration kEvictionRetention = 30s;
 constexpr uint32_t kMaxCopyRestartCount = 10;
+constexpr Duration kMinDomainBackoff = 5s;
+constexpr Duration kMaxDomainBackoff = 30min;
+constexpr int kDomainBackoffFactor = 8;
+constexpr Duration kDomainBackoffRetention = 2 * kMaxDomainBackoff;
 
 /// An inherited map counts, because no manager sends a server the version that it already has.
 MapVersion get_adopted_version(const ThreadView& thread) { return thread.heartbeat.map_version; }
@@ -35,11 +39,38 @@ std::set<ServerId> list_busy_servers(const ClusterMap& map) {
 
 }  // namespace
 
+void ProgressMonitor::update_domain_backoffs() {
+  for (auto& [domain, backoff] : domain_backoffs_) backoff.elapsed_time += kHeartbeatInterval;
+  std::erase_if(domain_backoffs_,
+                [](const auto& entry) { return entry.second.elapsed_time > kDomainBackoffRetention; });
+  const auto previous_domains = std::exchange(serving_domains_, {});
+  for (const ServerRecord& record : map_.servers) {
+    if (record.state == ServerState::kServing) serving_domains_.emplace(record.info.id, record.info.failure_domain);
+  }
+  for (const auto& [server, domain] : previous_domains) {
+    const ServerRecord* record = map_.find_server(server);
+    if (record != nullptr && record->state != ServerState::kEvicted && record->state != ServerState::kCrashed) continue;
+    DomainBackoff& backoff = domain_backoffs_[domain];
+    // Servers that fail together count once.
+    if (backoff.elapsed_time < backoff.delay) continue;
+    backoff = {.delay = std::clamp(kDomainBackoffFactor * backoff.delay, kMinDomainBackoff, kMaxDomainBackoff)};
+  }
+}
+
+std::set<std::string> ProgressMonitor::list_backoff_domains() const {
+  std::set<std::string> domains;
+  for (const auto& [domain, backoff] : domain_backoffs_) {
+    if (backoff.elapsed_time < backoff.delay) domains.insert(domain);
+  }
+  return domains;
+}
+
 void ProgressMonitor::handle_tick(TimePoint now) {
   std::erase_if(eviction_times_, [&](TimePoint time) { return now - time > kEvictionRetention; });
   update_servers(now);
   update_ranges(now);
   slow_servers_.handle_tick(now);
+  update_domain_backoffs();
 }
 
 void ProgressMonitor::update_servers(TimePoint now) {

@@ -32,6 +32,9 @@ class ProgressMonitor {
   [[nodiscard]] std::vector<ServerFailure> list_failures() const;
   void remove_faulty_candidates(std::vector<ServerInfo>& candidates) const;
   [[nodiscard]] std::set<ServerId> list_slow_servers() const { return slow_servers_.list_replaced_servers(); }
+  /// Returns the failure domains in which a serving server has failed recently. An idle server cannot show that it has
+  /// recovered from a fault that occurs only while it holds replicas, such as an OOM kill or a full disk.
+  [[nodiscard]] std::set<std::string> list_backoff_domains() const;
 
   /// Returns an empty string unless the configuration or the disk of `server` keeps it from taking part.
   [[nodiscard]] std::string describe_fault(const ServerView& server) const;
@@ -58,6 +61,12 @@ class ProgressMonitor {
     Duration unexplained_stall{};  // The end of `stall` in which nothing was queued.
   };
 
+  struct DomainBackoff {
+    Duration delay{};
+    Duration elapsed_time{};  // Since the failure that started `delay`.
+  };
+
+  void update_domain_backoffs();
   void update_servers(TimePoint now);
   void update_ranges(TimePoint now);
   [[nodiscard]] Duration get_progress_timeout() const;
@@ -74,6 +83,10 @@ class ProgressMonitor {
   std::map<ServerId, ServerProgress> heard_servers_;
   std::map<RangeId, RangeProgress> busy_ranges_;  // Those with a joiner or with pending work.
   std::deque<TimePoint> eviction_times_;          // Recent ones, by any manager, of servers that were heard.
+
+  std::map<ServerId, std::string> serving_domains_;  // The failure domain of each server that served at the last tick.
+  /// By failure domain, because a restart may change the id, name and address of a server.
+  std::map<std::string, DomainBackoff> domain_backoffs_;
 };
 
 }  // namespace chainps

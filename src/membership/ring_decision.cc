@@ -149,7 +149,8 @@ void assign_spares(MapDecision& decision, const Observations& observations) {
 void restore_failure_domains(MapDecision& decision, const Observations& observations) {
   const auto is_candidate = [&](const ServerRecord& record) {
     return record.state == ServerState::kSpare && !record.info.starts_as_spare &&
-           !observations.slow_servers.contains(record.info.id);
+           !observations.slow_servers.contains(record.info.id) &&
+           !observations.backoff_domains.contains(record.info.failure_domain);
   };
   const ClusterMap& map = decision.map;
   const auto is_serving = [&](ServerId server) { return map.find_server(server)->state == ServerState::kServing; };
