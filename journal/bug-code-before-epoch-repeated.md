@@ -17,6 +17,6 @@
 - **Rates that also change after the epoch.** The recorded factors included that change, which a restart does not repeat. The record now also has the factors between `resume` and the
   first epoch, and those since the schedulers' last step. A match with any of the three is undone.
 - **A cleared optimizer.** The record lists the local optimizers without state at the epoch's start. If a restart clears one of those again, its saved state is restored.
-  As a cost, a deliberate reset after `resume` is undone in the first epoch.
+  A further check found that this undid a deliberate reset in the first epoch, where every optimizer starts empty. The fix is undone for that epoch; an expected failure shows it.
 - **Open**, with expected failures: the buffers of several ranks, a load of any module, and a factor that differs between epochs if the change after the epoch is no scheduler's.
   The job then sees only the product of the two changes.

@@ -8,3 +8,5 @@
 - **Cost.** One empty push at the first initial write.
 - **Limit.** Other writes are still ignored, as are scalings of an earlier release's `Dense`, or only of a bias that starts at zero. An expected failure shows an addition.
 - **Tests.** `test_first_scaling_of_a_trained_dense_is_applied_or_refused`, `test_refused_scaling_of_a_trained_dense_changes_nothing`, `test_restart_may_repeat_the_initialization_of_a_dense`.
+- **Regression.** A second check found that a limit on the norm, which changes nothing at the first start, is refused at a restart. That remains, because the error
+  names a remedy, while the ignored write was silent (`test_restart_may_limit_the_initial_norm_of_a_dense` is an expected failure).

@@ -8,4 +8,6 @@
 - **Limit.** DDP around the whole model replaces the gradient, and so loses the mark. docs/resuming.md says to accumulate within a batch.
 - **Test.** `test_accumulation_that_a_restart_shifts_is_refused`.
 - **Regressions.** A second check found that a restart with fewer ranks was refused. Admitting a step whose push is skipped lost the batches of a rank that had died before its push, so the refusal stays (`test_accumulation_resumes_with_fewer_ranks` is an expected failure).
-- **Open**, without an attempt: with more ranks, a batch that was applied within a later batch's push is unmarked, and another rank pushes it again (`test_accumulation_resumes_with_more_ranks`).
+- **More ranks.** A batch that was applied within a later batch's push was unmarked, and another rank pushed it again. Each rank now also marks the gradients that it carries into an unapplied batch
+  (`test_accumulation_that_more_ranks_would_repeat_is_refused`). None of four changes of the rank count applied a batch twice. After 1 to 2 and 2 to 4, the earlier count finished the epoch.
+  After 2 to 3 and 3 to 2, other ranks had pushed before the error, so the earlier count was refused too.

@@ -197,14 +197,26 @@ def test_rates_are_scaled_once_if_a_module_is_loaded_before_the_saved_epoch(run_
     assert run_program(halve_rates_and_load, has_crash=False) == [1.75] * 2
 
 
-def test_reset_of_a_local_optimizer_before_the_saved_epoch_is_undone(cluster, name):
+@pytest.mark.parametrize(
+    "epoch",
+    [
+        1,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new optimizer is empty too")
+        ),
+    ],
+)
+def test_reset_of_a_local_optimizer_before_the_saved_epoch_is_undone(cluster, name, epoch):
     for is_restart in (False, True):
         with cluster.connect(name) as client:
             model = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
             optimizer = torch.optim.SGD(model.parameters(), 1, momentum=0.5)
             job = resume(client, {"model": model, "optimizer": optimizer}, save_interval=1)
+            for earlier_epoch in range(job.epoch, epoch):
+                for _ in job.iterate_batches(range(1), epoch=earlier_epoch):
+                    client.push({})
             optimizer.state.clear()
-            for index in job.iterate_batches(range(2)):
+            for index in job.iterate_batches(range(2), epoch=epoch):
                 if index == 1 and not is_restart:
                     break
                 client.push({})
@@ -213,14 +225,15 @@ def test_reset_of_a_local_optimizer_before_the_saved_epoch_is_undone(cluster, na
     assert model.weight.item() == 2.5
 
 
-def test_new_reset_of_a_local_optimizer_after_resume_is_kept(cluster, name):
+@pytest.mark.parametrize("epoch_count", [1, 2])
+def test_new_reset_of_a_local_optimizer_after_resume_is_kept(cluster, name, epoch_count):
     for is_restart in (False, True):
         with cluster.connect(name) as client:
             optimizer = torch.optim.Adam((model := torch.nn.Linear(1, 1)).parameters())
             job = resume(client, {"model": model, "optimizer": optimizer})
             if is_restart:
                 optimizer.state.clear()
-            for epoch in range(job.epoch, 2):
+            for epoch in range(job.epoch, epoch_count):
                 for _ in job.iterate_batches(range(1), epoch=epoch):
                     client.push({})
                     model(torch.ones(1)).backward()
@@ -270,3 +283,20 @@ def test_job_resumes_with_lazy_layers(cluster, name, has_evaluation):
                 if index == crash_index:
                     raise SimulatedCrashError
     assert model[1].num_batches_tracked == 4
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a scaler's state omits its progress within a step")
+def test_job_resumes_in_its_process_after_an_error_that_follows_unscale(cluster, name):
+    with cluster.connect(name) as client:
+        model = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
+        optimizer, scaler = Optimizer(model), torch.amp.GradScaler("cpu")
+        for is_restart in (False, True):
+            with contextlib.suppress(SimulatedCrashError):
+                for _ in resume(client, {"model": model, "scaler": scaler}).iterate_batches(range(1)):
+                    scaler.scale(model([0]).neg().sum()).backward()
+                    scaler.unscale_(optimizer)
+                    if not is_restart:
+                        raise SimulatedCrashError
+                    scaler.step(optimizer)
+                    scaler.update()
+        assert model([0]).item() == 1

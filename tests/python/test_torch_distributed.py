@@ -1348,9 +1348,30 @@ def accumulate_two_iterations(anonymous_client, rank, name, rank_count):
                 return
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another rank's step includes an applied batch")
-def test_accumulation_resumes_with_more_ranks(run_ranks, client, name):
+def test_accumulation_that_more_ranks_would_repeat_is_refused(run_ranks, client, name):
     accumulate_two_iterations(client, 0, name, 1)
-    run_ranks(accumulate_two_iterations, name, RANK_COUNT)
+    with pytest.raises(chainps.ConflictError, match="same number of ranks"):
+        run_ranks(accumulate_two_iterations, name, RANK_COUNT)
+    accumulate_two_iterations(client, 0, name, 1)
     client.sync()
-    assert client.get_table(name).pull(range(6)).ravel().tolist() == [1] * 6
+    assert client.get_table(name).pull(range(6)).ravel().tolist() == [1] * 5 + [0]
+
+
+def initialize_dense_after_partial_load(anonymous_client, rank, name):
+    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
+        model = chainps.torch.Dense(layer := nn.Embedding(1, 1), client=client, name=name, optimizer=chainps.SGD(1))
+        job = resume(client, {"model": model})
+        model.load_state_dict(model.state_dict())
+        distributed.barrier()
+        nn.init.constant_(layer.weight, 7)
+        wrapper, optimizer = DistributedDataParallel(nn.Sequential(model, nn.PReLU())), Optimizer(model)
+        for _ in job.iterate_batches(range(RANK_COUNT)):
+            wrapper(torch.tensor([0])).neg().sum().backward()
+            optimizer.step()
+        client.sync()
+        return layer.weight.item()
+
+
+def test_ranks_initialize_a_dense_once_after_a_partial_load(run_ranks, name):
+    for _ in range(2):
+        assert run_ranks(initialize_dense_after_partial_load, name) == [8] * RANK_COUNT

@@ -245,3 +245,37 @@ def test_restart_keeps_or_reports_rows_that_it_initializes_through_a_state(name)
                 for _ in range(client.last_step, step_count):
                     embedding.table.push([0], [[-1]])
                 assert embedding([0]).item() == step_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write counts as a repeated initialization")
+def test_edit_of_trained_rows_after_a_partial_load_is_applied_or_refused(client, name):
+    Embedding(1, 1, client=client, name=name).table.push([0], [[1]])
+    embedding = Embedding(1, 1, client=client, name=name)
+    embedding.load_state_dict(embedding.state_dict())
+    with contextlib.suppress(chainps.ConflictError):
+        embedding.weight.data[0] = 40
+        assert embedding([0]).item() == 40
+
+
+@pytest.mark.xfail(strict=True, raises=chainps.ConflictError, reason="state_dict() counts as a forward pass")
+def test_restart_may_initialize_a_dense_after_reading_its_state(cluster, name):
+    for step in range(2):
+        with cluster.connect(name) as client:
+            model = Dense(layer := nn.Embedding(1, 1), client=client, name=name, optimizer=chainps.SGD(1))
+            model.state_dict()
+            nn.init.constant_(layer.weight, 7)
+            output = model(torch.tensor(0))
+            assert output.item() == 7 + step
+            output.neg().backward()
+            Optimizer(model).step()
+
+
+@pytest.mark.xfail(strict=True, raises=chainps.ConflictError, reason="the first start's write has changed nothing")
+def test_restart_may_limit_the_initial_norm_of_a_dense(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            layer = nn.Embedding.from_pretrained(torch.ones(1, 2), freeze=False)
+            model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+            layer.weight.data.div_(layer.weight.data.norm().clamp(min=2) / 2)
+            model(torch.tensor(0)).neg().sum().backward()
+            Optimizer(model).step()

@@ -26,6 +26,7 @@ from chainps.torch.load_policy import (
     authorize_overwrite,
     check_load_ahead,
     has_other_ranks,
+    has_recorded_trainers,
     has_trainers,
     read_cluster_steps,
     select_steps_of_values,
@@ -430,7 +431,10 @@ class DenseStore:
             self.enter_phase(Phase.READING)
             values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
             # After a partial load that ended the initialization, `nn.init` would erase the values at each restart.
-            if self.phase == Phase.TRAINING or not self._are_own_entries(tensors) or self._list_changed_keys(values):
+            is_partial = self.phase != Phase.TRAINING and self._are_own_entries(tensors)
+            if is_partial and has_other_ranks():  # At the first start, a rank would take another's write for training.
+                is_partial = any(map(has_recorded_trainers, self.tables.values()))
+            if not is_partial or self._list_changed_keys(values):
                 load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, saved_steps))
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter

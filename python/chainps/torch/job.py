@@ -189,7 +189,8 @@ class Job:
                 rate_factors=factors,
                 first_rate_factors=self._record.first_rate_factors if self._record.schedules else factors,
                 unscheduled_rate_factors=compute_unscheduled_factors(self._objects),
-                reset_optimizers=list_reset_optimizers(self._objects),
+                # A new optimizer is empty without any reset.
+                reset_optimizers=list_reset_optimizers(self._objects) if self._record.schedules else [],
             )
         elif epoch == self.epoch and (not is_first_call or self._has_foreign_state()):
             self._load_state()  # Undoes what the program did after each complete epoch, such as stepping a scheduler.
@@ -265,6 +266,7 @@ class Job:
         schedule = self._save_snapshot(boundaries)
         self._begin_training(self._list_parameters())
         base_step, is_save_due = schedule.base_step, False
+        has_omitted_push = False  # Whether the previous batch is applied, and has made no push in this process.
         loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
         if prefetch is not None:
             loader = prefetch_batches(loader, prefetch)
@@ -274,6 +276,8 @@ class Job:
             self.is_repeat = applied_offset > 0
             if self.is_padding:
                 applied_offset = STEPS_PER_BATCH
+            if has_omitted_push and applied_offset == 0 and not any(offsets_by_table.values()):
+                self._mark_applied_gradients()  # With another number of ranks, another rank has the last applied push.
             window = PushWindow(
                 self._recorder,
                 base_step,
@@ -293,9 +297,9 @@ class Job:
                 self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
             if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self._is_untrained()):
                 _check_first_batch(window)
-            if window.offset < STEPS_PER_PUSH <= applied_offset < STEPS_PER_BATCH:  # It omits the last applied push.
-                for rows in self._list_pending_gradients():
-                    rows.is_applied = bool(rows.values.any())
+            has_omitted_push = window.offset < STEPS_PER_PUSH <= applied_offset and not self.is_padding
+            if has_omitted_push and applied_offset < STEPS_PER_BATCH:  # It omits the last applied push.
+                self._mark_applied_gradients()
             self._has_finished_batch = True
             base_step += STEPS_PER_BATCH
             is_save_due = is_save_due or iteration_count % self._save_interval == 0
@@ -303,6 +307,10 @@ class Job:
                 remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
                 base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
         self._client._skipped_tables = set()
+
+    def _mark_applied_gradients(self) -> None:
+        for rows in self._list_pending_gradients():
+            rows.is_applied = bool(rows.values.any())
 
     def _resolve_ignored_writes(self, epoch: int) -> None:
         """A write before the saved epoch, or an earlier one, is a repetition. One before a later epoch is new."""

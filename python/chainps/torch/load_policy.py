@@ -243,6 +243,11 @@ def check_no_other_trainers(table: Table) -> None:
         )
 
 
+def has_recorded_trainers(table: Table) -> bool:
+    """Unlike `has_trainers`, it ignores the named workers of other tables."""
+    return bool(_list_trainers(table))
+
+
 def _list_trainers(table: Table) -> set[int]:
     client = get_auxiliary_client(table.client)
     named_trainers = client._native.list_named_trainers(table._native, convert_timeout(None))
