@@ -7,3 +7,5 @@
 - **Fix:** The thread starts with all signals blocked.
 - **Cost:** None.
 - **Test:** `BufferDeathTest.ArenaThreadReceivesNoSignal`
+- **Related:** A review found the same mistake in the thread of a DNS query. `ScopedSignalBlock` now covers both, the log thread and the parent
+  thread of each child. Its test is `CachedNameTest.OnlyTheQueryThreadBlocksSignals`.

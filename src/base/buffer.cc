@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <csignal>
 #include <future>
 #include <mutex>
 #include <new>
 #include <thread>
 
 #include "base/huge_page_arena.h"
+#include "base/scoped_signal_block.h"
 #include "base/thread_instance.h"
 
 namespace chainps {
@@ -47,16 +47,11 @@ class Buffer::BlockPool {
     std::packaged_task<void()> create_arena([byte_count] {
       arena_ = new HugePageArena(sizeof(Block) + kBlockBytes, byte_count / (sizeof(Block) + kBlockBytes));
     });
-    // The thread inherits the mask. It must not receive a signal that the caller blocks later.
-    sigset_t all_signals{};
-    sigset_t previous_mask{};
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+    const ScopedSignalBlock signal_block;
     try {
       std::thread(std::move(create_arena)).detach();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the arena is optional.
     }
-    pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   }
 
   static Block* acquire_block(size_t capacity) {

@@ -3,12 +3,12 @@
 #include <fmt/chrono.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <cstdlib>
 #include <utility>
 
 #include "base/ids.h"
 #include "base/log.h"
+#include "base/scoped_signal_block.h"
 #include "base/time.h"
 #include "base/units.h"
 
@@ -77,13 +77,8 @@ void LogQueue::start_thread() {
     static_cast<LogQueue*>(queue)->deliver_messages();
     return nullptr;
   };
-  // The thread inherits the mask. It must not receive a signal for which another thread waits.
-  sigset_t all_signals{};
-  sigset_t previous_mask{};
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const ScopedSignalBlock signal_block;
   if (pthread_t thread{}; pthread_create(&thread, nullptr, run_thread, this) == 0) thread_ = thread;
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   is_delivering_ = thread_.has_value();
 }
 

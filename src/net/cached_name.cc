@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/scoped_signal_block.h"
 #include "base/time.h"
 #include "chainps/status.h"
 
@@ -59,6 +60,7 @@ void CachedName::refresh_addresses() {
   if (snapshot.is_querying || (!snapshot.addresses.empty() && now < state_->next_query_time)) return;
   state_->next_query_time = now + kMinRefreshInterval;
   try {
+    const ScopedSignalBlock signal_block;
     std::thread(&State::run_query, state_).detach();  // getaddrinfo() cannot be cancelled.
     snapshot.is_querying = true;
   } catch (const std::system_error& error) {
