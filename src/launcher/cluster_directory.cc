@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
@@ -188,12 +190,32 @@ bool is_server_state_file(const fs::path& path) {
   return is_configuration || name == "cluster.started" || DataFileName::parse_text(name);
 }
 
-bool has_unlinked_server(const fs::path& data_directory, const ClusterRecord& record, const ClusterMap& map) {
+void check_path_encoding(const fs::path& path, std::string_view option) try {
+  std::ignore = nlohmann::json(path.native()).dump();
+} catch (const nlohmann::json::type_error&) {
+  throw_error(StatusCode::kInvalidArgument, "{} must be UTF-8 in a local cluster, got {:?}", option, path.native());
+}
+
+std::set<ServerId> list_linked_servers(const fs::path& data_directory, const ClusterRecord& record) {
+  std::set<ServerId> servers;
+  for (const fs::path& path : list_external_directories(data_directory, record)) {
+    if (!is_external_link(path)) continue;
+    const DataDirectoryOptions directory = list_server_directory(path);
+    for (const std::string& text : directory.file_names) {
+      if (const auto name = DataFileName::parse_text(text)) servers.insert(name->server);
+    }
+  }
+  return servers;
+}
+
+bool has_unlinked_server(const fs::path& data_directory, const ClusterRecord& record, const ClusterMap& map,
+                         const std::set<ServerId>& previously_linked_servers) {
   std::set<std::string> names;
   for (const ServerRecord& server : map.servers) {
     // An unlinked server may restart during a recovery. An ended linked one may have had its directory deleted.
-    const bool may_be_unlinked =
-        record.has_unlinked_server ? server.state != ServerState::kRemoved : !has_crashed(server.state);
+    const bool may_be_unlinked = record.has_unlinked_server && !previously_linked_servers.contains(server.info.id)
+                                     ? server.state != ServerState::kRemoved
+                                     : !has_crashed(server.state);
     if (may_be_unlinked) names.insert(server.info.name);
   }
   for (const RangeConfig& range : map.ranges) {
@@ -202,13 +224,8 @@ bool has_unlinked_server(const fs::path& data_directory, const ClusterRecord& re
     }
   }
   for (const LocalNode& node : record.nodes) names.erase(node.name);
-  for (const fs::path& path : list_external_directories(data_directory, record)) {
-    if (!is_external_link(path)) continue;
-    const DataDirectoryOptions directory = list_server_directory(path);
-    for (const std::string& text : directory.file_names) {
-      const auto name = DataFileName::parse_text(text);
-      if (const ServerRecord* server = name ? map.find_server(name->server) : nullptr) names.erase(server->info.name);
-    }
+  for (const ServerId id : list_linked_servers(data_directory, record)) {
+    if (const ServerRecord* server = map.find_server(id)) names.erase(server->info.name);
   }
   return !names.empty();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "launcher/cluster_record.h"
 #include "ring/cluster_map.h"
@@ -38,9 +39,16 @@ void check_no_external_server_runs(const std::filesystem::path& data_directory, 
 /// of a node, or after a failure.
 bool link_external_server_directory(const std::filesystem::path& data_directory, const ClusterRecord& record,
                                     const std::filesystem::path& server_directory);
+/// Throws kInvalidArgument, which names `option`, unless `path` is UTF-8. The cluster's JSON files store paths.
+void check_path_encoding(const std::filesystem::path& path, std::string_view option);
+
+/// Returns the processes that have files in a directory that is linked from servers/.
+std::set<ServerId> list_linked_servers(const std::filesystem::path& data_directory, const ClusterRecord& record);
+
 /// Whether `map` has an external server without such a link, as one that uses a copy of the cluster file.
+/// Ignores those of `previously_linked_servers` that have ended and that no range references.
 bool has_unlinked_server(const std::filesystem::path& data_directory, const ClusterRecord& record,
-                         const ClusterMap& map);
+                         const ClusterMap& map, const std::set<ServerId>& previously_linked_servers = {});
 /// Returns their data directories. One inside servers/ is also listed under its link.
 std::vector<std::filesystem::path> list_external_directories(const std::filesystem::path& data_directory,
                                                              const ClusterRecord& record);

@@ -54,7 +54,14 @@ std::optional<ClusterRecord> ExternalServer::try_read_record() const try {
 void ExternalServer::prepare_directory(const std::filesystem::path& server_directory) {
   if (is_current_process_a_node(data_directory_)) return;
   std::optional<ClusterRecord> record = try_read_record();
-  if (!record || !link_external_server_directory(data_directory_, *record, server_directory)) return;
+  if (!record) return;
+  // The record lists the entries of servers/. An existing one may hold replicas, so it stays usable.
+  if (std::error_code error;
+      !exists(server_directory, error) &&
+      equivalent(server_directory.parent_path(), data_directory_ / kServersDirectoryName, error)) {
+    check_path_encoding(server_directory.filename(), "the directory name from --name or --data-dir");
+  }
+  if (!link_external_server_directory(data_directory_, *record, server_directory)) return;
   cluster_directory_ = open_file(data_directory_, O_PATH);
   nodes_ = record->nodes;
   if (record->options.is_temporary || record->options.durability != Durability::kMemory) return;

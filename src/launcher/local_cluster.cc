@@ -60,14 +60,16 @@ ProcessId ask_launcher_to_stop(const ClusterRecord& record) {
 }
 
 /// Returns the new value of `record.has_unlinked_server`. Only a current map can clear it.
-bool may_have_unlinked_server(const fs::path& data_directory, const ClusterRecord& record,
-                              const StatusResponse& status) {
+bool may_have_unlinked_server(const fs::path& data_directory, const ClusterRecord& record, const StatusResponse& status,
+                              const std::set<ServerId>& previously_linked_servers = {}) {
   const bool is_current = status.store_status.is_ok() && !status.map.ranges.empty();
-  return (record.has_unlinked_server && !is_current) || has_unlinked_server(data_directory, record, status.map);
+  return (record.has_unlinked_server && !is_current) ||
+         has_unlinked_server(data_directory, record, status.map, previously_linked_servers);
 }
 
 /// Keeps `has_unlinked_server` current, because the managers may be dead when a command needs it.
 std::jthread monitor_unlinked_servers(const fs::path& data_directory, const ClusterFile& cluster) {
+  const auto linked_servers = std::make_shared<std::set<ServerId>>();
   return start_polling_thread("record the external servers", [=](const std::stop_token&) {
     StatusResponse status;
     try {
@@ -78,8 +80,9 @@ std::jthread monitor_unlinked_servers(const fs::path& data_directory, const Clus
     std::optional<ClusterRecord> record;
     const auto is_record_outdated = [&] {
       record = ClusterRecord::read(data_directory);
-      return record && record->launcher == get_current_process() && record->phase != ClusterPhase::kStopped &&
-             may_have_unlinked_server(data_directory, *record, status) != record->has_unlinked_server;
+      if (!record || record->launcher != get_current_process() || record->phase == ClusterPhase::kStopped) return false;
+      linked_servers->merge(list_linked_servers(data_directory, *record));
+      return may_have_unlinked_server(data_directory, *record, status, *linked_servers) != record->has_unlinked_server;
     };
     if (!is_record_outdated()) return;
     const FileDescriptor lock = ClusterRecord::lock(data_directory);
@@ -262,6 +265,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   std::ignore = find_etcd_executable();  // Fails before any file is written.
   LocalCluster cluster(data_directory);
   const fs::path& directory = cluster.data_directory_;
+  check_path_encoding(directory, "--data-dir");
   fs::create_directories(directory);
   cluster.launched_directory_ = open_file(directory, O_PATH);
   FileDescriptor lock = ClusterRecord::lock(directory);

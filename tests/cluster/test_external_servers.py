@@ -77,12 +77,16 @@ def test_interrupted_recovery_keeps_a_model_that_only_external_servers_have(
     assert not list(tmp_path.rglob(BACKUP_NAME + "*"))
 
 
+def has_unlinked_server(cluster):
+    return json.loads((cluster.data_directory / "processes.json").read_text())["has_unlinked_server"]
+
+
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL], ids=lambda value: value.name)
 def test_no_rollback_omits_an_ended_server_with_a_copied_cluster_file(cluster, start_process, stop_signal):
     cluster.start("--threads", 1, ranges=4)
     server = start_external_server(cluster, start_process, cluster_file=copy_cluster_file(cluster))
     cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
-    wait_until(lambda: json.loads((cluster.data_directory / "processes.json").read_text())["has_unlinked_server"])
+    wait_until(lambda: has_unlinked_server(cluster))
     push_row(cluster)
     server.send_signal(stop_signal)
     server.wait(TIMEOUT_S)
@@ -111,6 +115,46 @@ def test_recovery_has_a_backup_after_the_directory_of_a_drained_server_was_delet
     crash_cluster(cluster)
     cluster.start()
     assert push_row(cluster) == 2
+
+
+def test_recovery_has_a_backup_if_a_drained_server_outlived_its_directory(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, ranges=4)
+    directory, moved_link = tmp_path / "external", tmp_path / "moved"
+    server = start_external_server(cluster, start_process, "external", "--data-dir", directory)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    # Only a change of the record shows that the launcher has observed the link.
+    (link,) = cluster.data_directory.glob("servers/external-*")
+    link.rename(moved_link)
+    wait_until(lambda: has_unlinked_server(cluster))
+    moved_link.rename(link)
+    wait_until(lambda: not has_unlinked_server(cluster))
+    push_row(cluster)
+    cluster.run_command("drain", "external")
+    while directory.exists():  # The server may create a file meanwhile.
+        shutil.rmtree(directory, ignore_errors=True)
+    wait_until(lambda: has_unlinked_server(cluster))
+    server.kill()
+    wait_until(lambda: not has_unlinked_server(cluster))
+    stop_servers(cluster)
+    pause_recovery(cluster, start_process)
+    crash_cluster(cluster)
+    cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_up_refuses_a_data_directory_that_is_not_utf8(tmp_path):
+    directory = tmp_path / os.fsdecode(b"data\xff")
+    assert "--data-dir must be UTF-8" in get_error("up", "--data-dir", directory, "--threads", 1, errors="replace")
+    assert not list(directory.glob("servers/*"))
+
+
+def test_server_refuses_a_new_directory_in_the_cluster_whose_name_is_not_utf8(cluster, start_process):
+    cluster.start("--threads", 1, ranges=3)
+    name = os.fsdecode(b"external\xff")
+    server = start_external_server(cluster, start_process, name)
+    assert server.wait(TIMEOUT_S) > 0
+    assert "must be UTF-8" in server.log_file.read_text(errors="replace")
+    assert not (cluster.data_directory / "servers" / name).exists()
 
 
 def test_recovery_has_a_backup_if_a_server_of_an_earlier_build_left_no_lock_file(cluster, start_process):

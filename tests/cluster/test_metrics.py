@@ -60,10 +60,11 @@ def test_managers_report_the_checkpoint_age(cluster):
 
 
 @require_program("promtool")
-def test_promtool_accepts_every_page_whatever_the_labels(cluster, start_process):
+def test_promtool_accepts_every_page_whatever_the_labels(cluster, start_process, tmp_path):
     cluster.start()
     name = os.fsdecode(b'a"} 1\nb\\\xff')
-    start_process("chainps", "server", "--cluster", cluster.file, "--listen", "127.0.0.1:0", "--spare", "--name", name)
+    options = ["--listen", "127.0.0.1:0", "--spare", "--name", name, "--data-dir", tmp_path / "spare"]
+    start_process("chainps", "server", "--cluster", cluster.file, *options)
     status = cluster.wait_for_status(lambda status: list_servers(status, "spare"))
     for node in status["servers"] + status["managers"]:
         run_promtool("check", "metrics", input=fetch_page(node["metrics_address"], "/metrics"))
