@@ -23,3 +23,9 @@ Nor does it apply with disk durability, where a SIGKILL leaves the replicas on d
 
 **Cost.** A longer grace period alone no longer lets a long drain finish. Its ranges have two members until the repair ends, and their running copies restart.
 Overlapping SIGTERMs to all members of a large range make it wait for their directories. A spare is not ready during a repair.
+
+**Regression.** A second check sent SIGTERM to three of six servers, 2 s apart. Each gave up after 10 s, just before the copies ended, so their common
+ranges stopped. The default now applies only while each range has another serving member. The older timeout for the last copies still ends such a drain.
+
+**Open.** Two simultaneous drains that would fit into the grace period time out too, so one crash then stalls their ranges until they return. Without
+the timeout, a longer drain would end in two crashes. `/ready` still ignores a range that nobody can copy: waiting would block an update that adds memory.

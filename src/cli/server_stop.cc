@@ -78,14 +78,16 @@ void try_drain_server(ServerProcess& process, const ClusterFile& cluster, const 
   const std::jthread watcher = watch_drain_targets(process, lacks_targets);
   write_log("draining before the exit; a second signal skips the drain");
   TimePoint deadline = TimePoint::clock::now() + kLastCopyDrainTimeout;
+  const bool is_timeout_explicit = drain_timeout.has_value();
   const auto check_drain = [&](const ClusterMap& map) {
     const TimePoint now = TimePoint::clock::now();
     if (signals.try_take_signal()) throw_error(StatusCode::kCancelled, "a second signal has arrived");
     if (lacks_targets) throw_error(StatusCode::kCancelled, "too few servers remain");
-    if (has_other_serving_members(map, server)) deadline = now + kLastCopyDrainTimeout;
+    const bool has_other_members = has_other_serving_members(map, server);
+    if (has_other_members) deadline = now + kLastCopyDrainTimeout;
     if (now >= deadline) throw_error(StatusCode::kTimeout, "every member of a range is stopping");
     if (!drain_timeout) drain_timeout = choose_drain_timeout(map, server);
-    if (*drain_timeout > 0s && now - start_time >= *drain_timeout)
+    if ((is_timeout_explicit || has_other_members) && *drain_timeout > 0s && now - start_time >= *drain_timeout)
       throw_error(StatusCode::kTimeout, "--drain-timeout of {} s has expired", *drain_timeout / 1s);
   };
   try {

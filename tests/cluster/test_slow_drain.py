@@ -88,8 +88,51 @@ def test_restarted_server_is_not_ready_until_its_former_ranges_are_repaired(name
     wait_until(lambda: is_ready("server-0"))
 
 
+@pytest.mark.xfail(reason="/ready ignores a range that no server copies", raises=AssertionError, strict=False)
+def test_restarted_server_is_not_ready_while_no_server_can_copy_its_former_ranges(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.configure_nodes(ranges=3)
+    cluster.start_nodes(*cluster.managers, *cluster.servers)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 512, chainps.SGD(lr=1))
+        for ids in np.array_split(IDS, 50):
+            table.push(ids, -np.ones((len(ids), 512), np.float32))
+    cluster.start_nodes(cluster.add_server(is_spare=True, memory_limit="32MiB"))
+    cluster.wait_for_status(lambda status: status["healthy"] and list_servers(status, "spare"))
+    cluster.kill_nodes("server-0")
+    cluster.wait_for_status(lambda status: "server-0" not in list_servers(status, "serving"))
+    command = cluster.node_commands["server-0"]
+    command[command.index("--memory-limit=1GB")] = "--memory-limit=32MiB"
+    command.append(f"--metrics-port={METRICS_PORT}")
+    cluster.start_nodes("server-0")
+    cluster.wait_for_status(
+        lambda status: "server-0" in list_servers(status, "spare") + list_servers(status, "serving")
+    )
+    for _ in range(100):
+        assert not is_ready("server-0")
+        time.sleep(0.1)
+
+
 def test_drain_timeout_of_zero_lets_a_slow_drain_complete(namespace_cluster):
     start_with_slow_spares(namespace_cluster, "--drain-timeout=0")
+    check_drain_completes(namespace_cluster, "server-0")
+
+
+def test_default_timeout_does_not_stop_all_members_of_a_range(namespace_cluster):
+    cluster = namespace_cluster
+    start_with_slow_spares(cluster, spare_count=3)
+    for name in cluster.servers:
+        cluster.signal_nodes(signal.SIGTERM, name)
+        time.sleep(1)
+    log = wait_until(lambda: cluster.read_log("server-0"), lambda text: "without a complete drain" in text)
+    assert "--drain-timeout" not in log
+
+
+@pytest.mark.xfail(reason="each drain ends after 10 s", raises=pytest.fail.Exception, strict=False)
+def test_two_simultaneous_drains_use_the_whole_grace_period(namespace_cluster):
+    start_with_slow_spares(namespace_cluster, spare_count=2)
+    namespace_cluster.signal_nodes(signal.SIGTERM, "server-1")
     check_drain_completes(namespace_cluster, "server-0")
 
 
