@@ -13,3 +13,8 @@
   be started on the renamed one. A local cluster still recovers only at its original path, which `down` now says.
 - **What remains:** Files that are open during a copy, as in a synced epoch, are still appended to in the original, so the copy lacks their end.
 - **Test:** tests/cluster/test_moved_directories.py; `test_stop_saves_to_a_moved_directory`
+- **Regression:** A second check linked the path to an empty disk, because the first was full. The save followed the old directory, and was lost with it.
+  With memory durability, a new directory or symbolic link at the path now takes precedence again, unless a server has used its target.
+- **Earlier stop:** One stop marker in the moved copy disabled the search at the original path, so `up` served old rows. The commands now refuse.
+- **Open:** Pushes that are synced after a move to another file system go to deleted logs, so the advised recovery then reports a loss. With disk durability
+  and no `chainps stop`, `up` serves old rows. `down` in the new directory, while the cluster runs, takes it for a copy and reports a loss.

@@ -45,7 +45,7 @@ void check_original_path(const std::filesystem::path& data_directory, const Clus
 
 void check_no_save_at_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record) {
   if (record.nodes.empty() || is_at_original_path(data_directory, record) || has_running_node(record) ||
-      !has_unsaved_model(data_directory, record) || count_stop_markers(data_directory, record) > 0) {
+      !has_unsaved_model(data_directory, record)) {
     return;
   }
   const std::filesystem::path original = get_original_directory(record);

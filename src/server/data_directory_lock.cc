@@ -46,6 +46,8 @@ void create_writable_directory(const std::filesystem::path& path) {
 DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durability durability, ServerId server)
     : server_(server), options_{.path = path} {
   create_writable_directory(path);
+  std::error_code canonical_error;
+  initial_canonical_path_ = canonical(path, canonical_error);
   // NFS passes the lock of a regular file to other hosts, but not that of a directory.
   lock_ = open_file(path / "lock", O_RDWR | O_CREAT, kPrivateFileMode);
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
@@ -75,13 +77,23 @@ bool DataDirectoryLock::is_own_directory(const std::filesystem::path& directory)
   return exists(directory / "disk-id", error) && read_disk_id(directory / "disk-id") == disk_id_;
 }
 
+bool DataDirectoryLock::has_replacement_directory() const {
+  const std::filesystem::path path = options_.path;
+  std::error_code error;
+  if (disk_id_ != DiskId{} || exists(path / "lock", error) || error) return false;
+  if (is_directory(path, error)) return true;
+  const std::filesystem::path target = weakly_canonical(absolute(path, error), error);
+  return !target.empty() && !initial_canonical_path_.empty() && target != initial_canonical_path_;
+}
+
 std::string DataDirectoryLock::resolve_path(const std::string& path) const {
   const std::filesystem::path original_directory = options_.path;
   const std::filesystem::path lock_link = fmt::format("/proc/self/fd/{}", lock_.get());
   std::error_code error;
   if (!path.starts_with(options_.path) || equivalent(original_directory / "lock", lock_link, error)) return path;
   const std::filesystem::path directory = read_symlink(lock_link, error).parent_path();
-  if (error || !is_own_directory(directory) || is_own_directory(original_directory)) return path;
+  if (error || !is_own_directory(directory) || is_own_directory(original_directory) || has_replacement_directory())
+    return path;
   return directory.native() + path.substr(options_.path.size());
 }
 

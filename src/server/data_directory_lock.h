@@ -21,17 +21,21 @@ class DataDirectoryLock {
   [[nodiscard]] Status check_files() const;
 
   /// Returns the current location of `path`, which starts with the directory's original path. It follows a renamed
-  /// directory, unless the original path leads to a copy of it. Thread-safe.
+  /// directory, unless the original path leads to a copy or a replacement of it. Thread-safe.
   [[nodiscard]] std::string resolve_path(const std::string& path) const;
 
  private:
   /// Whether `directory` has the disk id or, with memory durability, the start marker of this process.
   [[nodiscard]] bool is_own_directory(const std::filesystem::path& directory) const;
+  /// Whether the original path has a new directory or a new symbolic link, and no server has used its target. Always
+  /// false with disk durability, whose files cannot be split between two directories.
+  [[nodiscard]] bool has_replacement_directory() const;
 
   FileDescriptor lock_;
   ServerId server_;
   DiskId disk_id_{};
   DataDirectoryOptions options_;
+  std::filesystem::path initial_canonical_path_;
   StoredConfiguration configuration_;
 };
 
