@@ -5,7 +5,8 @@
 - **Cause.** The managers estimated the size of a range from heartbeats. Those are up to 50 ms old, and omit staged fragments and unapplied entries. Once one repair
   had overfilled a server, its other ranges were repaired whatever the space.
 - **Fix.** A `StopNotice` carries the size of its process's replicas, with their pending pushes. The message that causes the repair thus counts every acknowledged push.
-  That size is a lower bound of the estimate until every member has sent a heartbeat at least 1 s after it.
+  That size is a lower bound of the estimate until every running member has sent a heartbeat at least 1 s after it. A first version also waited
+  for stopped members. An independent, model-run check of it saw repairs wait for good in 3 of 15 runs; `SaveLimitsTest` covers that.
 - **Rejected.** A last heartbeat before the notice would still omit staged rows, and the threads' connections are not ordered. A joiner cannot drop a replica at its
   stop, because the finished repair has made the stopped server's files obsolete.
 - **Cost.** The notice has 16 more bytes. On tight disks, large pending pushes may delay a repair by 1 s. No stored format changed.

@@ -17,6 +17,10 @@ constexpr Duration kWriteErrorTimeout = 10s;
 /// The concurrent writes of a stop may fail once, and fit when they are retried.
 constexpr Duration kStopWriteErrorTimeout = 4s;
 
+bool may_send_heartbeats(const ServerView& server) {
+  return server.stop.phase == StopPhase::kRunning && !server.is_presumed_dead();
+}
+
 double get_snapshot_bytes(const ReplicaReport& report) {
   return static_cast<double>(report.state_bytes + report.row_count * sizeof(uint64_t));
 }
@@ -38,8 +42,8 @@ double estimate_ring_bytes(const ClusterMap& map, const ServerViews& servers) {
   for (const RangeConfig& range : map.ranges) {
     for (const ServerId holder : range.rebuild ? std::vector{range.rebuild->target} : range.members) {
       const ServerView& server = servers.at(holder);
-      oldest_report_time =
-          std::min(oldest_report_time, server.threads[range.get_thread_index(server.info)].receive_time);
+      const TimePoint report_time = server.threads[range.get_thread_index(server.info)].receive_time;
+      if (may_send_heartbeats(server)) oldest_report_time = std::min(oldest_report_time, report_time);
       const ReplicaReport* report = server.find_report(range);
       if (report == nullptr || (range.rebuild && report->phase != ReplicaPhase::kCaughtUp)) continue;
       total_share += range.arc.get_share();
@@ -78,7 +82,7 @@ SaveLimits compute_save_limits(const ClusterMap& map, const ServerViews& servers
     if (unsaved_bytes > static_cast<double>(space->free_bytes) || has_failing_writes(server, now))
       limits.full_servers.insert(id);
     FileSystemUsage& usage = usages[space->file_system_id];
-    if (server.stop.phase == StopPhase::kRunning && !server.is_presumed_dead()) {
+    if (may_send_heartbeats(server)) {
       usage.servers.push_back(id);
       usage.free_bytes = std::min(usage.free_bytes, space->free_bytes);
       usage.snapshot_bytes += static_cast<double>(space->file_bytes);

@@ -4,11 +4,10 @@ import re
 import signal
 import subprocess
 import time
-from collections import Counter
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, get_error, list_servers, wait_until
+from harness import TIMEOUT_S, get_error, is_in_ring_order, list_servers, wait_until
 
 import chainps
 
@@ -38,11 +37,25 @@ def start_on_disks(cluster, disk_mib=30, server_count=6):
     start_and_assign_rows(cluster)
 
 
-def start_and_assign_rows(cluster):
+def start_and_create_table(cluster):
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_until_ready()
     with chainps.connect(cluster.file) as client:
-        client.create_table("item", DIM, chainps.SGD(lr=1)).assign(IDS, np.ones((len(IDS), DIM), np.float32))
+        client.create_table("item", DIM, chainps.SGD(lr=1))
+    # After an eviction during the start, some servers still have more than their own replicas.
+    cluster.wait_for_status(
+        lambda status: (
+            len(list_servers(status, "serving")) == len(cluster.servers)
+            and status["settled"]
+            and is_in_ring_order(status)
+        )
+    )
+
+
+def start_and_assign_rows(cluster):
+    start_and_create_table(cluster)
+    with chainps.connect(cluster.file) as client:
+        client.get_table("item").assign(IDS, np.ones((len(IDS), DIM), np.float32))
 
 
 def check_rows(cluster):
@@ -81,17 +94,22 @@ def test_servers_that_stop_in_turn_need_only_the_disk_space_of_their_own_replica
 def test_repair_after_a_stop_counts_the_rows_that_no_heartbeat_has_reported(namespace_cluster, thread_count):
     cluster = namespace_cluster
     configure_disks(cluster, disk_mib=23, thread_count=thread_count)
-    cluster.start_nodes(*cluster.node_commands)
-    cluster.wait_until_ready()
+    start_and_create_table(cluster)
     with chainps.connect(cluster.file) as client:
-        table = client.create_table("item", DIM, chainps.SGD(lr=1))
+        table = client.get_table("item")
         # Managers that hear only a minority of the servers evict none for its silence.
         cluster.network.cut_links(cluster.servers[2:], cluster.managers)
         table.assign(IDS, np.ones((len(IDS), DIM), np.float32))
     stop_servers(cluster, signal.SIGINT, cluster.servers[:1])
-    status = cluster.wait_for_status(lambda status: list_servers(status, "stopped"))
-    replica_counts = Counter(server for entry in status["ranges"] for server in entry["members"] + entry["joiners"])
-    assert max(replica_counts.values()) == 6
+
+    def list_joiners_at_stop():
+        """A later status may show the eviction of a silent server, whose repair ignores the disk space."""
+        log = "".join(map(cluster.read_log, cluster.managers))
+        versions = re.findall(rf"map (\d+): server {cluster.servers[0]} (?:stopped|evicted: it is stopping)", log)
+        return re.findall(rf"map (?:{'|'.join(versions)}): range .* joiners \[(.*?)\]", log)
+
+    wait_until(lambda: len(list_joiners_at_stop()) >= 6)  # The server's ranges.
+    assert set(list_joiners_at_stop()) == {""}
 
 
 def test_pause_does_not_end_accepted_drains_for_lack_of_disk_space(namespace_cluster):
