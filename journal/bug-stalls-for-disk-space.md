@@ -16,4 +16,5 @@
 **Open regression.** An independent, model-run check of the stops found that accepted drains without space time out in series (23 to 36 s for 6 of
 12 servers), because `wait_for_moves` takes any new map for progress. The fix is kept, since one refused drain ended all others before.
 Counting only the maps that change the number of replicas on serving servers still failed 4 of 15 runs, because the first exit starts repairs. Untried:
-count only changes of that server's ranges.
+count only changes of that server's ranges. The default `--drain-timeout` now ends these drains together, so the expected failure
+`test_drains_without_disk_space_time_out_together` passes 0, as the systemd unit does.

@@ -1,5 +1,6 @@
 """Open bugs that belong to no other file. The README lists them."""
 
+import contextlib
 import os
 import signal
 import sys
@@ -7,7 +8,8 @@ import time
 
 import numpy as np
 import pytest
-from harness import list_servers
+from harness import TIMEOUT_S, has_exited, kill_processes, list_pids, list_servers
+from test_lifecycle import push_row
 
 import chainps
 
@@ -111,3 +113,46 @@ def test_training_continues_after_a_crash_on_the_evicted_side_of_a_cut(namespace
                 table.push(np.arange(100), np.ones((100, 1), np.float32), timeout=5)
         finally:
             cluster.network.heal_links()
+
+
+@pytest.mark.xfail(reason="the rebuild plan lists no missing server", raises=AssertionError, strict=False)
+def test_status_names_the_stopped_members_of_a_range(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=6, ranges=6, thread_count=1)
+    with chainps.connect(cluster.file) as client:
+        assign_rows(client.create_table("item", DIM), 100)
+    names = cluster.get_chain()
+    cluster.signal_nodes(signal.SIGINT, *names)
+    for name in names:
+        cluster.processes[name].wait(TIMEOUT_S)
+    status = cluster.wait_for_status(lambda status: status["ranges"][0]["stall_reason"])
+    assert any(name in status["ranges"][0]["stall_reason"] for name in names)
+
+
+@pytest.mark.xfail(reason="down deletes the link with the servers' files", raises=AssertionError, strict=False)
+def test_up_opens_an_output_behind_a_link_in_the_servers_directory(cluster, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    (target := tmp_path / "target").mkdir()
+    (link := cluster.data_directory / "servers" / "link").symlink_to(target)
+    cluster.stop("--output", link / "saved")
+    cluster.start("--threads", 1, ranges=3)
+    assert push_row(cluster) == 2
+
+
+@pytest.mark.xfail(reason="the launcher outlives its nodes", raises=AssertionError, strict=False)
+def test_all_processes_of_a_renamed_local_cluster_exit_after_sigterm(cluster, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    pids = list_pids(cluster.data_directory)
+    try:
+        cluster.data_directory.rename(tmp_path / "moved")
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGTERM)
+        deadline = time.monotonic() + 15
+        while not all(map(has_exited, pids)):
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+    finally:
+        kill_processes([pid for pid in pids if not has_exited(pid)])

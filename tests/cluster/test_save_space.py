@@ -260,10 +260,13 @@ def test_scale_down_by_sigterm_stops_no_range_if_the_other_disks_are_full(namesp
 )
 def test_drains_without_disk_space_time_out_together(namespace_cluster):
     cluster = namespace_cluster
-    start_on_disks(cluster, disk_mib=20, server_count=12)
+    configure_disks(cluster, disk_mib=20, server_count=12)
+    for name in cluster.servers:
+        cluster.node_commands[name] = [*cluster.node_commands[name], "--drain-timeout=0"]
+    start_and_assign_rows(cluster)
     cluster.wait_for_status(lambda status: sum(server["rows"] for server in status["servers"]) == 3 * len(IDS))
     cluster.signal_nodes(signal.SIGTERM, *cluster.servers[:6])
-    deadline = time.monotonic() + 18  # Less than two timeouts of a drain.
+    deadline = time.monotonic() + 18  # Less than twice the 10 s that a drain waits for progress.
     for name in cluster.servers[:6]:
         assert cluster.processes[name].wait(deadline - time.monotonic()) == 0
 

@@ -227,6 +227,22 @@ def test_partial_load_does_not_end_the_initialization(cluster, name, is_dense):
             assert layer(torch.tensor(0)).item() == 8
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write after a backward pass counts as training")
+def test_restart_keeps_rows_that_it_initializes_after_a_backward_pass(cluster, name):
+    values = []
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            embedding = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1))
+            embedding([0]).sum().backward()
+            embedding.zero_grad()
+            nn.init.constant_(embedding.weight, 7)
+            for _ in chainps.torch.resume(client, {"model": embedding}).iterate_batches(range(1)):
+                embedding([0]).neg().sum().backward()
+                Optimizer(embedding).step()
+            values.append(embedding([0]).item())
+    assert values == [8, 8]
+
+
 def test_scaling_reaches_the_new_rows_of_a_larger_pretrained_matrix(client, name):
     for row_count in (1, 2):
         embedding = Embedding.from_pretrained(torch.ones(row_count, 1), client=client, name=name)
