@@ -8,8 +8,11 @@ import time
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, has_exited, kill_processes, list_pids, list_servers
+from harness import TIMEOUT_S, has_exited, kill_processes, list_pids, list_servers, wait_until
+from test_deleted_files import increment_rows
 from test_lifecycle import push_row
+from test_local_recovery import start_external_server
+from test_moved_directories import stop_local_servers
 
 import chainps
 
@@ -156,3 +159,46 @@ def test_all_processes_of_a_renamed_local_cluster_exit_after_sigterm(cluster, tm
             time.sleep(0.05)
     finally:
         kill_processes([pid for pid in pids if not has_exited(pid)])
+
+
+@pytest.mark.xfail(
+    reason="only the stop marker goes to the new directory", raises=(chainps.Error, AssertionError), strict=False
+)
+def test_stop_saves_synced_replicas_to_an_empty_replacement_directory(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=3, thread_count=1)
+    increment_rows(cluster)
+    cluster.signal_nodes(signal.SIGINT, cluster.servers[0])
+    cluster.processes[cluster.servers[0]].wait(TIMEOUT_S)
+    increment_rows(cluster)
+    directories = [cluster.get_data_directory(name) for name in cluster.servers]
+    wait_until(lambda: all(len(list(directory.glob("*.snapshot"))) >= 3 for directory in directories))
+    for directory in directories:
+        directory.rename(directory.with_suffix(".old"))
+        directory.mkdir(exist_ok=True)
+    cluster.run_command("stop")
+    for name in cluster.servers:
+        cluster.processes[name].wait(TIMEOUT_S)
+    cluster.start_nodes(*cluster.servers)
+    with chainps.connect(cluster.file, timeout=8) as client:
+        assert client.list_tables()[0].pull([0])[0, 0] == 2
+
+
+@pytest.mark.xfail(reason="the managers wait for the drained server", raises=AssertionError, strict=False)
+def test_up_needs_no_drained_server_that_ran_until_the_stop(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, ranges=6)
+    server = start_external_server(cluster, start_process, "external", "--data-dir", tmp_path / "external")
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
+    push_row(cluster)
+    cluster.run_command("drain", "external")
+    stop_local_servers(cluster)
+    server.wait(TIMEOUT_S)
+    cluster.stop()
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    try:
+        deadline = time.monotonic() + 10
+        while "is serving" not in up.log_file.read_text():
+            assert time.monotonic() < deadline, up.log_file.read_text()
+            time.sleep(0.05)
+    finally:
+        kill_processes(list_pids(cluster.data_directory))
