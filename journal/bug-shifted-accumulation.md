@@ -11,3 +11,5 @@
 - **More ranks.** A batch that was applied within a later batch's push was unmarked, and another rank pushed it again. Each rank now also marks the gradients that it carries into an unapplied batch
   (`test_accumulation_that_more_ranks_would_repeat_is_refused`). None of four changes of the rank count applied a batch twice. After 1 to 2 and 2 to 4, the earlier count finished the epoch.
   After 2 to 3 and 3 to 2, other ranks had pushed before the error, so the earlier count was refused too.
+- **Open regression**, found by an independent, model-run check of that rule. A write in each batch advances the job's step, so an unpushed gradient is marked too.
+  The restart is refused, and one with the earlier count lost 4 of 24 batches. Omitting the rule if a rank's last batch has only writes corrected all 8 cases, but is not applied.
