@@ -26,7 +26,7 @@
 namespace chainps {
 
 /// The format version of the files and etcd records that this build writes. It reads all versions from 1.
-inline constexpr uint32_t kStoredFormatVersion = 3;
+inline constexpr uint32_t kStoredFormatVersion = 4;
 
 constexpr bool is_readable_format_version(uint64_t version) { return version >= 1 && version <= kStoredFormatVersion; }
 

@@ -10,7 +10,7 @@ namespace chainps {
 
 static_assert(std::endian::native == std::endian::little, "frames are little-endian structs");
 
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
 /// Only metadata, such as the session records of a range, can make a frame larger than kMaxRequestBytes.
 inline constexpr size_t kMaxFrameBytes = 256 * kMiB;
 inline constexpr size_t kFrameAlignment = 8;

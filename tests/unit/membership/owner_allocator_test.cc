@@ -71,7 +71,7 @@ TEST_F(OwnerAllocatorTest, LeavesARecordOfAnotherFormatUnchanged) {
   store.records[kOwnersKey] = record;
   allocate_owners(first, 1);
   store.run_operations();
-  EXPECT_EQ(last_status.message, "etcd record 'owners' has format version 9, but this build reads versions 1 to 3");
+  EXPECT_EQ(last_status.message, "etcd record 'owners' has format version 9, but this build reads versions 1 to 4");
   EXPECT_EQ(store.records[kOwnersKey], record);
 }
 
