@@ -301,20 +301,6 @@ void DataDirectory::update_budget() {
   });
 }
 
-void DataDirectory::update_space(Duration interval) {
-  const TimePoint now = transport_.get_time();
-  if (now < next_space_time_) return;
-  next_space_time_ = TimePoint::max();
-  const auto is_snapshot = [cluster = map_.cluster_id](const std::string& text) {
-    const auto name = DataFileName::parse_text(text);
-    return name && name->cluster == cluster && name->kind == DataFileKind::kSnapshot;
-  };
-  file_system_.measure_directory(path_, is_snapshot, [this, now, interval](std::optional<DirectorySpace> space) {
-    space_ = space;
-    next_space_time_ = now + interval;
-  });
-}
-
 void DataDirectory::record_write_error(const Status& status) {
   if (get_write_error().empty()) write_error("{}", status.message);
   write_error_ = status.message;

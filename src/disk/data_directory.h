@@ -122,10 +122,6 @@ class DataDirectory {
   /// As of the thread's last sync or update.
   [[nodiscard]] const DiskBudget& get_budget() const { return budget_; }
 
-  /// Call it periodically. Measures the space for a save, if the last measurement began at least `interval` ago.
-  void update_space(Duration interval);
-  [[nodiscard]] const std::optional<DirectorySpace>& get_space() const { return space_; }
-
   void record_write_error(const Status& status);
   /// Returns an empty string unless a write has failed recently.
   [[nodiscard]] std::string get_write_error() const;
@@ -157,8 +153,6 @@ class DataDirectory {
   DiskBudget budget_;
   MapVersion budget_map_version_{};
   TimePoint next_measurement_time_ = TimePoint::min();  // TimePoint::max() during a measurement.
-  std::optional<DirectorySpace> space_;
-  TimePoint next_space_time_ = TimePoint::min();  // TimePoint::max() during a measurement.
   std::string write_error_;
   TimePoint write_error_time_;
 };

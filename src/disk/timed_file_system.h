@@ -25,10 +25,6 @@ class TimedFileSystem final : public FileSystem {
                       std::function<void(const Status&, std::vector<std::string>)> callback) override {
     file_system_.list_directory(path, std::move(callback));
   }
-  void measure_directory(const std::string& path, const std::function<bool(const std::string&)>& selects_file,
-                         const std::function<void(std::optional<DirectorySpace>)>& callback) override {
-    file_system_.measure_directory(path, selects_file, callback);
-  }
   void measure_free_bytes(const std::string& path, const std::function<void(uint64_t)>& callback) override {
     file_system_.measure_free_bytes(path, callback);
   }

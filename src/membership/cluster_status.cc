@@ -2,7 +2,6 @@
 
 #include "base/containers.h"
 #include "base/log.h"
-#include "membership/joiner_choice.h"
 #include "membership/reachability.h"
 #include "membership/rebuild_decision.h"
 
@@ -87,18 +86,6 @@ std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, co
                      format_removal_command(list_required_removals(map, range, stored_replicas, plan.missing_servers)));
 }
 
-/// Whether `range` has one complete replica, and each server that could be its second participant lacks disk space.
-bool awaits_save_space(const ClusterMap& map, const RangeConfig& range, const SaveLimits& limits,
-                       const MoveBudget& budget) {
-  std::vector<ServerId> holders = range.rebuild ? std::vector{range.rebuild->target} : range.list_participants();
-  std::erase_if(holders, [&](ServerId server) { return !map.is_available(server); });
-  if (holders.size() != 1 || !needs_save_space(map, range, limits, budget)) return false;
-  std::vector<ServerId> candidates = map.ring;
-  std::erase_if(candidates, [&](ServerId server) { return server == holders.front() || !map.is_available(server); });
-  return !candidates.empty() &&
-         std::ranges::none_of(candidates, [&](ServerId server) { return budget.can_save_replica(server, range); });
-}
-
 /// Returns why `range` cannot serve, or an empty string.
 std::string describe_stall(const ClusterMap& map, const RangeConfig& range, const ServerViews& servers,
                            const StoredReplicas& stored_replicas, Duration failure_timeout, TimePoint now) {
@@ -161,15 +148,10 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
       server.fault = describe_connection_fault(map, servers, view, settings.failure_timeout, now);
   }
   const StoredReplicas stored_replicas = collect_stored_replicas(servers);
-  const ShareLimits memory_limits;
-  const SaveLimits save_limits = compute_save_limits(map, servers, now);
-  const MoveBudget budget(map, memory_limits, save_limits.spaces);
   for (RangeConfig& range : response.map.ranges) {
     // The map keeps a loss until returned files have been read. An operator who is told of it would discard them.
     if (std::exchange(range.is_lost, false)) range.is_lost = !may_be_recovered(map, range, stored_replicas);
     std::string reason = describe_stall(map, range, servers, stored_replicas, settings.failure_timeout, now);
-    if (!reason.empty() && awaits_save_space(map, range, save_limits, budget))
-      reason += "; no other server has the disk space to save it, so start a stopped server or free space";
     if (reason.empty()) reason = progress.describe_stall(range);
     if (!reason.empty() || !map.is_stable(range)) response.is_healthy = false;
     if (!reason.empty()) response.stalled_ranges.push_back({range.id, std::move(reason)});

@@ -141,9 +141,6 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
     delay_next_copy(server, now);
   }
   if (thread.has_reported()) suspicion_.record_heartbeat_gap(server, now - thread.receive_time, now);
-  if (!heartbeat.write_error.empty() && now - std::exchange(server.last_write_error_time, now) > kMaxWriteErrorGap &&
-      server.stop.write_error.empty())
-    server.first_write_error_time = now;
   // Only thread 0 exchanges its registry. The others keep reporting the inherited one, which could seem newer for good.
   if (heartbeat.thread_index != 0) heartbeat.registry = {};
   if (heartbeat.thread_index == 0) server.relayed_registry.reset();
@@ -170,19 +167,10 @@ void FailureDetector::record_stop(const StopNotice& notice, TimePoint now) {
   const auto view = servers_.find(notice.server);
   if (view == servers_.end()) return;
   ServerView& server = view->second;
-  if (notice.save_size.share > server.save_size.share) {
-    server.save_size = notice.save_size;
-    server.save_size_time = now;
-  }
   if (notice.phase < server.stop.phase) return;
-  // The errors of one stop are one series, however long each attempt takes.
-  if (!notice.write_error.empty() && now - std::exchange(server.last_write_error_time, now) > kMaxWriteErrorGap &&
-      server.stop.write_error.empty())
-    server.first_write_error_time = now;
   // The notices of the server's other threads must not hide the error of one.
   if (notice.phase > server.stop.phase || !notice.write_error.empty()) server.stop = notice;
   server.stop_notice_time = now;
-  if (notice.phase == StopPhase::kStopped && !server.save_time) server.save_time = now;
 }
 
 void FailureDetector::record_suspects(const SuspectList& list, TimePoint now) {
@@ -235,10 +223,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     if (server.state != ServerState::kCrashed) server.verdict_time = now;
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
     if (server.state == ServerState::kRemoved) server.is_removed = true;
-    if (server.state == ServerState::kStopped) {
-      server.stop = {id, StopPhase::kStopped};
-      if (!server.save_time) server.save_time = now;
-    }
+    if (server.state == ServerState::kStopped) server.stop = {id, StopPhase::kStopped};
     if (was_available && !server.is_available()) {
       suspicion_.record_eviction(server, now);
       start_quarantine(server, now);
@@ -374,8 +359,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .isolated_ranges = find_isolated_ranges(map, servers_, failure_timeout_, now),
       .snapshot_epochs = collect_snapshot_epochs(map, servers_),
       .last_applied_indexes = collect_last_applied_indexes(map, servers_, report_lifetime_, now),
-      .has_recent_stop_drain = now < move_resume_time_,
-      .save_limits = compute_save_limits(map, servers_, now)};
+      .has_recent_stop_drain = now < move_resume_time_};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   const auto witnessed_failures =

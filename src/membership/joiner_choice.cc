@@ -13,30 +13,11 @@ bool is_independent_of_participants(const ClusterMap& map, const RangeConfig& ra
   });
 }
 
-bool needs_save_space(const ClusterMap& map, const RangeConfig& range, const SaveLimits& limits,
-                      const MoveBudget& budget) {
-  // A server that cannot complete its save exits only after the repair.
-  const auto has_failed = [&](ServerId server) {
-    return !map.is_available(server) && !(has_begun_stop(map, server) && has_savable_copies(map, server, limits));
-  };
-  const auto is_full = [&](ServerId server) {
-    return map.is_available(server) && limits.full_servers.contains(server);
-  };
-  const auto is_stopped_owner = [&](ServerId server) {
-    return budget.is_own_range(server, range) && has_savable_copies(map, server, limits);
-  };
-  return !limits.spaces.empty() && std::ranges::any_of(map.ring, is_stopped_owner) &&
-         std::ranges::none_of(range.members, has_failed) && std::ranges::none_of(range.members, is_full) &&
-         std::ranges::none_of(range.former_members, has_failed, &FormerMember::server);
-}
-
 std::optional<ServerId> choose_repair_joiner(const ClusterMap& map, const RangeConfig& range,
-                                             const std::vector<ServerId>& target_chain, const MoveBudget& budget,
-                                             bool checks_disk) {
+                                             const std::vector<ServerId>& target_chain, const MoveBudget& budget) {
   const std::vector<ServerId> participants = range.list_participants();
   const auto can_join = [&](ServerId server) {
-    return is_independent_of_participants(map, range, server) && budget.has_memory_for_replica(server, range) &&
-           (!checks_disk || budget.can_save_replica(server, range));
+    return is_independent_of_participants(map, range, server) && budget.has_memory_for_replica(server, range);
   };
   if (const auto found = std::ranges::find_if(target_chain, can_join); found != target_chain.end()) return *found;
 

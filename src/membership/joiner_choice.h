@@ -11,17 +11,10 @@ namespace chainps {
 /// admitted before its earlier process is evicted, and an epoch of those two would depend on a single disk.
 bool is_independent_of_participants(const ClusterMap& map, const RangeConfig& range, ServerId server);
 
-/// Whether a repair of `range` takes only joiners that can save it. It would otherwise outdate the files of a stopped
-/// server, and servers that stop in turn would leave all replicas to the last ones. Redundancy comes first after a
-/// failure, and if a member lacks the disk space for a synced epoch.
-bool needs_save_space(const ClusterMap& map, const RangeConfig& range, const SaveLimits& limits,
-                      const MoveBudget& budget);
-
 /// Returns a server that has memory for a replica of `range` and does not take part in it yet: the first of
 /// `target_chain`, or else the emptiest serving server, in a new failure domain if possible.
-/// With `checks_disk`, it must also be able to save that replica. `range` must not be counted in `budget`.
+/// `range` must not be counted in `budget`.
 std::optional<ServerId> choose_repair_joiner(const ClusterMap& map, const RangeConfig& range,
-                                             const std::vector<ServerId>& target_chain, const MoveBudget& budget,
-                                             bool checks_disk = false);
+                                             const std::vector<ServerId>& target_chain, const MoveBudget& budget);
 
 }  // namespace chainps

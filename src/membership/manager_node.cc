@@ -295,15 +295,6 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
   const ShareLimits limits = compute_share_limits(get_map(), detector_.get_servers());
   Status status = apply_server_action(decision, request, limits, heard_servers,
                                       list_restored_ranges(get_map(), detector_.get_servers()));
-  // A refusal stops the server, so one refused drain must not end the accepted ones. Each move is still checked.
-  const auto has_accepted_stop_drain = [&](ServerId server) {
-    return request.action == ServerAction::kDrainForRestart && get_map().find_server(server)->is_drain_requested;
-  };
-  if (status.is_ok() && request.action != ServerAction::kRemove &&
-      !std::ranges::all_of(request.servers, has_accepted_stop_drain)) {
-    status = check_drain_space(get_map(), decision.map, request.servers,
-                               compute_save_limits(get_map(), detector_.get_servers(), transport_.get_time()));
-  }
   if (!status.is_ok() || decision.map == get_map()) return status;
   publisher_.propose_map(std::move(decision));
   return {StatusCode::kUnavailable, "etcd has not confirmed the new map yet"};

@@ -108,7 +108,7 @@ std::string describe_epoch(const ClusterMap& map, const RangeConfig& range) {
 }
 
 void reconfigure_ranges(MapDecision& decision, const Observations& observations) {
-  MoveBudget budget(decision.map, observations.share_limits, observations.save_limits.spaces);
+  MoveBudget budget(decision.map, observations.share_limits);
   std::vector<RangeConfig*> changed_ranges;
   std::vector<std::string> reasons;
   for (RangeConfig& range : decision.map.ranges) {

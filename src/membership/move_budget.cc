@@ -12,8 +12,6 @@ namespace {
 constexpr double kMaxPlannedMemoryFraction = 0.95;
 /// Slightly less than a joiner accepts, because the memory of a share is an estimate.
 constexpr double kMaxReplacementMemoryFraction = 1 + 0.8 * kCopyMemoryMargin;
-/// Leaves disk space for new rows, sessions, joiner logs and the map.
-constexpr double kMaxPlannedDiskFraction = 0.95;
 /// Limits are rounded, so that the observations of a growing cluster rarely change.
 constexpr double kShareResolution = 1.0 / 4096;
 /// A server that holds and splits every range needs this share.
@@ -54,13 +52,10 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
   return limits;
 }
 
-MoveBudget::MoveBudget(const ClusterMap& map, const ShareLimits& limits, std::vector<SaveSpace> save_spaces)
-    : limits_(limits), save_spaces_(std::move(save_spaces)), max_copy_count_(compute_max_copy_count(map)) {
-  for (const ServerRecord& record : map.servers) {
-    usages_.try_emplace(record.info.id);
-    for (const ServerId predecessor : record.info.stopped_predecessors) successors_[predecessor] = record.info.id;
-  }
-  if (!limits.empty() || !save_spaces_.empty()) compute_ring_shares(map);
+MoveBudget::MoveBudget(const ClusterMap& map, const ShareLimits& limits)
+    : limits_(limits), max_copy_count_(compute_max_copy_count(map)) {
+  for (const ServerRecord& record : map.servers) usages_.try_emplace(record.info.id);
+  if (!limits.empty()) compute_ring_shares(map);
   for (const RangeConfig& range : map.ranges) add_range(range);
 }
 
@@ -68,7 +63,6 @@ void MoveBudget::compute_ring_shares(const ClusterMap& map) {
   ClusterMap complete_map = map;
   for (ServerRecord& record : complete_map.servers) record.state = ServerState::kServing;
   for (const RangeConfig& range : map.ranges) {
-    max_range_share_ = std::max(max_range_share_, range.arc.get_share());
     for (const ServerId server : get_target_chain(complete_map, range)) {
       usages_[server].ring_share += range.arc.get_share();
       own_ranges_.insert({server, range.id});
@@ -92,42 +86,9 @@ bool MoveBudget::has_memory_for_replica(ServerId server, const RangeConfig& rang
          usage.ring_share <= limits_.at(server) * kMaxReplacementMemoryFraction / kMaxPlannedMemoryFraction;
 }
 
-const SaveSpace* MoveBudget::find_save_space(ServerId server) const {
-  const auto found =
-      std::ranges::find_if(save_spaces_, [&](const SaveSpace& space) { return contains_value(space.servers, server); });
-  return found != save_spaces_.end() ? &*found : nullptr;
-}
-
-double MoveBudget::get_save_share(ServerId server) const {
-  const auto usage = usages_.find(server);
-  return usage != usages_.end() ? usage->second.ring_share + usage->second.foreign_share : 0;
-}
-
-bool MoveBudget::can_save_share(const SaveSpace& space, double added_share) const {
-  // A stop writes each snapshot before it removes the one that this replaces.
-  double needed_share = added_share + max_range_share_;
-  for (const ServerId server : space.servers) needed_share += get_save_share(server);
-  return needed_share <= kMaxPlannedDiskFraction * space.share;
-}
-
-bool MoveBudget::can_save_replica(ServerId server, const RangeConfig& range) const {
-  const SaveSpace* space = find_save_space(server);
-  return space == nullptr || is_own_range(server, range) || can_save_share(*space, range.arc.get_share());
-}
-
 bool MoveBudget::can_add_joiner(const RangeConfig& range, ServerId joiner) const {
   return usages_.at(range.members.back()).sent_copy_count + std::ssize(range.joiners) < max_copy_count_ &&
          usages_.at(joiner).received_copy_count < max_copy_count_ && has_memory_for_replica(joiner, range);
-}
-
-void MoveBudget::update_foreign_shares(const RangeConfig& range, std::set<ServerId> holders, int sign) {
-  for (const ServerId server : range.list_referenced_servers()) {
-    if (const auto successor = successors_.find(server); successor != successors_.end())
-      holders.insert(successor->second);
-  }
-  for (const ServerId server : holders) {
-    if (!is_own_range(server, range)) usages_[server].foreign_share += sign * range.arc.get_share();
-  }
 }
 
 void MoveBudget::update_usage(const RangeConfig& range, int sign) {
@@ -137,7 +98,6 @@ void MoveBudget::update_usage(const RangeConfig& range, int sign) {
     usages_[server].share += sign * range.arc.get_share();
     if (is_own_range(server, range)) usages_[server].own_share += sign * range.arc.get_share();
   }
-  if (!save_spaces_.empty()) update_foreign_shares(range, {holders.begin(), holders.end()}, sign);
   if (range.members.size() == 1 && !range.joiners.empty()) usages_[range.members.front()].sole_member_count += sign;
   for (const ServerId joiner : range.joiners) {
     usages_[joiner].received_copy_count += sign;

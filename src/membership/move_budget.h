@@ -18,10 +18,10 @@ inline constexpr int kMaxCopyRoundCount = 24;
 ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& servers);
 
 /// Limits the copies and the memory of planned moves. Repairs count against both, but wait only for memory.
-/// It also accounts for the disk space that a stop of all servers would need.
+/// Disk space needs no budget here: a server's memory limit is at most what its disk can save (server/capacity.h).
 class MoveBudget {
  public:
-  MoveBudget(const ClusterMap& map, const ShareLimits& limits, std::vector<SaveSpace> save_spaces = {});
+  MoveBudget(const ClusterMap& map, const ShareLimits& limits);
 
   void add_range(const RangeConfig& range) { update_usage(range, 1); }
   void remove_range(const RangeConfig& range) { update_usage(range, -1); }
@@ -33,19 +33,8 @@ class MoveBudget {
   /// That makes it no fuller than the server that it replaces. Any other replica must leave room for that share, or
   /// servers would fill up with each other's replicas and could never exchange them.
   [[nodiscard]] bool has_memory_for_replica(ServerId server, const RangeConfig& range) const;
-  /// Whether `server` could save `range` as well as its own share of the ring, for which its disk is sized and which is
-  /// never refused. `range` must not be counted in the budget.
-  [[nodiscard]] bool can_save_replica(ServerId server, const RangeConfig& range) const;
-  /// Returns the share of the ring that `server` owns, holds or has in stop files.
-  [[nodiscard]] double get_save_share(ServerId server) const;
-  /// Whether `space` suffices for `added_share` beyond the save shares of its servers.
-  [[nodiscard]] bool can_save_share(const SaveSpace& space, double added_share) const;
-  /// Returns null if `server` has no limit.
-  [[nodiscard]] const SaveSpace* find_save_space(ServerId server) const;
-  /// Whether `server` is a member of `range` once every server of the ring serves. False if there are no limits.
-  [[nodiscard]] bool is_own_range(ServerId server, const RangeConfig& range) const {
-    return own_ranges_.contains({server, range.id});
-  }
+  /// Returns the share of `server` once every server of the ring serves. 0 if there are no limits.
+  [[nodiscard]] double get_ring_share(ServerId server) const { return usages_.at(server).ring_share; }
   /// Whether `server` is the head, the tail and the copy source of some range.
   [[nodiscard]] bool is_sole_member(ServerId server) const { return usages_.at(server).sole_member_count > 0; }
   /// `range` must not be counted in the budget.
@@ -54,23 +43,22 @@ class MoveBudget {
  private:
   struct Usage {
     double share = 0;
-    double ring_share = 0;     // Its share once every server of the ring serves. Computed only if there are limits.
-    double own_share = 0;      // The part of `ring_share` that it holds.
-    double foreign_share = 0;  // What it holds or has in stop files beyond `ring_share`.
+    double ring_share = 0;  // Its share once every server of the ring serves. Computed only if there are limits.
+    double own_share = 0;   // The part of `ring_share` that it holds.
     int sent_copy_count = 0;
     int received_copy_count = 0;
     int sole_member_count = 0;
   };
 
+  /// Whether `server` is a member of `range` once every server of the ring serves. False if there are no limits.
+  [[nodiscard]] bool is_own_range(ServerId server, const RangeConfig& range) const {
+    return own_ranges_.contains({server, range.id});
+  }
   void compute_ring_shares(const ClusterMap& map);
   void update_usage(const RangeConfig& range, int sign);
-  void update_foreign_shares(const RangeConfig& range, std::set<ServerId> holders, int sign);
 
   const ShareLimits& limits_;
-  std::vector<SaveSpace> save_spaces_;
   int max_copy_count_;
-  double max_range_share_ = 0;
-  std::map<ServerId, ServerId> successors_;  // For each stopped server, the latest process on its data directory.
   std::map<ServerId, Usage> usages_;
   std::set<std::pair<ServerId, RangeId>> own_ranges_;  // Those of each `ring_share`.
 };

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "membership/save_limits.h"
+#include "membership/server_view.h"
 #include "membership/stored_replicas.h"
 #include "wire/control_messages.h"
 
@@ -57,8 +57,7 @@ struct Observations {
   IsolatedRanges isolated_ranges;                    // Their members are evicted, but connected with each other.
   std::map<RangeId, Epoch> snapshot_epochs;          // Every member has a snapshot of this synced epoch or a later one.
   std::map<RangeId, LogIndex> last_applied_indexes;  // See RangeConfig::min_rebuilt_index.
-  bool has_recent_stop_drain = false;  // The other servers may be about to stop too, so no planned move starts.
-  SaveLimits save_limits;
+  bool has_recent_stop_drain = false;     // The other servers may be about to stop too, so no planned move starts.
   std::set<std::string> backoff_domains;  // Failure domains whose idle servers may not displace a serving one yet.
 
   bool operator==(const Observations&) const = default;

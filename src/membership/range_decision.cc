@@ -138,16 +138,8 @@ class RangePlanner {
     if (observations_.has_recent_stop_drain) return;
     for (const ServerId server : target_) {
       if (!is_independent_of_participants(map_, next, server)) continue;
-      if (budget_.can_add_joiner(next, server) && !loses_savable_copy(next, server)) next.joiners.push_back(server);
+      if (budget_.can_add_joiner(next, server)) next.joiners.push_back(server);
     }
-  }
-
-  /// Whether a move to `joiner` would replace a replica that its server can save with one that `joiner` cannot.
-  [[nodiscard]] bool loses_savable_copy(const RangeConfig& next, ServerId joiner) const {
-    return !budget_.can_save_replica(joiner, next) && std::ranges::all_of(next.members, [&](ServerId member) {
-      return contains_value(target_, member) || (!observations_.save_limits.full_servers.contains(member) &&
-                                                 budget_.find_save_space(member) != budget_.find_save_space(joiner));
-    });
   }
 
   [[nodiscard]] bool can_catch_up(ServerId server) const {
@@ -198,9 +190,8 @@ class RangePlanner {
   /// A second participant is needed whatever its memory: even without the rows it logs every entry.
   void add_repair_joiners(RangeConfig& next) const {
     add_returned_former_members(next);
-    const bool needs_space = needs_save_space(map_, current_, observations_.save_limits, budget_);
     while (next.list_participants().size() < map_.replica_count) {
-      const std::optional<ServerId> joiner = choose_repair_joiner(map_, next, target_, budget_, needs_space);
+      const std::optional<ServerId> joiner = choose_repair_joiner(map_, next, target_, budget_);
       if (!joiner || awaits_snapshots(*joiner)) break;
       next.joiners.push_back(*joiner);
     }
@@ -213,7 +204,6 @@ class RangePlanner {
       return;
     for (const ServerId server : target_) {
       if (next.list_participants().size() >= std::min(2U, map_.replica_count)) break;
-      if (needs_space && !budget_.can_save_replica(server, next)) continue;
       if (is_independent_of_participants(map_, next, server)) next.joiners.push_back(server);
     }
   }

@@ -165,13 +165,11 @@ void restore_failure_domains(MapDecision& decision, const Observations& observat
                          [&](const ServerRecord& record) { return record.info.id == replaced ? &spare : nullptr; });
   }
   if (next.map.ring == map.ring) return;
-  const MoveBudget budget(next.map, observations.share_limits, observations.save_limits.spaces);
+  const MoveBudget budget(next.map, observations.share_limits);
   const auto has_capacity = [&](ServerId server) {
-    const double added_share = budget.get_save_share(server) - budget.get_share(server);
-    const SaveSpace* space = budget.find_save_space(server);
+    const double added_share = budget.get_ring_share(server) - budget.get_share(server);
     constexpr double kRoundingTolerance = 1e-9;
-    return added_share <= kRoundingTolerance ||
-           (budget.has_memory_for(server, added_share) && (space == nullptr || budget.can_save_share(*space, 0)));
+    return added_share <= kRoundingTolerance || budget.has_memory_for(server, added_share);
   };
   if (!std::ranges::all_of(next.map.ring, has_capacity)) return;
   record_probe("failure_domain_restored");

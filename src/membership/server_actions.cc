@@ -141,39 +141,6 @@ void remove_servers(MapDecision& decision, const std::vector<ServerId>& servers,
 
 }  // namespace
 
-Status check_drain_space(const ClusterMap& map, const ClusterMap& next, const std::vector<ServerId>& servers,
-                         const SaveLimits& limits) {
-  const auto is_full = [&](ServerId server) { return limits.full_servers.contains(server); };
-  const auto is_drained = [&](ServerId server) { return contains_value(servers, server); };
-  const auto is_moved = [&](const RangeConfig& range) { return std::ranges::any_of(range.members, is_drained); };
-  if (limits.spaces.empty() || std::ranges::any_of(servers, is_full) || std::ranges::none_of(map.ranges, is_moved))
-    return {};
-  // An accepted drain waits for a server that may only be paused. Each of its moves is still checked.
-  const auto is_accepted = [&](ServerId server) { return map.find_server(server)->is_drain_requested; };
-  const auto may_return = [&](ServerId server) { return may_return_to_service(*map.find_server(server)); };
-  if (std::ranges::all_of(servers, is_accepted) && std::ranges::any_of(map.ring, may_return)) return {};
-  const ShareLimits memory_limits;
-  const MoveBudget budget(map, memory_limits, limits.spaces);
-  std::map<ServerId, double> added_shares = compute_target_shares(next);
-  for (const ServerRecord& record : map.servers) {
-    // A spare takes over a position of the ring, and with it a share of its own.
-    const bool is_spare = record.state == ServerState::kSpare;
-    double& share = added_shares[record.info.id];
-    share = is_spare ? 0 : share - budget.get_save_share(record.info.id);
-  }
-  for (const SaveSpace& space : limits.spaces) {
-    constexpr double kRoundingTolerance = 1e-9;
-    double added_share = 0;
-    for (const ServerId server : space.servers) added_share += added_shares[server];
-    if (added_share <= kRoundingTolerance || budget.can_save_share(space, added_share)) continue;
-    return make_status(StatusCode::kResourceExhausted,
-                       "the data directory of {} lacks the disk space to save another {:.1f}% of the rows in a stop; "
-                       "free space there, or add a server",
-                       map.format_names(space.servers), 100 * added_share);
-  }
-  return {};
-}
-
 std::vector<RangeId> list_restored_ranges(const ClusterMap& map, const ServerViews& servers) {
   std::vector<RangeId> ranges;
   for (const RangeConfig& range : map.ranges) {

@@ -14,11 +14,6 @@ Status apply_server_action(MapDecision& decision, const ServerActionRequest& req
 /// Returns the ranges without members that an available server has completely rebuilt from the files of a stop.
 std::vector<RangeId> list_restored_ranges(const ClusterMap& map, const ServerViews& servers);
 
-/// Refuses the drain that leads from `map` to `next` if it would move replicas that `servers` can save to a file
-/// system that cannot save them.
-Status check_drain_space(const ClusterMap& map, const ClusterMap& next, const std::vector<ServerId>& servers,
-                         const SaveLimits& limits);
-
 /// Counts the ranges of which `server` may hold data: in its memory, or in files of earlier processes on its data
 /// directory.
 size_t count_needed_ranges(const ClusterMap& map, ServerId server);

@@ -37,9 +37,6 @@ struct ThreadView {
 /// Multiplies the failure timeout of a congested server, whose network drops heartbeats and their retransmissions.
 inline constexpr int kCongestedSilenceFactor = 3;
 
-/// A failed write is retried well within this time, so a longer gap between write errors ends their series.
-inline constexpr Duration kMaxWriteErrorGap = 2s;
-
 /// All that one manager knows about one server apart from the map.
 struct ServerView {
   ServerInfo info;
@@ -71,14 +68,8 @@ struct ServerView {
   // A server that has abandoned a copy counts as full until then, whatever the estimate says.
   TimePoint copy_retry_time;
   Duration copy_retry_delay{};
-  // The first and the latest heartbeat of its latest series of write errors.
-  TimePoint first_write_error_time;
-  TimePoint last_write_error_time;
   StopNotice stop;  // The most advanced.
   TimePoint stop_notice_time;
-  SaveSize save_size;  // From its first StopNotice, which arrived at `save_size_time`.
-  TimePoint save_size_time;
-  std::optional<TimePoint> save_time;                    // When this manager learned that its stop is complete.
   std::optional<StoredRegistryReport> relayed_registry;  // From another manager, since the last heartbeat of thread 0.
 
   /// The end of a pause or cut looks like congestion too, but only for a heartbeat or two.

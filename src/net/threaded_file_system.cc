@@ -1,12 +1,10 @@
 #include "net/threaded_file_system.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <atomic>
 
-#include "base/hash.h"
 #include "os/direct_file.h"
 
 namespace chainps {
@@ -32,12 +30,6 @@ void check_free_space(const std::string& path, size_t byte_count) {
   throw_error(StatusCode::kIoError,
               "cannot write {}: No space left on device, apart from {} bytes that are kept for other files", path,
               reserved_bytes);
-}
-
-uint64_t get_file_system_id(const std::string& path) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0) throw_error(StatusCode::kIoError, "cannot stat {}", path);
-  return hash_string(read_file("/proc/sys/kernel/random/boot_id")) ^ mix_bits(status.st_dev);
 }
 
 std::function<void(const std::string&)> make_write_operation(decltype(write_file_atomically)* write_content,
@@ -223,25 +215,6 @@ void ThreadedFileSystem::list_directory(const std::string& path,
         std::ranges::sort(*names);
       },
       [names, callback = std::move(callback)](const Status& status) { callback(status, std::move(*names)); });
-}
-
-void ThreadedFileSystem::measure_directory(const std::string& path,
-                                           const std::function<bool(const std::string&)>& selects_file,
-                                           const std::function<void(std::optional<DirectorySpace>)>& callback) {
-  const auto result = std::make_shared<std::optional<DirectorySpace>>();
-  submit_job(
-      path,
-      [selects_file, result](const std::string& directory) {
-        uint64_t file_bytes = 0;
-        for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-          std::error_code error;  // The file may have been removed meanwhile.
-          const uint64_t byte_count = selects_file(entry.path().filename()) ? entry.file_size(error) : 0;
-          if (!error) file_bytes += byte_count;
-        }
-        const std::filesystem::space_info space = std::filesystem::space(directory);
-        if (space.capacity > 0) *result = DirectorySpace{get_file_system_id(directory), space.available, file_bytes};
-      },
-      [result, callback](const Status&) { callback(*result); });
 }
 
 void ThreadedFileSystem::measure_free_bytes(const std::string& path, const std::function<void(uint64_t)>& callback) {

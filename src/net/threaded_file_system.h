@@ -26,8 +26,6 @@ class ThreadedFileSystem final : public FileSystem {
   void remove_file(const std::string& path) override;
   void list_directory(const std::string& path,
                       std::function<void(const Status&, std::vector<std::string>)> callback) override;
-  void measure_directory(const std::string& path, const std::function<bool(const std::string&)>& selects_file,
-                         const std::function<void(std::optional<DirectorySpace>)>& callback) override;
   void measure_free_bytes(const std::string& path, const std::function<void(uint64_t)>& callback) override;
 
  private:

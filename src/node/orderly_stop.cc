@@ -11,11 +11,10 @@ constexpr ptrdiff_t kMaxActiveSaverCount = 32;
 }  // namespace
 
 OrderlyStop::OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas,
-                         MapVersion map_version, SaveSize save_size)
+                         MapVersion map_version)
     : server_(server),
       replicas_(std::move(replicas)),
       map_version_(map_version),
-      save_size_(save_size),
       saver_timer_(server.transport, [this] { start_savers(); }) {
   for (const auto& replica : replicas_) replica->stop_serving();
   if (server.is_durable()) return;
@@ -88,8 +87,6 @@ void OrderlyStop::handle_marker_write(const Status& status) {
   server_.report_timer.fire_within(0s);
 }
 
-StopNotice OrderlyStop::build_notice() const {
-  return {server_.id, phase_, server_.directory.get_write_error(), save_size_};
-}
+StopNotice OrderlyStop::build_notice() const { return {server_.id, phase_, server_.directory.get_write_error()}; }
 
 }  // namespace chainps

@@ -23,8 +23,7 @@ namespace chainps {
 class OrderlyStop {
  public:
   /// Ends the roles of `replicas`. The caller stores map `map_version` in the data directory, unless that is 0.
-  OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas, MapVersion map_version,
-              SaveSize save_size);
+  OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas, MapVersion map_version);
 
   /// Whether the thread had a role, an idle replica or a joiner log in any range.
   [[nodiscard]] bool holds_data() const { return !replicas_.empty(); }
@@ -46,7 +45,6 @@ class OrderlyStop {
   const ServerContext& server_;
   std::vector<std::unique_ptr<Replica>> replicas_;
   MapVersion map_version_;
-  SaveSize save_size_;
   std::deque<ReplicaSaver> savers_;  // Of the first replicas.
   Timer saver_timer_;
   size_t first_replacement_index_ = 0;  // The replicas from this index on replace an inherited snapshot.

@@ -217,12 +217,4 @@ std::vector<ReplicaReport> ReplicaSet::build_reports() const {
   return reports;
 }
 
-void ReplicaSet::add_save_size(SaveSize& size) const {
-  for (const auto& [id, replica] : replicas_) {
-    if (!replica->get_config().has_member(server_.id)) continue;
-    size.byte_count += count_live_bytes(*replica->get_log());
-    size.share += replica->get_config().arc.get_share();
-  }
-}
-
 }  // namespace chainps

@@ -42,7 +42,6 @@ class ReplicaSet {
   /// Returns the expired workers of the headed range that has the most session records.
   std::vector<WorkerId> sweep_sessions();
   [[nodiscard]] std::vector<ReplicaReport> build_reports() const;
-  void add_save_size(SaveSize& size) const;
   [[nodiscard]] Replica* find_replica(RangeId range) const;
 
  private:

@@ -98,9 +98,9 @@ void ServerNode::handle_sibling_frames(const FrameBatch& batch) {
   }
 }
 
-OrderlyStop& ServerNode::begin_stop(SaveSize save_size) {
+OrderlyStop& ServerNode::begin_stop() {
   if (stop_) return *stop_;
-  stop_.emplace(context_, replicas_.release_replicas(), is_map_inherited_ ? kNoMapVersion : map_.version, save_size);
+  stop_.emplace(context_, replicas_.release_replicas(), is_map_inherited_ ? kNoMapVersion : map_.version);
   clients_.close_connections();
   tick_timer_.fire_within(0s);
   return *stop_;
@@ -318,7 +318,6 @@ void ServerNode::handle_tick() {
   peer_survey_.handle_tick();
   directory_.remove_released_files();
   directory_.update_budget();
-  if (options_.thread_index == 0 && !context_.is_durable() && !stop_) directory_.update_space(kDirectorySpaceInterval);
   const bool has_new_registry = registry_.get_version() != inherited_registry_version_;
   if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{} || has_new_registry)) {
     configuration_file_.store_changes(map_, fence_, registry_);
@@ -369,7 +368,6 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
                                  : std::nullopt,
           .has_final_checkpoint = service_ != nullptr && service_->has_final_checkpoint(),
           .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced(),
-          .directory_space = directory_.get_space(),
           .excludes_workers = excludes_workers_};
 }
 

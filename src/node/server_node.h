@@ -50,8 +50,8 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   /// it had died.
   void set_excludes_workers(bool excludes_workers) { excludes_workers_ = excludes_workers; }
 
-  /// The first call makes the thread stop for good: it ends its roles, adopts no further map, and reports `save_size`.
-  OrderlyStop& begin_stop(SaveSize save_size = {});
+  /// The first call makes the thread stop for good: it ends its roles and adopts no further map.
+  OrderlyStop& begin_stop();
   [[nodiscard]] bool is_stopping() const { return stop_.has_value(); }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }

@@ -159,14 +159,12 @@ class ServerProcess::State {
   }
 
   StopProgress advance_stop() {
-    SaveSize save_size;
-    for (ServerThread& thread : threads_) thread.run_task([&] { thread.node.get_replicas().add_save_size(save_size); });
     StopProgress progress;
     StopMarker marker;
     bool are_files_durable = true;
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
-        OrderlyStop& stop = thread.node.begin_stop(save_size);
+        OrderlyStop& stop = thread.node.begin_stop();
         if (are_files_durable) stop.permit_replacements();
         are_files_durable = are_files_durable && stop.are_files_durable();
         if (are_files_durable) stop.add_files(marker);

@@ -175,7 +175,6 @@ struct SurveyResult {
 };
 
 inline constexpr Duration kHeartbeatInterval = 50ms;
-inline constexpr Duration kDirectorySpaceInterval = 500ms;
 
 /// Each server thread connects to every manager, and sends this every kHeartbeatInterval and when a phase changes.
 /// The first one registers the server. A manager answers with a MapUpdate if `map_version` is behind.
@@ -208,9 +207,7 @@ struct ServerHeartbeat {
   std::optional<RegistryVersion> stored_registry;  // With disk durability: of the copy on disk.
   bool has_final_checkpoint = false;               // The thread refuses workers for good.
   bool is_stored_map_stale = false;  // It relies on synced files that no range needs, so new epochs wait for a write.
-  /// Of the data directory and this cluster's snapshots in it. Only from thread 0, with memory durability.
-  std::optional<DirectorySpace> directory_space;
-  bool excludes_workers = false;  // During and after a final checkpoint.
+  bool excludes_workers = false;     // During and after a final checkpoint.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,12 +40,6 @@ class InputFile {
   virtual void read_bytes(std::function<void(const Status&, Buffer)> callback) = 0;
 };
 
-struct DirectorySpace {
-  uint64_t file_system_id = 0;  // Equal for the directories of one file system on one machine.
-  uint64_t free_bytes = 0;
-  uint64_t file_bytes = 0;  // Of the selected files in the directory.
-};
-
 /// Outlives its files. Destroying it cancels all callbacks.
 class FileSystem {
  public:
@@ -67,11 +60,6 @@ class FileSystem {
   /// Calls back as OutputFile::get_free_bytes() for the disk of `path`. The default knows no size, and never calls
   /// back.
   virtual void measure_free_bytes(const std::string& /*path*/, const std::function<void(uint64_t)>& /*callback*/) {}
-  /// Calls back with nullopt if the size of the disk is unknown. `selects_file` receives file names, on any thread.
-  /// The default never calls back.
-  virtual void measure_directory(const std::string& /*path*/,
-                                 const std::function<bool(const std::string&)>& /*selects_file*/,
-                                 const std::function<void(std::optional<DirectorySpace>)>& /*callback*/) {}
 };
 
 }  // namespace chainps

@@ -32,19 +32,12 @@ enum class StopPhase : uint32_t {
   kStopped = 2,  // Its data directory has all that it held, so it may exit.
 };
 
-/// The snapshots of the ranges of which a server was a member when its stop began, with their pending pushes.
-struct SaveSize {
-  uint64_t byte_count = 0;
-  double share = 0;  // Of the ring.
-};
-
 /// Replaces the heartbeats of a server thread that has stopped serving. With kRunning, it refuses a StopRequest.
 struct StopNotice {
   static constexpr FrameType kType = FrameType::kStopNotice;
   ServerId server{};
   StopPhase phase{};
   std::string write_error;  // Not empty while a failed write is being retried.
-  SaveSize save_size;       // Of all threads. The last heartbeats may precede pushes that have been acknowledged.
 };
 
 /// From a manager: an operator stops the cluster, so the server is to save its replicas without a drain, and exit.
