@@ -88,6 +88,7 @@ bool Replica::is_replay_log_useful(const RangeLog& log) const {
 
 std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {
   record_probe("split");
+  release_early_snapshot();
   end_role(/*keeps_log=*/true);
   role_.reset();
   auto replica = std::make_unique<Replica>(
@@ -106,6 +107,23 @@ void Replica::leave_chain() {
   if (head_ == nullptr) return;
   head_->refuse_held_requests();
   head_->refuse_retained_entries();
+}
+
+// Invariant: only a stop marker makes an early snapshot readable, because it may lack acknowledged entries until the
+// stop. A rebuild reads the unlisted files of the participants of synced epochs, so those write none.
+bool Replica::may_write_early_snapshot(const RangeConfig& config) const {
+  return !server_.is_durable() && config.has_member(server_.id) && !config.has_synced_participant(server_.id);
+}
+
+void Replica::start_early_snapshot() {
+  if (early_snapshot_ || !may_write_early_snapshot(config_)) return;
+  early_snapshot_ = std::make_unique<ReplicaWriter>(server_.disk, config_.arc, *get_log());
+  get_log()->set_background_writer(early_snapshot_.get());
+}
+
+std::unique_ptr<ReplicaWriter> Replica::release_early_snapshot() {
+  if (early_snapshot_) get_log()->set_background_writer(nullptr);
+  return std::move(early_snapshot_);
 }
 
 void Replica::stop_serving() {
@@ -133,6 +151,10 @@ std::unique_ptr<ReplicaWriter> Replica::start_final_snapshot() {
   auto writer = synced_writer != nullptr ? synced_writer->release_replica_writer() : nullptr;
   // If the server crashes before its stop marker, this file takes the place of `synced_snapshot_` in a rebuild.
   const Epoch epoch = writer ? config_.epoch : std::max(kFirstEpoch, synced_snapshot_.epoch);
+  if (early_snapshot_) {
+    record_probe("early_snapshot_completed");
+    writer = release_early_snapshot();
+  }
   if (!writer) writer = std::make_unique<ReplicaWriter>(server_.disk, config_.arc, *idle_log_);
   writer->record_epoch(epoch);
   idle_log_->set_persistence(nullptr);
@@ -156,6 +178,7 @@ void Replica::end_role(bool keeps_log) {
 }
 
 void Replica::start_epoch(const RangeConfig& config) {
+  if (!may_write_early_snapshot(config)) release_early_snapshot();
   // A server that was evicted after the last epoch that it adopted was a member, even if it skipped its promotion.
   const FormerMember* former_member = config.find_former_member(server_.id);
   const bool was_evicted = former_member != nullptr && former_member->eviction_epoch > config_.epoch;

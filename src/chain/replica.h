@@ -31,6 +31,11 @@ class Replica {
   std::unique_ptr<Replica> split_off(const RangeConfig& part);
   /// A head answers RETRY to all that it has not completed, so that the clients look for the new head at once.
   void leave_chain();
+  /// Starts the final snapshot of a member that is still serving, unless its replica is on disk anyway. The snapshot
+  /// follows the log until stop_serving(), and is removed if the server leaves the range first.
+  void start_early_snapshot();
+  /// Returns null unless that has begun.
+  [[nodiscard]] const ReplicaWriter* get_early_snapshot() const { return early_snapshot_.get(); }
   /// Ends the role for good. get_log() then returns the most advanced complete replica, or null.
   void stop_serving();
   /// Call it after stop_serving(). Returns whether the final snapshot will replace another one in the data directory.
@@ -58,6 +63,8 @@ class Replica {
  private:
   /// With `keeps_log`, the role's replica becomes `idle_log_`.
   void end_role(bool keeps_log);
+  [[nodiscard]] bool may_write_early_snapshot(const RangeConfig& config) const;
+  std::unique_ptr<ReplicaWriter> release_early_snapshot();
   void start_epoch(const RangeConfig& config);
   void start_replay_log(Epoch first_epoch);
   [[nodiscard]] bool is_replay_log_useful(const RangeLog& log) const;
@@ -69,6 +76,7 @@ class Replica {
   JoinerLog joiner_log_{server_};
   SyncedSnapshot synced_snapshot_;
   std::unique_ptr<Role> role_;
+  std::unique_ptr<ReplicaWriter> early_snapshot_;  // Of get_log().
   Member* head_ = nullptr;
   TimePoint owner_connect_deadline_;
 };

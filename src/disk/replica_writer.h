@@ -37,6 +37,16 @@ class ReplicaWriter final : public LogPersistence {
   void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }
   /// Only the observer may call it. The file then has a durable snapshot, or continues one.
   [[nodiscard]] const LogWriter& get_current_file() const { return *current_; }
+  [[nodiscard]] bool has_complete_snapshot() const { return current_ != nullptr; }
+  /// Returns the bytes that wait in memory for the disk.
+  [[nodiscard]] uint64_t count_unsynced_bytes() const {
+    uint64_t byte_count = 0;
+    for (const LogWriter* writer : {current_.get(), next_.get()}) {
+      if (writer != nullptr && !writer->has_failed())
+        byte_count += writer->get_byte_count() - writer->get_synced_bytes();
+    }
+    return byte_count;
+  }
 
  private:
   struct SnapshotStart {

@@ -44,6 +44,8 @@ class RangeLog {
   void set_persistence(std::unique_ptr<LogPersistence> persistence) { persistence_ = std::move(persistence); }
   /// Null unless the replica is kept on disk.
   [[nodiscard]] LogPersistence* get_persistence() const { return persistence_.get(); }
+  /// While it is not null, `writer` receives every entry too, but no acknowledgement waits for it.
+  void set_background_writer(LogPersistence* writer) { background_writer_ = writer; }
   /// The last entry that is as durable as the cluster requires, or nullopt if not even the rows are yet.
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const {
     return persistence_ ? persistence_->get_durable_index() : get_last_index();
@@ -76,6 +78,7 @@ class RangeLog {
     retained_bytes_ += entry.size();
     retained_.push_back(retain_entry(std::move(entry)));
     if (persistence_) persistence_->append_entry(retained_.back().frame);
+    if (background_writer_ != nullptr) background_writer_->append_entry(retained_.back().frame);
     return true;
   }
 
@@ -128,6 +131,7 @@ class RangeLog {
   size_t retained_bytes_ = 0;
   LogFollower* follower_ = nullptr;
   std::unique_ptr<LogPersistence> persistence_;
+  LogPersistence* background_writer_ = nullptr;
   std::unique_ptr<ReplayLog> replay_log_;
 };
 
