@@ -1,4 +1,4 @@
-"""Opens what the second release stored. The stored ports are free in the tests' own network namespaces."""
+"""Opens what the second and third releases stored. The stored ports are free in the tests' own network namespaces."""
 
 import shutil
 from pathlib import Path
@@ -8,12 +8,11 @@ from test_format_1 import CRASHED_CLUSTER_ROWS, copy_local_cluster, pull_rows
 
 import chainps
 
-FIXTURE_DIRECTORY = Path(__file__).parent / "format_2"
-
-# Rows 3 and 8, as the second release returned them after its last push.
+# Rows 3 and 8, as both releases returned them after their last push.
 EXPECTED_ROWS = CRASHED_CLUSTER_ROWS | {"adam": [[-1.9999992847442627, -1.9999992847442627], [0, 0]]}
 
 
+@pytest.mark.parametrize("fixture_name", ["format_2", "format_3"])
 @pytest.mark.parametrize(
     ("name", "is_etcd_wiped"),
     [
@@ -24,8 +23,8 @@ EXPECTED_ROWS = CRASHED_CLUSTER_ROWS | {"adam": [[-1.9999992847442627, -1.999999
         ("signalled_cluster", True),
     ],
 )
-def test_cluster_continues_with_every_push(namespace_cluster, name, is_etcd_wiped):
-    cluster = copy_local_cluster(name, namespace_cluster.directory / "data", FIXTURE_DIRECTORY)
+def test_cluster_continues_with_every_push(namespace_cluster, fixture_name, name, is_etcd_wiped):
+    cluster = copy_local_cluster(name, namespace_cluster.directory / "data", Path(__file__).parent / fixture_name)
     if is_etcd_wiped:
         for index in range(3):
             shutil.rmtree(cluster.data_directory / f"etcd/etcd-{index}")

@@ -4,6 +4,7 @@
 
 #include "disk/configuration_file.h"
 #include "disk/log_writer.h"
+#include "disk/stop_marker.h"
 #include "manager/checkpoint_records.h"
 #include "range/range_state.h"
 #include "wire/chain_messages.h"
@@ -74,14 +75,16 @@ TEST(StoredLayout, Version2) {
   EXPECT_EQ(describe_layout<RestoreRecord>(2), "{(8)881}");
 }
 
-TEST(StoredLayout, RangeSnapshotOfVersion3) {
+TEST(StoredLayout, Version3) {
   EXPECT_EQ((describe_layout<RangeSnapshot, TableRecord>(3)), "{[*][4][{88{88}{88}1}]8{88}[{488}]}");
-}
-
-TEST(StoredLayout, MapOfVersion3) {
   EXPECT_EQ(describe_layout<ServerRecord>(3), "{{8[1][1][1][1]4418[8][8][8]}41[1]1}");
   EXPECT_EQ(describe_layout<RangeConfig>(3), "{4{88}8841[8][8][{88}][{8[8][8]}]({8[8]8})14[{8(8)}]88}");
   EXPECT_EQ((describe_layout<ClusterMap, ServerRecord, RangeConfig>(3)), "{88[8]4[*][*][8]111{8[8]}[{881}][8]}");
+  EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(3)), "{*{8[{*1}]8}{88}}");
+  EXPECT_EQ((describe_layout<Manifest, TableRecord>(3)), "{88[*][{8{88}}][[{48[1]88}]][8]{[[1]]888[{[1][1]}]}}");
+  EXPECT_EQ(describe_layout<CheckpointHistory>(3), "{[{[1]4}][1]8}");
+  EXPECT_EQ(describe_layout<RestoreRecord>(3), "{(8)881}");
+  EXPECT_EQ(describe_layout<StopMarker>(3), "{[{[1]8}]}");
 }
 
 struct ExtendedRecord {
