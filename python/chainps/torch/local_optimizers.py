@@ -1,7 +1,12 @@
-"""Lets a `torch.optim` optimizer be given all of `model.parameters()`: its step skips the server parameters."""
+"""Lets a `torch.optim` optimizer be given all of `model.parameters()`: its step skips the server parameters.
+
+Invariant: their gradients are hidden exactly while the innermost running `step()` is that of a local optimizer. A
+`chainps.torch.Optimizer` inside another optimizer, such as TorchRec's `CombinedOptimizer`, therefore sees them.
+"""
 
 import dataclasses
 import functools
+import traceback
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -19,6 +24,7 @@ from chainps.torch.state_aliases import replace_copied_entries
 _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
     weakref.WeakKeyDictionary()
 )
+_STEP_GLOBALS = torch.optim.Optimizer.profile_hook_step.__globals__  # Of the function that calls the step hooks.
 _load_local_state = torch.optim.Optimizer.load_state_dict
 _unscale_gradients = torch.amp.GradScaler.unscale_
 
@@ -28,9 +34,9 @@ def _prepare_step(
     optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
 ) -> tuple[tuple[Any, ...], dict[str, Any]]:
     replace_copied_entries(optimizer)
-    if isinstance(optimizer, Optimizer) or not list_server_parameters(optimizer):
+    if not list_server_parameters(optimizer):
         return args, kwargs
-    _hide_gradients(optimizer)
+    _present_gradients(optimizer)
     if len(args) > 1 and callable(args[1]):
         args = (args[0], functools.partial(_run_closure, optimizer, args[1]), *args[2:])
     elif closure := kwargs.get("closure"):
@@ -79,8 +85,23 @@ def _refuse_server_state(optimizer: torch.optim.Optimizer, state_dict: dict[str,
 def _run_closure(optimizer: torch.optim.Optimizer, closure: Callable[[], Any]) -> Any:
     _restore_gradients(optimizer)
     loss = closure()
-    _hide_gradients(optimizer)
+    _present_gradients(optimizer)
     return loss
+
+
+def _present_gradients(optimizer: torch.optim.Optimizer) -> None:
+    if isinstance(optimizer, Optimizer):
+        for wrapper in _list_wrappers(optimizer):
+            _restore_gradients(wrapper)
+    else:
+        _hide_gradients(optimizer)
+
+
+def _list_wrappers(optimizer: Optimizer) -> list[torch.optim.Optimizer]:
+    """Returns the local optimizers whose step() encloses this one. No hook reports a step that has raised."""
+    frames = (frame for frame, _ in traceback.walk_stack(None) if frame.f_globals is _STEP_GLOBALS)
+    steppers = (frame.f_locals.get("self") for frame in frames)
+    return [stepper for stepper in steppers if isinstance(stepper, torch.optim.Optimizer) and stepper is not optimizer]
 
 
 def _hide_gradients(optimizer: torch.optim.Optimizer) -> None:
@@ -101,6 +122,8 @@ def _restore_gradients(optimizer: torch.optim.Optimizer) -> None:
 @run_eagerly
 def _finish_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
     """Keeps each skipped gradient for the push, and raises if that of the previous step has not been pushed."""
+    for wrapper in _list_wrappers(optimizer) if isinstance(optimizer, Optimizer) else ():
+        _hide_gradients(wrapper)
     if optimizer not in _hidden_gradients:
         return
     _restore_gradients(optimizer)

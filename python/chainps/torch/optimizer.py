@@ -27,6 +27,7 @@ from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.gradient import GradientRows
 from chainps.torch.load_policy import is_keeping_rows, read_worker_steps
 from chainps.torch.module import get_common_client, run_eagerly
+from chainps.torch.optimizer_layout import match_table_names, record_table_names
 from chainps.torch.optimizer_state import (
     OptimizerStateWatcher,
     check_optimizer_load,
@@ -86,13 +87,12 @@ class Optimizer(torch.optim.Optimizer):
     def state_dict(self) -> dict[str, Any]:
         """Includes the optimizer state of all rows, except inside `keep_server_rows`."""
         state_dict = super().state_dict()
+        states = state_dict["state"] = record_table_names(state_dict["state"], self._list_table_names())
         if not is_keeping_rows():
             _refuse_flattening()
             self.client.flush()
             parameters = list_server_parameters(self)
             worker_steps = read_worker_steps(parameters[0].table)
-            states: dict[int | str, Any] = collections.OrderedDict()  # It must have weak references.
-            state_dict["state"] = states
             for index, parameter in enumerate(parameters):
                 states[index] = save_optimizer_state(parameter.table, worker_steps)
                 self._state_watchers.add(OptimizerStateWatcher(parameter.table, states, index))
@@ -103,6 +103,7 @@ class Optimizer(torch.optim.Optimizer):
             _refuse_flattening()
         for watcher in list(self._state_watchers):
             watcher.take_written_state()
+        state_dict = match_table_names(state_dict, self.param_groups, self._list_table_names())
         states = [] if is_keeping_rows() else self._match_states(state_dict)
         for table, state in states[1:]:  # A refused load must not have changed the earlier tables.
             check_optimizer_load(table, state)
@@ -110,6 +111,9 @@ class Optimizer(torch.optim.Optimizer):
         self._mark_state_initialized()
         for table, state in states:
             load_optimizer_state(table, state)
+
+    def _list_table_names(self) -> list[str]:
+        return [parameter.table.name for parameter in list_server_parameters(self)]
 
     def _match_states(self, state_dict: dict[str, Any]) -> list[tuple[Table, Mapping[str, Any]]]:
         self.client.flush()
