@@ -1186,8 +1186,7 @@ def clip_overflow(client, rank, name, has_wrapper=False):
     return bool(model[1].weight.isfinite().all())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the local layers may be replicas, which must all step")
-def test_overflow_before_common_clipping_without_a_wrapper_skips_both_optimizers(run_ranks, name):
+def test_overflow_before_common_clipping_without_a_wrapper_keeps_local_layers_finite(run_ranks, name):
     assert all(run_ranks(clip_overflow, name))
 
 
@@ -1219,8 +1218,7 @@ def test_push_in_flight_during_the_backward_pass_does_not_count_as_a_step(run_ra
     assert first_rows == second_rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP may not have given the overflow to all ranks")
-def test_overflow_before_common_clipping_with_a_wrapper_skips_both_optimizers(run_ranks, name):
+def test_overflow_before_common_clipping_with_a_wrapper_keeps_local_layers_finite(run_ranks, name):
     assert all(run_ranks(clip_overflow, name, True))
 
 

@@ -406,6 +406,10 @@ def _check_and_unscale(gradients: list[torch.Tensor], found_inf: torch.Tensor, i
         if not all(map(math.isfinite, (rows.global_reductions or {}).values())):
             found_inf.fill_(1)  # Another rank has overflowed, and all must keep the same scale.
         rows.unscale(inverse_scale.item())
+    if found_inf:  # The rows' step is skipped, so they must not spread a NaN to local layers through a common norm.
+        for rows in server_rows:
+            rows.values.zero_()
+            rows.global_reductions = rows.global_reductions and dict.fromkeys(rows.global_reductions, 0.0)
 
 
 _HANDLERS: dict[Any, Callable[..., Any]] = {
