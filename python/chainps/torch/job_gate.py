@@ -1,0 +1,107 @@
+"""Lets a client's job refuse the writes, loads and reads that a restart could not reproduce.
+
+A batch skips the writes that are applied already (`PushWindow`), and `Job.run_once` buffers them (`WriteBuffer`).
+"""
+
+import dataclasses
+import weakref
+from collections.abc import Callable
+
+from chainps.client import Client
+from chainps.errors import ConflictError, UnsupportedOperationError
+from chainps.table import Table
+
+
+@dataclasses.dataclass
+class JobStatus:
+    """What the gate needs of a job. It outlives the `Job`, and must not keep its objects or its client alive."""
+
+    name: str
+    has_save: bool
+    is_before_position: bool  # Whether the program is repeating code that has preceded the last save.
+    record_load: Callable[[Table], None]  # Stores that the table is loaded after the last save.
+
+
+@dataclasses.dataclass
+class Gate:
+    job: JobStatus | None = None  # The one that the client has last resumed or advanced.
+    buffered_loads: set[str] | None = None  # During `run_once`: the tables that it has loaded.
+    write_without_job: str | None = None  # Describes the first.
+    loads_without_job: set[str] = dataclasses.field(default_factory=set)
+    # By table id, the names of the table and of the job after whose loop it was loaded: by this process, and by an
+    # earlier one only. The job's saved objects do not fit those rows.
+    final_loads: dict[int, tuple[str, str]] = dataclasses.field(default_factory=dict)
+    earlier_loads: dict[int, tuple[str, str]] = dataclasses.field(default_factory=dict)
+
+    def check_training(self, table_id: int) -> None:
+        """Invariant: nothing follows a load outside `run_once`, so a restart may repeat that load."""
+        self.check_read(table_id)
+        if names := self.final_loads.get(table_id):
+            raise UnsupportedOperationError(
+                f"load_state_dict() of {names[0]!r} was outside the batches of job {names[1]!r}, so a restart would "
+                "repeat it and erase what follows; call it in job.run_once(key, function)"
+            )
+
+    def check_read(self, table_id: int) -> None:
+        if names := self.earlier_loads.get(table_id):
+            raise ConflictError(
+                f"an earlier run has loaded {names[0]!r} after the loop of job {names[1]!r}, whose saved objects do "
+                "not fit those rows; load that state again before this use, save the load with job.run_once(key, "
+                "function), or call resume() inside `with chainps.torch.keep_server_rows()` to accept the difference"
+            )
+
+
+_gates: weakref.WeakKeyDictionary[Client, Gate] = weakref.WeakKeyDictionary()
+
+
+def get_gate(client: Client) -> Gate:
+    return _gates.get(client) or _gates.setdefault(client, Gate())
+
+
+def is_buffering(client: Client) -> bool:
+    """Returns whether `run_once` is running. Each rank then makes every write itself, and those of rank 0 are sent."""
+    return get_gate(client).buffered_loads is not None
+
+
+def admit_write(table: Table, operator_name: str) -> None:
+    """Call it before each edit or replacement after setup, on every rank."""
+    gate, description = get_gate(table.client), f"{operator_name} of {table.name!r}"
+    if is_buffering(table.client) or table.client._get_push_window() is not None:
+        gate.check_training(table._native.get_id())
+    elif gate.job is None:
+        gate.write_without_job = gate.write_without_job or description
+    else:
+        raise UnsupportedOperationError(
+            f"{description} is outside the batches of job {gate.job.name!r}, so a restart would repeat it; call it in "
+            "job.run_once(key, function)"
+        )
+
+
+def admit_load(table: Table, *, is_change: bool = True) -> None:
+    """Call it before a load's first write to rows or optimizer state. A load in setup may pass `is_change=False`."""
+    gate, table_id = get_gate(table.client), table._native.get_id()
+    if gate.buffered_loads is not None:
+        gate.earlier_loads.pop(table_id, None)
+        gate.check_training(table_id)
+        gate.buffered_loads.add(table.name)
+    elif table.client._get_push_window() is not None:
+        gate.check_training(table_id)
+    elif table_id in gate.earlier_loads:
+        gate.final_loads[table_id] = gate.earlier_loads.pop(table_id)
+    elif not is_change or table_id in gate.final_loads:
+        return
+    elif gate.job is None:
+        gate.loads_without_job.add(table.name)
+    elif gate.job.is_before_position:
+        raise ConflictError(
+            f"load_state_dict() would overwrite rows of {table.name!r} before job {gate.job.name!r} has reached its "
+            "saved position; load initial weights only if job.is_new, and others in job.run_once(key, function)"
+        )
+    elif gate.job.has_save:
+        gate.job.record_load(table)
+        gate.final_loads[table_id] = (table.name, gate.job.name)
+
+
+def admit_read(table: Table) -> None:
+    """Call it before a forward pass, a read of a parameter or `state_dict()`, but not for the reads of a load."""
+    get_gate(table.client).check_read(table._native.get_id())
