@@ -179,6 +179,16 @@ bool ClusterMap::holds_data(ServerId holder, ServerId server) const {
          (has_crashed(server) && find_server(holder)->info.has_directory_of(find_server(server)->info));
 }
 
+bool ClusterMap::has_inherited_replica(ServerId server, const RangeConfig& range) const {
+  const auto has_written_replica = [&](ServerId writer) {
+    const bool has_files =
+        durability == Durability::kDisk || is_stopped(writer) || range.has_synced_participant(writer);
+    return writer != server && has_files && holds_data(server, writer);
+  };
+  return std::ranges::any_of(range.members, has_written_replica) ||
+         std::ranges::any_of(range.former_members, has_written_replica, &FormerMember::server);
+}
+
 std::string ClusterMap::format_names(const std::vector<ServerId>& ids) const {
   std::string names;
   for (const ServerId server : ids) {

@@ -49,8 +49,10 @@ struct ServerInfo {
   std::vector<ServerId> predecessors;
   /// Those of them that have left log files there. While they had any, they stored each map and fence too.
   std::vector<ServerId> logging_predecessors;
+  /// Equal for the servers that divide the free space of one file system among themselves. 0 if it is unknown.
+  uint64_t file_system_id = 0;
 
-  static constexpr std::array kEarlierFieldCounts = {9, 10};
+  static constexpr std::array kEarlierFieldCounts = {9, 10, 12};
 
   /// Whether this process is `other`, or has a data directory to which `other` wrote all its data.
   [[nodiscard]] bool has_data_of(const ServerInfo& other) const {
@@ -225,6 +227,8 @@ struct ClusterMap {
   [[nodiscard]] bool has_redundant_server() const;
   /// Whether `holder` may be alive, and either is `server` or has the data directory that `server` had when it crashed.
   [[nodiscard]] bool holds_data(ServerId holder, ServerId server) const;
+  /// Whether an earlier process on the data directory of `server` has left a replica of `range` there.
+  [[nodiscard]] bool has_inherited_replica(ServerId server, const RangeConfig& range) const;
   /// Returns the names of `ids`, separated by commas.
   [[nodiscard]] std::string format_names(const std::vector<ServerId>& ids) const;
   [[nodiscard]] const RangeConfig* find_range(RangeId range) const;
