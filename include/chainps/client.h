@@ -46,6 +46,10 @@ enum class WriteKind : uint8_t {
   /// scales and then dim offsets. A tensor needs explicit `ids`. Of duplicate ids, the last is used.
   kTransform,
   kAssignState,  // As for Client::assign_optimizer_state().
+  /// Compare-and-swap for each row, which keeps its optimizer state. For each id, `values` holds dim expected values
+  /// and then dim new ones. A row that has other values by then is left unchanged, which only a later pull shows.
+  kReplace,
+  kReplaceState,  // The same for the optimizer state.
 };
 
 /// One table's part of a push.

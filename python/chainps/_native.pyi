@@ -60,6 +60,8 @@ class Table:
 class WriteKind:
     ASSIGN: WriteKind
     ASSIGN_STATE: WriteKind
+    REPLACE: WriteKind
+    REPLACE_STATE: WriteKind
     TRANSFORM: WriteKind
 
 class Future:

@@ -261,6 +261,8 @@ void bind_tables(py::module_& module) {
   py::enum_<WriteKind>(module, "WriteKind")
       .value("ASSIGN", WriteKind::kAssign)
       .value("ASSIGN_STATE", WriteKind::kAssignState)
+      .value("REPLACE", WriteKind::kReplace)
+      .value("REPLACE_STATE", WriteKind::kReplaceState)
       .value("TRANSFORM", WriteKind::kTransform);
 }
 

@@ -40,7 +40,8 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
                                      std::string_view parameter, size_t element_count) {
   const TableSpec& spec = table.record.spec;
   const bool is_tensor = !spec.tensor_shape.empty();
-  if (is_tensor && ids.empty() && !is_optimizer_state(kind) && kind != SectionKind::kTransform) {
+  const bool needs_ids = is_optimizer_state(kind) || is_conditional(kind) || kind == SectionKind::kTransform;
+  if (is_tensor && ids.empty() && !needs_ids) {
     if (element_count == count_elements(spec.tensor_shape)) return get_block_ids(table);
     throw_error(kInvalid, "tensor {:?}: {} has {} elements, expected {}", spec.name, parameter, element_count,
                 count_elements(spec.tensor_shape));
@@ -50,7 +51,7 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
                 std::ranges::max(ids));
   }
   const size_t dim = get_section_dim(spec, kind);
-  if (kind == SectionKind::kAssignState && dim == 0) {
+  if (writes_optimizer_state(kind) && dim == 0) {
     throw_error(kInvalid, "table {:?} uses {}, which has no optimizer state", spec.name,
                 get_optimizer_name(spec.optimizer.kind));
   }
@@ -62,6 +63,8 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
 SectionKind select_section_kind(WriteKind kind, SectionKind default_kind) {
   if (kind == WriteKind::kDefault) return default_kind;
   if (kind == WriteKind::kAssignState) return SectionKind::kAssignState;
+  if (kind == WriteKind::kReplace) return SectionKind::kReplace;
+  if (kind == WriteKind::kReplaceState) return SectionKind::kReplaceState;
   return kind == WriteKind::kAssign ? SectionKind::kAssign : SectionKind::kTransform;
 }
 

@@ -69,12 +69,20 @@ void preview_fragment(const TableSet& tables, const Buffer& fragment, float* val
   });
 }
 
+bool has_conditional_write(const Buffer& fragment) {
+  bool is_found = false;
+  for_each_section(fragment, [&](const Section& section) { is_found |= is_conditional(section.header.kind); });
+  return is_found;
+}
+
 }  // namespace
 
 Buffer answer_fragment(const TableSet& tables, const Buffer& fragment) {
   const auto& request = get_header<RequestHeader>(fragment);
   const bool is_next_push = request.sequence == request.commit.sequence + 1 || is_bug_seeded("fused_read_skips_push");
   if (!is_next_push || count_read_bytes(fragment) == 0) return encode_reply(fragment, {});
+  // The condition is evaluated at the commit, so only the pull that follows it can show the result.
+  if (has_conditional_write(fragment)) return encode_reply(fragment, {});
 
   Buffer reply = tables.answer_pull(fragment);
   if (get_header<ReplyHeader>(reply).code != ReplyCode::kOk) return encode_reply(fragment, {});

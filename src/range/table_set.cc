@@ -31,6 +31,30 @@ void prefetch_short_sections(const Buffer& request, size_t table_count) {
   if (request.size() <= table_count * kMaxMeanSectionBytes) prefetch_bytes(request.data(), request.size());
 }
 
+/// Invariant: a row that differs from its expected value stays as it is, so no push that the writer has not read is
+/// erased. The condition concerns only that row, so the write commutes with splits and copies like any other.
+void replace_expected_rows(const SectionSlice& slice, const float* row_pairs, MissingRows missing) {
+  const bool is_state = is_optimizer_state(slice.section.header.kind);
+  const size_t dim = slice.section.header.dim / 2;
+  std::vector<float> current(dim);
+  std::vector<float> coefficients(2 * dim);  // The scales stay 0.
+  for (size_t index = 0; index < slice.found.ids.size(); ++index, row_pairs += 2 * dim) {
+    const FoundRows row{slice.found.ids.subspan(index, 1), slice.found.rows.subspan(index, 1)};
+    if (is_state) {
+      slice.table.read_found_states(row, current.data());
+      if (std::equal(current.begin(), current.end(), row_pairs)) {
+        slice.table.assign_states(row.ids, row_pairs + dim, missing);
+      }
+    } else {
+      slice.table.read_found_rows(row, current.data());
+      std::copy_n(row_pairs + dim, dim, coefficients.data() + dim);
+      if (std::equal(current.begin(), current.end(), row_pairs)) {
+        slice.table.transform_found_rows(row, coefficients.data(), missing);
+      }
+    }
+  }
+}
+
 void write_slice(const RequestHeader& fragment, const SectionSlice& slice, MissingRows missing) {
   const auto& [section, table, first_row, found] = slice;
   const SectionHeader& header = section.header;
@@ -40,6 +64,8 @@ void write_slice(const RequestHeader& fragment, const SectionSlice& slice, Missi
     for (int count = get_apply_count(fragment, table.get_spec()); count > 0; --count) {
       table.update_found_rows(found, values, header.learning_rate, missing);
     }
+  } else if (is_conditional(header.kind)) {
+    replace_expected_rows(slice, values, missing);
   } else if (header.kind == SectionKind::kAssignState) {
     table.assign_states(found.ids, values, missing);
   } else if (header.kind == SectionKind::kTransform) {
@@ -172,7 +198,7 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
     if (header.dim != expected_dim) {
       outcome = {ReplyCode::kInvalidRequest,
                  fmt::format("dim is {}, but table {:?} expects {}", header.dim, spec.name, expected_dim)};
-    } else if (header.kind == SectionKind::kAssignState) {
+    } else if (writes_optimizer_state(header.kind)) {
       Status status = validate_optimizer_states(spec, section.values);
       if (!status.is_ok()) outcome = {ReplyCode::kInvalidRequest, std::move(status.message)};
     }

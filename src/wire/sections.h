@@ -25,16 +25,26 @@ enum class SectionKind : uint32_t {
   kAssignState = 5,        // In kStage: overwrites the optimizer state. `dim` is as for kReadState.
   kAssign = 6,             // In kStage: overwrites the rows, and restarts the optimizer from these values.
   kTransform = 7,          // In kStage: value = scale * value + offset. A row has its scales, then its offsets.
+  kReplace = 8,            // In kStage: a row has its expected values, then those that replace them. Keeps the state.
+  kReplaceState = 9,       // In kStage: the same for the optimizer state.
 };
 
+inline bool is_conditional(SectionKind kind) {
+  return kind == SectionKind::kReplace || kind == SectionKind::kReplaceState;
+}
+
+inline bool writes_optimizer_state(SectionKind kind) {
+  return kind == SectionKind::kAssignState || kind == SectionKind::kReplaceState;
+}
+
 inline bool is_optimizer_state(SectionKind kind) {
-  return kind == SectionKind::kReadState || kind == SectionKind::kAssignState;
+  return kind == SectionKind::kReadState || writes_optimizer_state(kind);
 }
 
 /// Returns the SectionHeader::dim that a section of `kind` must have.
 inline uint32_t get_section_dim(const TableSpec& spec, SectionKind kind) {
-  if (kind == SectionKind::kTransform) return 2 * spec.dim;
-  return is_optimizer_state(kind) ? get_state_dim(spec) : spec.dim;
+  const uint32_t dim = is_optimizer_state(kind) ? get_state_dim(spec) : spec.dim;
+  return kind == SectionKind::kTransform || is_conditional(kind) ? 2 * dim : dim;
 }
 
 struct SectionHeader {

@@ -23,10 +23,12 @@ class TransformTest : public testing::Test {
     tables_.apply_fragment(build_row_request({.operation = Operation::kStage}, {kId}, 1, gradient));
   }
 
-  void transform_value(float scale, float offset) {
-    const Buffer fragment = build_row_request({.operation = Operation::kStage}, {kId}, 2, scale);
-    reinterpret_cast<SectionHeader*>(get_body<RequestHeader>(fragment).data())->kind = SectionKind::kTransform;
-    for_each_section(fragment, [&](const Section& section) { section.values[1] = offset; });
+  void transform_value(float scale, float offset) { write_pair(SectionKind::kTransform, scale, offset); }
+
+  void write_pair(SectionKind kind, float first, float second) {
+    const Buffer fragment = build_row_request({.operation = Operation::kStage}, {kId}, 2, first);
+    reinterpret_cast<SectionHeader*>(get_body<RequestHeader>(fragment).data())->kind = kind;
+    for_each_section(fragment, [&](const Section& section) { section.values[1] = second; });
     ASSERT_TRUE(tables_.check_sections(fragment).is_ok());
     tables_.apply_fragment(fragment);
   }
@@ -57,7 +59,29 @@ TEST_F(TransformTest, SkipsARowThatACopyHasNotDelivered) {
   create_table(Optimizer::make_sgd(1));
   tables_.set_missing_rows(MissingRows::kSkip);
   transform_value(2, 1);
+  write_pair(SectionKind::kReplace, 3, 1);
   EXPECT_EQ(tables_.get_row_count(), 0);
+}
+
+TEST_F(TransformTest, ReplacesOnlyExpectedValuesAndKeepsTheState) {
+  create_table(Optimizer::make_adagrad(1));
+  write_pair(SectionKind::kReplace, 0, 5);
+  EXPECT_EQ(tables_.get_row_count(), 0);
+  write_pair(SectionKind::kReplace, 3, 5);
+  push_gradient(4);
+  write_pair(SectionKind::kReplace, 5, 7);
+  EXPECT_THAT(read_row(), ElementsAre(4, 16));
+  write_pair(SectionKind::kReplace, 4, 7);
+  EXPECT_THAT(read_row(), ElementsAre(7, 16));
+}
+
+TEST_F(TransformTest, ReplacesOnlyAnExpectedState) {
+  create_table(Optimizer::make_adagrad(1));
+  push_gradient(4);
+  write_pair(SectionKind::kReplaceState, 0, 9);
+  EXPECT_THAT(read_row(), ElementsAre(2, 16));
+  write_pair(SectionKind::kReplaceState, 16, 9);
+  EXPECT_THAT(read_row(), ElementsAre(2, 9));
 }
 
 TEST_F(TransformTest, OverflowSaturates) {
