@@ -126,7 +126,7 @@ class Client {
   /// includes ended sessions, but only the latest two of each table in each range, and none from before a restore.
   std::vector<WorkerProgress> list_anonymous_trainers(const std::optional<Table>& table = {}, Timeout timeout = {});
   /// Like list_anonymous_trainers(), for named workers.
-  std::vector<WorkerProgress> list_named_trainers(const Table& table, Timeout timeout = {});
+  std::vector<WorkerProgress> list_named_trainers(const std::optional<Table>& table = {}, Timeout timeout = {});
   /// Like list_anonymous_trainers(), for any worker's pushes other than gradients. `last_step` holds a number that
   /// grows with each push of the worker, even without a step.
   std::vector<WorkerProgress> list_assigning_workers(const std::optional<Table>& table = {}, Timeout timeout = {});

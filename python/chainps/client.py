@@ -108,6 +108,7 @@ class Client:
         self._is_bfloat16 = False
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
         self._sync_count = 0
+        self._own_workers = {native.get_worker_hash()}  # With all present and former ranks of this client's jobs.
         self._write_step_count = 0  # The steps that writes to parameters have taken in the batches of jobs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
         # Sets of tables hold ids, because a new table with the name of a dropped one has none of its writes.

@@ -233,7 +233,7 @@ std::vector<WorkerProgress> Client::list_anonymous_trainers(const std::optional<
   return list_recorded_workers(*core_, "list_anonymous_trainers", table, PushKind::kAnonymousGradients, timeout);
 }
 
-std::vector<WorkerProgress> Client::list_named_trainers(const Table& table, Timeout timeout) {
+std::vector<WorkerProgress> Client::list_named_trainers(const std::optional<Table>& table, Timeout timeout) {
   return list_recorded_workers(*core_, "list_named_trainers", table, PushKind::kNamedGradients, timeout);
 }
 

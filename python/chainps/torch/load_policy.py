@@ -59,6 +59,10 @@ def overwrite_server_rows() -> contextlib.AbstractContextManager[None]:
     return _use_policy(_Policy.OVERWRITE)
 
 
+def omit_server_values() -> contextlib.AbstractContextManager[None]:
+    return _use_policy(_Policy.KEEP)
+
+
 def is_keeping_rows() -> bool:
     return _policy.get() is _Policy.KEEP
 

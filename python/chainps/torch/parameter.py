@@ -108,6 +108,9 @@ class ServerParameter(torch.nn.Parameter):
         """Advances to `phase`, unless it has passed."""
         raise NotImplementedError
 
+    def begin_training(self) -> None:
+        self.enter_phase(Phase.TRAINING)
+
     def share_writes(self, group: "distributed.ProcessGroup") -> None:
         """Declares that all ranks of `group` make the same writes to this parameter in the phase TRAINING."""
 
@@ -136,6 +139,13 @@ def begin_training_of_frozen_parameters(client: Client) -> None:
     for parameter in list_live_parameters():
         if parameter.table.client is client and parameter.get_phase() != Phase.TRAINING and not parameter.requires_grad:
             parameter.enter_phase(Phase.TRAINING)
+
+
+def finish_setups(client: Client) -> None:
+    """Stores the proposed initial values of all modules of `client`, and ends their setup."""
+    for parameter in list_live_parameters():
+        if parameter.table.client is client:
+            parameter.enter_phase(Phase.READING)
 
 
 def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]:
