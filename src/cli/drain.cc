@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kMovePollInterval = 100ms;
 
+}  // namespace
+
 uint64_t count_bytes_in_running_copies(const StatusResponse& status) {
   uint64_t byte_count = 0;
   for (const ServerStatus& server : status.servers) {
@@ -20,8 +22,6 @@ uint64_t count_bytes_in_running_copies(const StatusResponse& status) {
   }
   return byte_count;
 }
-
-}  // namespace
 
 void wait_for_moves(const ClusterFile& cluster, DrainTimeouts timeouts, std::string_view goal,
                     const std::function<bool(const StatusResponse&)>& is_done) {
@@ -40,7 +40,7 @@ void wait_for_moves(const ClusterFile& cluster, DrainTimeouts timeouts, std::str
 }
 
 void drain_servers(const ClusterFile& cluster, const ServerActionRequest& request, DrainTimeouts timeouts,
-                   const std::function<void(const ClusterMap&)>& check_map) {
+                   const std::function<void(const StatusResponse&)>& check_status) {
   call_manager<ServerActionResponse>(cluster, request, timeouts.manager_call);
   wait_for_moves(cluster, timeouts, "the drain", [&](const StatusResponse& status) {
     const auto is_drained = [&](ServerId server) {
@@ -50,7 +50,7 @@ void drain_servers(const ClusterFile& cluster, const ServerActionRequest& reques
     };
     if (status.store_status.is_ok() && !status.map.ranges.empty() && std::ranges::all_of(request.servers, is_drained))
       return true;
-    check_map(status.map);
+    check_status(status);
     // Other servers may have failed meanwhile.
     call_manager<ServerActionResponse>(cluster, request, timeouts.manager_call);
     return false;

@@ -13,14 +13,16 @@ struct DrainTimeouts {
   Duration progress = manager_call;  // In which neither the map nor a copy has advanced.
 };
 
+uint64_t count_bytes_in_running_copies(const StatusResponse& status);
+
 /// Polls the cluster's status until `is_done` accepts it. `goal` completes the error message "waiting for ...".
 void wait_for_moves(const ClusterFile& cluster, DrainTimeouts timeouts, std::string_view goal,
                     const std::function<bool(const StatusResponse&)>& is_done);
 
 /// Returns when the servers of `request` hold nothing. Throws if the drain is refused, or becomes impossible.
-/// `check_map` is called with each map that is polled until then, and may throw to end the wait.
+/// `check_status` is called with each status that is polled until then, and may throw to end the wait.
 void drain_servers(
     const ClusterFile& cluster, const ServerActionRequest& request, DrainTimeouts timeouts,
-    const std::function<void(const ClusterMap&)>& check_map = [](const ClusterMap&) {});
+    const std::function<void(const StatusResponse&)>& check_status = [](const StatusResponse&) {});
 
 }  // namespace chainps

@@ -22,12 +22,12 @@
 namespace chainps {
 namespace {
 
-void run_server(ServerOptions options, const TerminationSignals& signals, std::optional<Duration> drain_timeout) try {
+void run_server(ServerOptions options, const TerminationSignals& signals, Duration grace_period) try {
   while (true) {
     ExternalServer external(options.cluster, [&] { return signals.has_pending_signal(); });
     options.prepare_directory = std::bind_front(&ExternalServer::prepare_directory, &external);
     ServerProcess process(options);
-    if (external.wait_for_recovery()) return stop_server_on_signal(process, options.cluster, signals, drain_timeout);
+    if (external.wait_for_recovery()) return stop_server_on_signal(process, options.cluster, signals, grace_period);
   }
 } catch (const Error& error) {
   if (error.get_code() != StatusCode::kCancelled || !signals.has_pending_signal()) throw;
@@ -38,21 +38,25 @@ ServerOptions& configure_server_command(CLI::App& command) {
   const auto cluster_file = std::make_shared<std::string>();
   const auto options = std::make_shared<ServerOptions>();
   add_cluster_option(command, *cluster_file);
-  const auto drain_timeout = std::make_shared<std::optional<Duration>>();
-  command
-      .add_option_function<uint32_t>(
-          "--drain-timeout", [drain_timeout](uint32_t timeout_s) { *drain_timeout = timeout_s * 1s; },
-          "Seconds to drain on SIGTERM before saving, or 0 for no limit (default: 10, but no limit with disk "
-          "durability or while another server of its ranges is stopped)")
-      ->type_name("N")
-      ->take_last();
-  command.callback([cluster_file, options, drain_timeout] {
+  const auto grace_period = std::make_shared<Duration>(kDefaultGracePeriod);
+  const auto add_grace_option = [&](const std::string& name, Duration offset, const std::string& description) {
+    const auto set_grace_period = [grace_period, offset](uint32_t time_s) {
+      *grace_period = time_s == 0 ? kUnlimitedGracePeriod : time_s * 1s + offset;
+    };
+    command.add_option_function<uint32_t>(name, set_grace_period, description)->type_name("N")->trigger_on_parse();
+  };
+  add_grace_option(
+      "--grace-period", 0s,
+      fmt::format("Seconds between SIGTERM and SIGKILL, or 0 for no limit (default: {})", kDefaultGracePeriod / 1s));
+  add_grace_option("--drain-timeout", kStopReserve,
+                   fmt::format("The same as a --grace-period that is {} s longer", kStopReserve / 1s));
+  command.callback([cluster_file, options, grace_period] {
     options->cluster = ClusterFile::read(*cluster_file);
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.
     Buffer::reserve_blocks(64 * kMiB);
-    run_server(*options, signals, *drain_timeout);
+    run_server(*options, signals, *grace_period);
   });
   return *options;
 }

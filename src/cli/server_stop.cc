@@ -1,6 +1,7 @@
 #include "cli/server_stop.h"
 
-#include <atomic>
+#include <mutex>
+#include <optional>
 #include <system_error>
 #include <thread>
 
@@ -9,94 +10,104 @@
 #include "base/log.h"
 #include "cli/drain.h"
 #include "client/blocking_calls.h"
+#include "membership/server_actions.h"
 
-// A scheduler sends SIGKILL about 30 s after SIGTERM. The timeouts leave most of that time to the disk.
 namespace chainps {
 namespace {
 
 /// The managers are often stopped together with the servers.
-constexpr DrainTimeouts kStopDrainTimeouts{.manager_call = 2s, .progress = 10s};
-/// How long a drain continues while every member of one of the server's ranges is stopping.
-constexpr Duration kLastCopyDrainTimeout = 10s;
-/// The part of a scheduler's grace period that docs/stopping.md reserves for the drain.
-constexpr Duration kDefaultDrainTimeout = 10s;
+constexpr Duration kStopCallTimeout = 2s;
+constexpr Duration kDrainProgressTimeout = 10s;
 constexpr Duration kSavePollInterval = 10ms;
+/// Less than a small cloud volume sustains. It decides only how early a save starts.
+constexpr double kMinSaveBytesPerSecond = 50e6;
 
-/// Whether every range that names `server` has another member that is not about to stop.
-bool has_other_serving_members(const ClusterMap& map, ServerId server) {
-  return std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
-    const auto is_other = [&](ServerId member) {
-      return member != server && map.find_server(member)->state == ServerState::kServing;
-    };
-    return !contains_value(range.list_referenced_servers(), server) || std::ranges::any_of(range.members, is_other);
-  });
-}
+/// The drain of a server that has received SIGTERM. Its disk may vanish with the machine, so it drains for as long as
+/// possible. Its drain may not complete, so it writes its save meanwhile.
+///
+/// Invariant: the signal and the grace period alone fix the deadline. No map postpones it, since none postpones
+/// SIGKILL.
+class StopDrain {
+ public:
+  StopDrain(ServerProcess& process, const TerminationSignals& signals, Duration grace_period)
+      : process_(process),
+        signals_(signals),
+        deadline_(grace_period == kUnlimitedGracePeriod ? TimePoint::max()
+                                                        : TimePoint::clock::now() + grace_period - kStopReserve) {}
 
-/// Returns a thread that begins the stop of `process`, and sets `lacks_targets`, once its map shows that the managers
-/// must refuse its drain. Their answer may take a second, and meanwhile the server would receive more replicas from
-/// other stopping servers than its disk can save.
-std::jthread watch_drain_targets(ServerProcess& process, std::atomic<bool>& lacks_targets) {
-  const auto poll_map = [&](const std::stop_token& stop_token) {
-    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kSavePollInterval)) {
-      if (!process.lacks_drain_targets()) continue;
-      process.advance_stop();
-      write_log("leaving the service, because too few servers remain for a drain");
-      lacks_targets = true;
-      return;
+  /// Returns once the server holds nothing. Throws if the drain has ended earlier.
+  void wait_for_completion(const ClusterFile& cluster) {
+    enforce_limits();
+    throw_if_ended();
+    const std::jthread watcher = start_watcher();
+    drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {process_.get_id()}},
+                  {.manager_call = kStopCallTimeout, .progress = Duration::max()},
+                  [this](const StatusResponse& status) {
+                    enforce_limits();
+                    throw_if_ended();
+                    check_progress(status);
+                  });
+  }
+
+ private:
+  /// A call to the managers may take seconds, which the save must not wait for.
+  std::jthread start_watcher() {
+    try {
+      return std::jthread([this](const std::stop_token& stop_token) {
+        for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kSavePollInterval)) enforce_limits();
+      });
+    } catch (const std::system_error&) {
+      return {};  // A task limit must not prevent the stop.
     }
-  };
-  try {
-    return std::jthread(poll_map);
-  } catch (const std::system_error&) {
-    return {};  // A task limit must not prevent the stop.
   }
-}
 
-/// Returns 0, which means no limit, if a SIGKILL leaves the replicas on disk anyway, or if a range of `server` has a
-/// stopped server that has not been restarted. A scale-down of one server after another would otherwise stop all
-/// members of that range before its first copy ends.
-Duration choose_drain_timeout(const ClusterMap& map, ServerId server) {
-  const auto is_still_stopped = [&](ServerId other) {
-    return map.is_stopped(other) && std::ranges::none_of(map.servers, [&](const ServerRecord& record) {
-             const ServerInfo& stopped = map.find_server(other)->info;
-             return record.is_available() &&
-                    (record.info.name == stopped.name || record.info.has_directory_of(stopped));
-           });
-  };
-  const bool has_stopped_peer = std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
-    return range.has_member(server) &&
-           std::ranges::any_of(range.former_members, is_still_stopped, &FormerMember::server);
-  });
-  return has_stopped_peer || map.durability == Durability::kDisk ? Duration{} : kDefaultDrainTimeout;
-}
+  /// Starts the early save when it is due, and begins the stop once the drain must end.
+  void enforce_limits() {
+    const std::scoped_lock lock(mutex_);
+    if (end_reason_) return;
+    end_reason_ = find_end_reason();
+    if (!end_reason_) return;
+    process_.advance_stop();
+    write_log("leaving the service, because {}", *end_reason_);
+  }
 
-void try_drain_server(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals,
-                      std::optional<Duration> drain_timeout) {
-  const TimePoint start_time = TimePoint::clock::now();
-  const ServerId server = process.get_id();
-  std::atomic<bool> lacks_targets = false;
-  const std::jthread watcher = watch_drain_targets(process, lacks_targets);
-  write_log("draining before the exit; a second signal skips the drain");
-  TimePoint deadline = TimePoint::clock::now() + kLastCopyDrainTimeout;
-  const bool is_timeout_explicit = drain_timeout.has_value();
-  const auto check_drain = [&](const ClusterMap& map) {
+  std::optional<std::string_view> find_end_reason() {
+    const Duration remaining_time = deadline_ - TimePoint::clock::now();
+    if (remaining_time <= 0s) return "--grace-period is about to end";
+    if (signals_.try_take_signal()) return "a second signal has arrived";
+    // Until the managers refused its drain, the server would receive the replicas of the other stopping servers.
+    if (process_.lacks_drain_targets()) return "too few servers remain for a drain";
+    const double save_time_s = static_cast<double>(process_.get_allocated_bytes()) / kMinSaveBytesPerSecond;
+    if (to_seconds(remaining_time) <= save_time_s && !std::exchange(is_saving_, true))
+      write_log("starting the save while the drain continues");
+    if (is_saving_ && !process_.advance_early_save()) return "its disk is slower than the pushes";
+    return std::nullopt;
+  }
+
+  void throw_if_ended() {
+    const std::scoped_lock lock(mutex_);
+    if (end_reason_) throw_error(StatusCode::kCancelled, "{}", *end_reason_);
+  }
+
+  /// Any copy counts, because those of this server may be queued behind it. A new map does not: each stop causes one,
+  /// so stalled drains would time out one after another.
+  void check_progress(const StatusResponse& status) {
     const TimePoint now = TimePoint::clock::now();
-    if (signals.try_take_signal()) throw_error(StatusCode::kCancelled, "a second signal has arrived");
-    if (lacks_targets) throw_error(StatusCode::kCancelled, "too few servers remain");
-    const bool has_other_members = has_other_serving_members(map, server);
-    if (has_other_members) deadline = now + kLastCopyDrainTimeout;
-    if (now >= deadline) throw_error(StatusCode::kTimeout, "every member of a range is stopping");
-    if (!drain_timeout) drain_timeout = choose_drain_timeout(map, server);
-    if ((is_timeout_explicit || has_other_members) && *drain_timeout > 0s && now - start_time >= *drain_timeout)
-      throw_error(StatusCode::kTimeout, "--drain-timeout of {} s has expired", *drain_timeout / 1s);
-  };
-  try {
-    drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {server}}, kStopDrainTimeouts,
-                  check_drain);
-  } catch (const Error& error) {
-    write_warning("stopping without a complete drain: {}", error.get_status().message);
+    const std::pair progress(count_needed_ranges(status.map, process_.get_id()), count_bytes_in_running_copies(status));
+    if (std::exchange(progress_, progress) != progress) progress_time_ = now;
+    if (now - progress_time_ >= kDrainProgressTimeout)
+      throw_error(StatusCode::kTimeout, "no replica has moved for {} s", kDrainProgressTimeout / 1s);
   }
-}
+
+  ServerProcess& process_;
+  const TerminationSignals& signals_;
+  const TimePoint deadline_;
+  std::pair<size_t, uint64_t> progress_;
+  TimePoint progress_time_ = TimePoint::clock::now();
+  std::mutex mutex_;  // Protects the members below.
+  bool is_saving_ = false;
+  std::optional<std::string_view> end_reason_;
+};
 
 /// Whether several members of `range` have snapshots of its current epoch, from which a rebuild can start.
 bool has_current_snapshots(const StatusResponse& status, const RangeConfig& range) {
@@ -112,7 +123,7 @@ bool has_current_snapshots(const StatusResponse& status, const RangeConfig& rang
 /// rebuild can need it. That other members serve does not suffice, because both may crash before the repair ends.
 bool is_dispensable(ServerId server, MapVersion adopted_version, const ClusterFile& cluster) {
   try {
-    const StatusResponse status = fetch_status(cluster, kStopDrainTimeouts.manager_call);
+    const StatusResponse status = fetch_status(cluster, kStopCallTimeout);
     const ClusterMap& map = status.map;
     if (map.version < adopted_version || map.find_server(server) == nullptr || map.is_available(server)) return false;
     return std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
@@ -161,8 +172,15 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
 }  // namespace
 
 void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals,
-                           std::optional<Duration> drain_timeout) {
-  if (signals.wait_for_signal() != SIGINT) try_drain_server(process, cluster, signals, drain_timeout);
+                           Duration grace_period) {
+  if (signals.wait_for_signal() != SIGINT) {
+    write_log("draining before the exit; a second signal skips the drain");
+    try {
+      StopDrain(process, signals, grace_period).wait_for_completion(cluster);
+    } catch (const Error& error) {
+      write_warning("stopping without a complete drain: {}", error.get_status().message);
+    }
+  }
   save_replicas(process, cluster);
 }
 

@@ -32,4 +32,13 @@ std::optional<ServerId> choose_repair_joiner(const ClusterMap& map, const RangeC
   });
 }
 
+std::optional<ServerId> choose_drain_joiner(const ClusterMap& map, RangeConfig range,
+                                            const std::vector<ServerId>& target_chain, const MoveBudget& budget) {
+  std::erase_if(range.members, [&](ServerId member) {
+    return !contains_value(target_chain, member) && map.find_server(member)->state == ServerState::kDraining;
+  });
+  if (range.members.size() + range.joiners.size() >= map.replica_count) return std::nullopt;
+  return choose_repair_joiner(map, range, target_chain, budget);
+}
+
 }  // namespace chainps

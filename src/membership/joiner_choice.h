@@ -17,4 +17,8 @@ bool is_independent_of_participants(const ClusterMap& map, const RangeConfig& ra
 std::optional<ServerId> choose_repair_joiner(const ClusterMap& map, const RangeConfig& range,
                                              const std::vector<ServerId>& target_chain, const MoveBudget& budget);
 
+/// Returns the joiner that a repair would choose if the draining members had failed, or nullopt if `range` needs none.
+std::optional<ServerId> choose_drain_joiner(const ClusterMap& map, RangeConfig range,
+                                            const std::vector<ServerId>& target_chain, const MoveBudget& budget);
+
 }  // namespace chainps

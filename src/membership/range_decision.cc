@@ -115,11 +115,15 @@ class RangePlanner {
   }
 
   void converge_members(std::vector<ServerId>& members) const {
+    // A joiner from outside the target chain was chosen for a draining member. Replacing another would repeat the copy.
+    const bool has_substitute =
+        std::ranges::any_of(current_.joiners, [&](ServerId joiner) { return !contains_value(target_, joiner); });
     const auto get_removal_priority = [&](ServerId member) {
       const auto shares_domain = [&](ServerId other) {
         return other != member && map_.share_failure_domain(member, other);
       };
-      return std::pair(!contains_value(target_, member), std::ranges::any_of(members, shares_domain));
+      const bool is_replaced = has_substitute && map_.find_server(member)->state == ServerState::kDraining;
+      return std::tuple(!contains_value(target_, member), is_replaced, std::ranges::any_of(members, shares_domain));
     };
     while (members.size() > map_.replica_count) {
       members.erase(std::ranges::max_element(members, {}, get_removal_priority));
@@ -139,6 +143,10 @@ class RangePlanner {
     for (const ServerId server : target_) {
       if (!is_independent_of_participants(map_, next, server)) continue;
       if (budget_.can_add_joiner(next, server)) next.joiners.push_back(server);
+    }
+    while (const std::optional<ServerId> joiner = choose_drain_joiner(map_, next, target_, budget_)) {
+      if (!budget_.can_add_joiner(next, *joiner)) break;
+      next.joiners.push_back(*joiner);
     }
   }
 

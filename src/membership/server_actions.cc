@@ -2,6 +2,7 @@
 
 #include "base/containers.h"
 #include "base/error.h"
+#include "membership/joiner_choice.h"
 #include "membership/move_budget.h"
 #include "membership/ring_decision.h"
 #include "ring/balance.h"
@@ -50,6 +51,19 @@ Status check_target_memory(const ClusterMap& map, const ShareLimits& limits) {
                        map.format_names({server}), 100 * share, 100 * limits.at(server));
   }
   return {};
+}
+
+/// A drain that cannot complete is still of use: one moved replica saves a range whose members all lose their disks.
+Status check_drain_targets(const ClusterMap& map, const std::vector<ServerId>& servers, const ShareLimits& limits) {
+  const MoveBudget budget(map, limits);
+  Status status;
+  for (const RangeConfig& range : map.ranges) {
+    if (std::ranges::find_first_of(range.members, servers) == range.members.end()) continue;
+    if (!range.joiners.empty() || choose_drain_joiner(map, range, get_target_chain(map, range), budget)) return {};
+    status = make_status(StatusCode::kResourceExhausted, "no server has the memory for a replica of {}",
+                         map.format_names(servers));
+  }
+  return status;
 }
 
 Status shrink_ring(MapDecision& decision, const std::vector<ServerId>& servers, const ShareLimits& limits) {
@@ -107,8 +121,7 @@ Status start_drain(MapDecision& decision, const std::vector<ServerId>& servers, 
   assign_spares(decision, {.share_limits = limits});
   // A refusal stops the server for good, so a pause of another must not end all accepted drains at once.
   if (Status status = check_serving_count(map, is_accepted); !status.is_ok()) return status;
-  if (is_accepted && std::ranges::any_of(map.ring, may_return)) return {};  // Each move still checks the memory.
-  return check_target_memory(map, limits);
+  return is_accepted ? Status{} : check_drain_targets(map, servers, limits);
 }
 
 Status check_removal(const ClusterMap& map, ServerId server, bool is_heard, bool accepts_data_loss,

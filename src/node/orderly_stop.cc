@@ -3,12 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "node/replica_set.h"
 
 namespace chainps {
-namespace {
-/// Each buffers one step of its file, so this bounds the memory of a stop.
-constexpr ptrdiff_t kMaxActiveSaverCount = 32;
-}  // namespace
 
 OrderlyStop::OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas,
                          MapVersion map_version)

@@ -60,6 +60,20 @@ void ReplicaSet::adopt_map(const ClusterMap& previous_map) {
   separation_timer_.fire_within(0s);
 }
 
+bool ReplicaSet::advance_early_save() {
+  constexpr uint64_t kMaxUnsyncedBytes = 256 * kMiB;
+  ptrdiff_t active_count = 0;
+  uint64_t unsynced_bytes = 0;
+  for (const auto& [id, replica] : replicas_) {
+    if (active_count < kMaxActiveSaverCount) replica->start_early_snapshot();
+    const ReplicaWriter* snapshot = replica->get_early_snapshot();
+    if (snapshot == nullptr) continue;
+    if (!snapshot->has_complete_snapshot()) ++active_count;
+    unsynced_bytes += snapshot->count_unsynced_bytes();
+  }
+  return unsynced_bytes <= kMaxUnsyncedBytes;
+}
+
 std::vector<std::unique_ptr<Replica>> ReplicaSet::release_replicas() {
   std::vector<std::unique_ptr<Replica>> replicas;
   for (auto& [id, replica] : std::exchange(replicas_, {})) replicas.push_back(std::move(replica));

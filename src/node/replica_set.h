@@ -12,6 +12,9 @@
 
 namespace chainps {
 
+/// Per thread. Each buffers one step of its file, so this bounds the memory of a save.
+inline constexpr ptrdiff_t kMaxActiveSaverCount = 32;
+
 /// The replicas of one server thread. Creates and drops them as the map changes, and routes frames to them.
 class ReplicaSet {
  public:
@@ -23,6 +26,8 @@ class ReplicaSet {
   /// server without which the managers have recovered a lost map, and they evict it for its refusal.
   [[nodiscard]] Status validate_memberships(const ClusterMap& map) const;
   void adopt_map(const ClusterMap& previous_map);
+  /// Starts the next early snapshots: see Replica. Returns false if too much of them waits in memory for the disk.
+  bool advance_early_save();
   /// Leaves the set empty.
   std::vector<std::unique_ptr<Replica>> release_replicas();
 

@@ -50,6 +50,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   /// it had died.
   void set_excludes_workers(bool excludes_workers) { excludes_workers_ = excludes_workers; }
 
+  bool advance_early_save() { return replicas_.advance_early_save(); }
   /// The first call makes the thread stop for good: it ends its roles and adopts no further map.
   OrderlyStop& begin_stop();
   [[nodiscard]] bool is_stopping() const { return stop_.has_value(); }

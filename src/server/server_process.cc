@@ -158,6 +158,15 @@ class ServerProcess::State {
     return lacks_targets;
   }
 
+  [[nodiscard]] size_t get_allocated_bytes() const { return memory_.get_allocated_bytes(); }
+
+  bool advance_early_save() {
+    bool is_current = true;
+    for (ServerThread& thread : threads_)
+      thread.run_task([&] { is_current = thread.node.advance_early_save() && is_current; });
+    return is_current;
+  }
+
   StopProgress advance_stop() {
     StopProgress progress;
     StopMarker marker;
@@ -236,6 +245,10 @@ const std::string& ServerProcess::get_data_directory() const { return state_->ge
 bool ServerProcess::lacks_drain_targets() const { return state_->lacks_drain_targets(); }
 
 Status ServerProcess::check_files() const { return state_->check_files(); }
+
+size_t ServerProcess::get_allocated_bytes() const { return state_->get_allocated_bytes(); }
+
+bool ServerProcess::advance_early_save() { return state_->advance_early_save(); }
 
 StopProgress ServerProcess::advance_stop() { return state_->advance_stop(); }
 

@@ -47,6 +47,9 @@ class ServerProcess {
   [[nodiscard]] const std::string& get_data_directory() const;
   /// Whether the server's own map has too few other serving servers and spares to take over its ranges.
   [[nodiscard]] bool lacks_drain_targets() const;
+  [[nodiscard]] size_t get_allocated_bytes() const;
+  /// Call it periodically to write the save while the server still serves. Returns false if the disk falls behind.
+  [[nodiscard]] bool advance_early_save();
   /// See DataDirectoryLock::check_files().
   [[nodiscard]] Status check_files() const;
   /// The first call ends the server's part in every range. Repeat it until the server has stopped.

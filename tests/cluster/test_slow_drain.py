@@ -1,17 +1,20 @@
 """Stops of servers whose replicas take longer to copy than a scheduler's grace period."""
 
+import shutil
 import signal
 import subprocess
 import time
 
 import numpy as np
 import pytest
+from counting_workers import check_counts, run_workers, wait_for_steps
 from harness import list_servers, wait_until
-from test_stop import METRICS_PORT, is_ready
+from test_stop import METRICS_PORT, is_ready, wait_for_exits
 
 import chainps
 
 GRACE_PERIOD_S = 30
+INCOMPLETE_DRAIN_MESSAGE = "without a complete drain"
 IDS = np.arange(100_000)  # 26 MB, whose copy takes 52 s at 4 Mbit/s.
 
 
@@ -61,7 +64,36 @@ def check_drain_completes(cluster, name):
         stop_server(cluster, name, timeout_s=13)
     remove_copy_rate_limits(cluster)
     assert cluster.processes[name].wait(60) == 0
-    assert "--drain-timeout" not in cluster.read_log(name)
+    assert INCOMPLETE_DRAIN_MESSAGE not in cluster.read_log(name)
+
+
+def check_rows_without_directories(cluster, names, ids=IDS):
+    """As after the preemption of spot machines."""
+    for name in names:
+        assert INCOMPLETE_DRAIN_MESSAGE not in cluster.read_log(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+    assert cluster.get_status()["healthy"]
+    with chainps.connect(cluster.file) as client:
+        assert all((client.get_table("item").pull(part) == 1).all() for part in np.array_split(ids, 10))
+
+
+def start_and_fill_servers(cluster, memory_fraction):
+    """Starts ten servers with three replicas each, and returns the ids of their rows."""
+    cluster.configure_nodes(servers=10, ranges=10, thread_count=1, memory_limit="64MiB")
+    for name in cluster.servers:
+        cluster.node_commands[name].append("--grace-period=0")
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    row_count = 0
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 64, chainps.SGD(lr=1))
+        while (
+            np.mean([server["allocated_bytes"] for server in cluster.get_status()["servers"]]) < memory_fraction * 2**26
+        ):
+            table.push(np.arange(row_count, row_count + 10_000), -np.ones((10_000, 64), np.float32))
+            client.flush()
+            row_count += 10_000
+    return np.arange(row_count)
 
 
 def test_slow_drain_ends_with_a_save_within_the_grace_period(namespace_cluster):
@@ -114,22 +146,59 @@ def test_restarted_server_is_not_ready_while_no_server_can_copy_its_former_range
         time.sleep(0.1)
 
 
-def test_drain_timeout_of_zero_lets_a_slow_drain_complete(namespace_cluster):
-    start_with_slow_spares(namespace_cluster, "--drain-timeout=0")
+@pytest.mark.parametrize("option", ["--grace-period=0", "--drain-timeout=0"])
+def test_unlimited_grace_period_lets_a_slow_drain_complete(namespace_cluster, option):
+    start_with_slow_spares(namespace_cluster, "--grace-period=10", option)
     check_drain_completes(namespace_cluster, "server-0")
 
 
-def test_default_timeout_does_not_stop_all_members_of_a_range(namespace_cluster):
+def test_all_members_of_a_range_complete_their_slow_drains(namespace_cluster):
     cluster = namespace_cluster
-    start_with_slow_spares(cluster, spare_count=3)
-    for name in cluster.servers:
-        cluster.signal_nodes(signal.SIGTERM, name)
-        time.sleep(1)
-    log = wait_until(lambda: cluster.read_log("server-0"), lambda text: "without a complete drain" in text)
-    assert "--drain-timeout" not in log
+    start_with_slow_spares(cluster, "--grace-period=120", spare_count=3)
+    cluster.signal_nodes(signal.SIGTERM, *cluster.servers[1:])
+    check_drain_completes(cluster, "server-0")
+    wait_for_exits(cluster, *cluster.servers)
+    check_rows_without_directories(cluster, cluster.servers)
 
 
-@pytest.mark.xfail(reason="each drain ends after 10 s", raises=pytest.fail.Exception, strict=False)
+def test_neighbours_complete_their_drains_although_the_next_server_lacks_memory(namespace_cluster):
+    cluster = namespace_cluster
+    ids = start_and_fill_servers(cluster, memory_fraction=0.5)  # The next server would hold twice as much.
+    neighbours = cluster.get_chain()
+    cluster.signal_nodes(signal.SIGTERM, *neighbours)
+    wait_for_exits(cluster, *neighbours)
+    check_rows_without_directories(cluster, neighbours, ids)
+
+
+def test_drains_without_progress_time_out_together(namespace_cluster):
+    cluster = namespace_cluster
+    start_and_fill_servers(cluster, memory_fraction=0.6)
+    stopping = cluster.servers[:6]
+    cluster.signal_nodes(signal.SIGTERM, *stopping)
+    exit_times = []
+    for name in stopping:
+        assert cluster.processes[name].wait(60) == 0
+        if "no replica has moved" in cluster.read_log(name):
+            exit_times.append(cluster.processes[name].log_file.stat().st_mtime)
+    assert len(exit_times) >= 2
+    assert max(exit_times) - min(exit_times) < 10  # Each waits for 10 s.
+
+
+def test_save_that_is_written_during_the_drain_has_every_push(namespace_cluster):
+    cluster = namespace_cluster
+    start_with_slow_spares(cluster, "--grace-period=12", spare_count=3)
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        cluster.signal_nodes(signal.SIGTERM, *cluster.servers)
+        assert [cluster.processes[name].wait(12) for name in cluster.servers] == [0] * 3
+        for name in cluster.servers:
+            assert "starting the save while the drain continues" in cluster.read_log(name)
+        remove_copy_rate_limits(cluster)
+        cluster.start_nodes(*cluster.servers)
+        wait_for_steps(steps)
+    assert (check_counts(cluster) >= steps).all()
+
+
 def test_two_simultaneous_drains_use_the_whole_grace_period(namespace_cluster):
     start_with_slow_spares(namespace_cluster, spare_count=2)
     namespace_cluster.signal_nodes(signal.SIGTERM, "server-1")
@@ -142,19 +211,7 @@ def test_second_server_of_a_scale_down_completes_its_drain(namespace_cluster):
     check_drain_completes(namespace_cluster, "server-1")
 
 
-@pytest.mark.parametrize(
-    "server_arguments",
-    [
-        pytest.param(["--drain-timeout=2"], id="explicit"),
-        pytest.param(
-            [],
-            id="default",
-            marks=pytest.mark.xfail(
-                reason="the default timeout does not apply", raises=subprocess.TimeoutExpired, strict=False
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("server_arguments", [["--drain-timeout=2"], []], ids=["explicit", "default"])
 def test_slow_drain_times_out_while_another_server_is_stopped(namespace_cluster, server_arguments):
     start_with_slow_spares(namespace_cluster, *server_arguments, spare_count=2)
     stop_server(namespace_cluster, "server-0", stop_signal=signal.SIGINT)

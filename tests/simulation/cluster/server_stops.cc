@@ -41,6 +41,12 @@ bool has_stop_marker(const SimulatedServer* server) {
 
 }  // namespace
 
+void begin_early_save(SimulatedServer& server) {
+  if (!server.is_running()) return;
+  write_trace("early save of {}", server.info.name);
+  for (ServerNode& node : server.nodes) node.advance_early_save();
+}
+
 void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit,
                        uint32_t power_loss_percent) {
   if (!server.is_alive() || server.is_stopping()) return;

@@ -1,3 +1,4 @@
+#include "cluster/operator_actions.h"
 #include "cluster/server_stops.h"
 #include "faults/fault.h"
 
@@ -17,6 +18,15 @@ void stop_and_restart_server(FaultContext& context, SimulatedServer& server) {
 
 void stop_server(FaultContext& context) { stop_and_restart_server(context, context.draw_server()); }
 
+/// Other faults strike while the server serves, drains and writes its save.
+void stop_server_after_early_save(FaultContext& context) {
+  SimulatedServer& server = context.draw_server();
+  if (context.random.draw_boolean(30))
+    request_server_action(context.simulation, ServerAction::kDrainForRestart, server);
+  begin_early_save(server);
+  context.schedule_undo([&context, &server] { stop_and_restart_server(context, server); });
+}
+
 /// The signals arrive together, or so far apart that the first files are outdated.
 void stop_all_servers(FaultContext& context) {
   Random& random = context.random;
@@ -25,6 +35,9 @@ void stop_all_servers(FaultContext& context) {
   for (uint32_t index = 0; stops_managers && index < Cluster::kManagerCount; ++index) {
     context.cluster.get_manager(index).crash();
     context.schedule_undo([&context, index] { context.cluster.restart_manager(index); });
+  }
+  if (random.draw_boolean(30)) {
+    for (SimulatedServer* server : context.cluster.list_live_servers()) begin_early_save(*server);
   }
   const Duration max_delay = random.draw_choice<Duration>({1ms, 20ms, 300ms});
   for (SimulatedServer* server : context.cluster.list_live_servers()) {
@@ -56,6 +69,7 @@ void force_rebuild_from_stop_files(FaultContext& context) {
 
 std::vector<Fault> list_stop_faults() {
   return {{"stop_server", 6, stop_server},
+          {"stop_server_after_early_save", 3, stop_server_after_early_save},
           {"stop_all_servers", 4, stop_all_servers},
           {"force_rebuild_from_stop_files", 3, force_rebuild_from_stop_files}};
 }

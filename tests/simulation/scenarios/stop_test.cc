@@ -48,6 +48,27 @@ TEST(OrderlyStop, TrainingContinuesAfterEveryNodeHasStoppedAndTheFilesAreRemoved
   }
 }
 
+TEST(OrderlyStop, AStopCompletesTheSnapshotsThatBeganWhileItsServerServed) {
+  run_scenario({.cluster = {.server_count = 3, .range_count = 1, .max_thread_count = 1}}, [](Scenario& scenario) {
+    const auto list_snapshots = [](const SimulatedServer& server) {
+      std::vector<std::string> paths;
+      for (const auto& [path, file] : server.data_disk.files) {
+        if (path.ends_with(".snapshot")) paths.push_back(path);
+      }
+      return paths;
+    };
+    const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+    for (SimulatedServer* server : servers) begin_early_save(*server);
+    scenario.train_for(1s);
+    const std::vector<std::string> early_snapshots = list_snapshots(*servers.front());
+    EXPECT_EQ(early_snapshots.size(), 1);
+    stop_every_manager(scenario);
+    stop_every_server(scenario);
+    EXPECT_EQ(list_snapshots(*servers.front()), early_snapshots);
+    restore_power(scenario.cluster);
+  });
+}
+
 TEST(OrderlyStop, SurvivesASecondStopInEachEpochOfTheRestart) {
   for (uint64_t epoch_count = 0; epoch_count <= 3; ++epoch_count) {
     run_scenario({}, [&](Scenario& scenario) {

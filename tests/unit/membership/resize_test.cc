@@ -158,19 +158,36 @@ TEST_F(ResizeTest, DrainIsRefusedWithoutEnoughServersOrMemory) {
   limits[ServerId{4}] = 0.9;
   for (const ServerAction action : {ServerAction::kDrain, ServerAction::kDrainForRestart}) {
     EXPECT_THAT(apply_action(action, make_ids({1, 2})), HasSubstr("2 serving servers would remain"));
-    EXPECT_THAT(apply_action(action, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
     EXPECT_THAT(apply_action(action, make_ids({7})), HasSubstr("no server with id"));
   }
+  EXPECT_THAT(apply_action(ServerAction::kDrain, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
+  for (const ServerId server : map.ring) limits[server] = 0.76;
+  EXPECT_THAT(apply_action(ServerAction::kDrainForRestart, make_ids({1})), HasSubstr("no server has the memory"));
 }
 
-TEST_F(ResizeTest, AcceptedDrainWaitsForTheMemoryOfAnEvictedServer) {
-  start_cluster(5, 64);
-  limits[ServerId{4}] = 0.95;
+TEST_F(ResizeTest, StopDrainMovesTheReplicasThatFitAndOverfillsNoServer) {
+  start_cluster(4, 64);
+  limits[ServerId{4}] = 0.9;
   EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
-  map.find_server(ServerId{2})->state = ServerState::kEvicted;
+  finish_copies();
+  EXPECT_EQ(map.count_held_ranges(ServerId{4}), 57);
+  EXPECT_EQ(map.count_held_ranges(ServerId{1}), 7);
   EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, make_ids({1})), "");
-  map.find_server(ServerId{2})->state = ServerState::kCrashed;
-  EXPECT_THAT(apply_action(ServerAction::kDrainForRestart, make_ids({1})), HasSubstr("s4 would hold 100.0%"));
+}
+
+TEST_F(ResizeTest, StopDrainsOfNeighboursUseAnyServerWithMemory) {
+  start_cluster(16, 16);
+  for (const ServerId server : map.ring) limits[server] = 4.1 / 16;
+  const std::vector<ServerId> neighbours = map.ranges.front().members;
+  for (const ServerId server : neighbours) EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, {server}), "");
+  EXPECT_NEAR(finish_copies(), 3, 1e-6);
+  for (const ServerId server : map.ring) EXPECT_LE(map.count_held_ranges(server), 4);
+  for (const ServerId server : neighbours) EXPECT_EQ(map.count_held_ranges(server), 0);
+
+  apply_observations({.failures = {{neighbours[0]}, {neighbours[1]}, {neighbours[2]}}});
+  add_servers(3);
+  finish_copies();
+  expect_even_shares();
 }
 
 TEST_F(ResizeTest, AcceptedRetirementWaitsForTheMemoryOfAnEvictedServer) {
