@@ -103,10 +103,7 @@ class FileClient final : private ConnectionHandler {
 };
 
 std::vector<ServerInfo> list_reachable_servers(const ClusterFile& cluster, Duration timeout) {
-  std::vector<ServerInfo> servers;
-  for (const ServerStatus& server : fetch_status(cluster, timeout).servers) {
-    if (server.is_reachable) servers.push_back(server.info);
-  }
+  std::vector<ServerInfo> servers = fetch_status(cluster, timeout).list_reachable_servers();
   if (servers.empty()) throw_error(StatusCode::kUnavailable, "no server is reachable");
   return servers;
 }
@@ -208,6 +205,12 @@ struct Downloader {
 };
 
 }  // namespace
+
+Manifest download_manifest(const ClusterFile& cluster, const std::string& directory, Duration timeout) {
+  return Downloader{EventLoop(cluster.read_credentials()), list_reachable_servers(cluster, timeout), directory, timeout}
+      .download_newest_manifests()
+      .front();
+}
 
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                            const std::filesystem::path& output_directory, Duration timeout) {

@@ -5,6 +5,9 @@
 // Blocking operations on the checkpoint files of all reachable servers. They throw Error.
 namespace chainps {
 
+/// Returns the newest manifest in `directory` on the servers.
+Manifest download_manifest(const ClusterFile& cluster, const std::string& directory, Duration timeout);
+
 /// Copies one intact file of each range, then the manifest, from `directory` on the servers to `output_directory`.
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                            const std::filesystem::path& output_directory, Duration timeout);

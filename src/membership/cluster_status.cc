@@ -131,8 +131,9 @@ std::string format_removal_command(const std::vector<ServerId>& servers) {
 
 StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ProgressMonitor& progress,
                                 const ManagerSettings& settings, TimePoint now) {
-  StatusResponse response{
-      .is_healthy = !map.ranges.empty(), .expected_server_count = settings.server_count, .map = map};
+  StatusResponse response{.is_healthy = !map.ranges.empty(),
+                          .expected_server_count = settings.apply_origin(map.origin).server_count,
+                          .map = map};
   for (const ServerRecord& record : map.servers) {
     response.servers.push_back(describe_server(servers.at(record.info.id), settings.failure_timeout, now));
   }

@@ -230,7 +230,13 @@ bool ManagerNode::is_restore_unfinished() const {
 }
 
 std::string ManagerNode::describe_worker_refusal() const {
-  if (is_restore_unfinished()) return fmt::format("{}; if it was interrupted, repeat it", kUnfinishedRestoreMessage);
+  if (is_restore_unfinished()) {
+    const RestoreStatus& restore = restore_status_;
+    return fmt::format("{}: {}", kUnfinishedRestoreMessage,
+                       restore.problem.empty()
+                           ? fmt::format("{} of {} parts are loaded", restore.loaded_part_count, restore.part_count)
+                           : restore.problem);
+  }
   for (const auto& [id, server] : detector_.get_servers()) {
     if (get_map().is_available(id) && server.threads.front().heartbeat.has_final_checkpoint)
       return "the servers have taken a final checkpoint; if 'chainps down' was interrupted, repeat it";
@@ -250,6 +256,7 @@ StatusResponse ManagerNode::get_status() const {
     const ServerHeartbeat& heartbeat = detector_.get_servers().at(server.info.id).threads.front().heartbeat;
     server.stored_owner = heartbeat.stored_registry.value_or(heartbeat.registry).highest_owner;
   }
+  if (is_restore_unfinished()) response.restore = restore_status_;
   response.worker_refusal = describe_worker_refusal();
   response.has_healthy_ranges = response.is_healthy;
   if (!response.worker_refusal.empty() || publisher_.get_fence()) response.is_healthy = false;
@@ -455,7 +462,8 @@ Status ManagerNode::check_readiness() const {
   if (get_map().ranges.empty() || publisher_.get_fence()) {
     const Status store_status = get_store_status();
     if (!store_status.is_ok()) return {StatusCode::kUnavailable, store_status.message};
-    return make_status(StatusCode::kUnavailable, "the cluster waits for {} servers to start", settings_.server_count);
+    return make_status(StatusCode::kUnavailable, "the cluster waits for {} servers to start",
+                       settings_.apply_origin(get_map().origin).server_count);
   }
   // No data is left to protect, and a new worker needs the map to learn that.
   if (std::ranges::all_of(get_map().ranges, &RangeConfig::is_lost)) return {};

@@ -43,6 +43,8 @@ class ManagerNode : public ConnectionHandler {
   [[nodiscard]] const ClusterMap& get_successor_map() const { return successor_map_; }
   [[nodiscard]] StatusResponse get_status() const;
   void set_checkpoint_status(CheckpointStatus status);
+  [[nodiscard]] bool is_restore_unfinished() const;
+  void set_restore_status(RestoreStatus status) { restore_status_ = std::move(status); }
 
  private:
   struct OpenedSession {
@@ -86,7 +88,6 @@ class ManagerNode : public ConnectionHandler {
   [[nodiscard]] bool hears_established_server() const;
   /// Returns kUnavailable unless this manager may issue owner numbers and table ids.
   [[nodiscard]] Status check_readiness() const;
-  [[nodiscard]] bool is_restore_unfinished() const;
   [[nodiscard]] std::string describe_worker_refusal() const;
 
   Transport& transport_;
@@ -113,6 +114,7 @@ class ManagerNode : public ConnectionHandler {
   std::deque<OpenedSession> opened_sessions_;
   std::string checkpoint_directory_;
   TimePoint checkpoint_time_;
+  RestoreStatus restore_status_;
   Timer tick_timer_;
   Timer decision_timer_;
   Timer answer_timer_;

@@ -21,6 +21,14 @@ struct ManagerSettings {
   bool shuffles_tokens = false;
   /// Suffices for a server whose heartbeats are steady, if a chain neighbour is the witness. See Suspicion.
   Duration min_failure_timeout = 100ms;
+
+  /// Returns these settings with the counts that a restore has chosen.
+  [[nodiscard]] ManagerSettings apply_origin(const ClusterOrigin& origin) const {
+    ManagerSettings settings = *this;
+    if (origin.server_count != 0) settings.server_count = std::max(origin.server_count, replica_count);
+    if (origin.range_count != 0) settings.range_count = std::min(origin.range_count, kMaxRangeCount);
+    return settings;
+  }
 };
 
 /// Returns kInvalidArgument, naming the setting and its value, unless a cluster can start with `settings`.

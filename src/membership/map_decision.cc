@@ -160,7 +160,7 @@ void prune_servers(ClusterMap& map) {
 
 std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations& observations,
                                       const ManagerSettings& settings) {
-  if (map.ranges.empty()) return bootstrap_cluster(observations.candidates, settings);
+  if (map.ranges.empty()) return bootstrap_cluster(observations.candidates, settings.apply_origin(map.origin));
   MapDecision decision{map};
   for (const ServerFailure& failure : observations.failures) apply_failure(decision, failure);
   for (const ServerId server : observations.false_crashes) withdraw_verdict(decision, server);

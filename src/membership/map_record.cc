@@ -45,7 +45,7 @@ std::string mark_map_record(std::string_view record, RecoveryCause cause) {
 
 ClusterMap make_restored_map(const ClusterMap& previous, int64_t unix_time_s) {
   constexpr size_t kMaxReplacedClusterCount = 16;
-  ClusterOrigin origin = previous.origin;
+  ClusterOrigin origin{previous.origin.restore_generation, previous.origin.replaced_clusters};
   // The time orders it behind the restores that etcd has lost. If the clock is wrong, their servers refuse to join.
   origin.restore_generation = std::max<uint64_t>(origin.restore_generation + 1, std::max<int64_t>(unix_time_s, 0));
   std::vector<ClusterId>& clusters = origin.replaced_clusters;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -13,6 +14,12 @@ struct ClusterOrigin {
   /// 0 unless a restore has created the cluster. It then replaces every cluster with a lower number.
   uint64_t restore_generation = 0;
   std::vector<ClusterId> replaced_clusters;  // Those that the restores found in etcd, the latest last.
+  uint64_t restore_id = 0;                   // Of the RestoreRequest in etcd. 0 if 0.3.0 or earlier has restored it.
+  // The size at which the cluster starts. 0: that of the managers' cluster file.
+  uint32_t server_count = 0;
+  uint32_t range_count = 0;
+
+  static constexpr std::array kEarlierFieldCounts = {2, 2, 2};
 
   bool operator==(const ClusterOrigin&) const = default;
 };

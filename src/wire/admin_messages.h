@@ -44,6 +44,16 @@ struct CheckpointStatus {
   Duration age{};
 };
 
+/// A restore that has not finished. See checkpoint/restore_shares.h for its parts.
+struct RestoreStatus {
+  std::string location;
+  uint32_t part_count = 0;
+  uint32_t loaded_part_count = 0;
+  std::vector<uint32_t> unheld_parts;  // No server has their files, so the command must load them.
+  std::string problem;                 // What it waits for. Empty while it makes progress.
+  bool has_failed = false;             // It continues only if it is repeated.
+};
+
 struct RecentFailure {
   std::string server_name;
   ServerState state{};  // kEvicted or kCrashed.
@@ -75,6 +85,15 @@ struct StatusResponse {
   FailureSummary failures;
   bool has_healthy_ranges = false;  // Like `is_healthy`, but regardless of `worker_refusal`.
   std::string worker_refusal;       // If not empty, why the cluster admits no worker. It is then not healthy.
+  std::optional<RestoreStatus> restore;
+
+  [[nodiscard]] std::vector<ServerInfo> list_reachable_servers() const {
+    std::vector<ServerInfo> result;
+    for (const ServerStatus& server : servers) {
+      if (server.is_reachable) result.push_back(server.info);
+    }
+    return result;
+  }
 };
 
 enum class ServerAction : uint32_t {

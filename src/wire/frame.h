@@ -92,6 +92,10 @@ enum class FrameType : uint32_t {
   kRemoveCheckpointRequest = 147,
   kFileResponse = 148,
 
+  // checkpoint/restore_shares.h
+  kShareRequest = 152,
+  kShareResponse = 153,
+
   // Only in the files of a checkpoint.
   kCheckpointStop = 156,
   kCheckpointManifest = 157,
