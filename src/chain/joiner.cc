@@ -142,7 +142,11 @@ LogIndex Joiner::get_safe_index() const {
 }
 
 void Joiner::check_memory() {
-  if (server_.memory.get_usage().can_copy_rows()) {
+  MemoryUsage usage = server_.memory.get_usage();
+  // The save of this replica would replace its files, so a directory above the disk limit still gets its ranges back.
+  if (usage.is_limited_by_disk() && server_.map.has_inherited_replica(server_.id, config_))
+    usage.limit_bytes = usage.configured_limit_bytes;
+  if (usage.can_copy_rows()) {
     memory_deadline_.reset();
     echoed_chunk_number_ = received_chunk_number_;
     return;
@@ -155,8 +159,9 @@ void Joiner::check_memory() {
 
 void Joiner::abandon_copy() {
   record_probe("copy_abandoned");
-  write_warning("abandoned the copy of range {}: rows take {} bytes, and --memory-limit is {}",
-                to_underlying(config_.id), server_.memory.get_allocated_bytes(), server_.memory.get_limit_bytes());
+  const MemoryUsage usage = server_.memory.get_usage();
+  write_warning("abandoned the copy of range {}: rows take {} of {} bytes; {}", to_underlying(config_.id),
+                usage.used_bytes, usage.limit_bytes, usage.describe_remedy());
   is_copy_abandoned_ = true;
   catch_up_.reset();
   TableSet& tables = get_log()->get_state().tables;

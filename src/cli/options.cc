@@ -57,6 +57,15 @@ void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint
       ->type_name("SIZE");
 }
 
+void add_disk_limit_option(CLI::App& command, uint64_t& disk_limit_bytes) {
+  command
+      .add_option("--disk-limit", disk_limit_bytes,
+                  "Disk space per server. The memory limit is at most half of it, or a fifth with disk durability "
+                  "(default: the free space, divided among the servers that share it)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->type_name("SIZE");
+}
+
 void add_encryption_option(CLI::App& command, Encryption& encryption) {
   add_mode_option(command, "--encryption", encryption, kEncryptionNames,
                   "Which connections use TLS (default: remote, those that leave the machine)");

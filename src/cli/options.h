@@ -20,6 +20,7 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint32
 void add_ring_options(CLI::App& command, uint32_t& server_count, uint32_t& range_count, uint32_t& replica_count);
 /// Adds --threads and --memory-limit.
 void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint64_t& memory_limit_bytes);
+void add_disk_limit_option(CLI::App& command, uint64_t& disk_limit_bytes);
 void add_encryption_option(CLI::App& command, Encryption& encryption);
 void add_durability_option(CLI::App& command, Durability& durability);
 

@@ -22,6 +22,18 @@ int compute_max_copy_count(const ClusterMap& map) {
   return std::max(kMaxCopiesPerServer, static_cast<int>(replicas_per_server) / kMaxCopyRoundCount);
 }
 
+/// Returns the share of the ring that `server` holds or has in the files of an earlier process, or 0 without such files.
+double compute_inherited_share(const ClusterMap& map, ServerId server) {
+  double share = 0;
+  bool has_files = false;
+  for (const RangeConfig& range : map.ranges) {
+    const bool is_inherited = map.has_inherited_replica(server, range);
+    if (is_inherited || range.has_member(server) || range.has_joiner(server)) share += range.arc.get_share();
+    has_files = has_files || is_inherited;
+  }
+  return has_files ? share : 0;
+}
+
 }  // namespace
 
 ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& servers) {
@@ -45,7 +57,14 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
   if (total_bytes == 0) return limits;
   const double share_per_byte = kMaxPlannedMemoryFraction * total_share / static_cast<double>(total_bytes);
   for (const auto& [id, server] : servers) {
-    const double limit = share_per_byte * static_cast<double>(server.threads.front().heartbeat.memory_limit_bytes);
+    const ServerHeartbeat& heartbeat = server.threads.front().heartbeat;
+    double limit = share_per_byte * static_cast<double>(heartbeat.memory_limit_bytes);
+    // The disk limit never keeps a server from the replicas whose files it has: see Joiner::check_memory().
+    if (limit < kMaxNeededShare && heartbeat.memory_limit_bytes < heartbeat.configured_memory_limit_bytes &&
+        server.is_available()) {
+      const double max_limit = share_per_byte * static_cast<double>(heartbeat.configured_memory_limit_bytes);
+      limit = std::clamp(compute_inherited_share(map, id) + kShareResolution, limit, max_limit);
+    }
     if (!server.has_reported() || limit >= kMaxNeededShare) continue;
     limits[id] = std::floor(limit / kShareResolution) * kShareResolution;
   }

@@ -40,7 +40,7 @@ RowReservations::~RowReservations() { CHAINPS_CHECK(reserved_rows_.empty()); }
 
 // Estimates are far too high for pushes to existing rows. Limiting their sum limits the room that they can hide.
 bool RowReservations::is_memory_ample(const Buffer& fragment) const {
-  const MemoryUsage allocation{memory_.get_allocated_bytes(), memory_.get_limit_bytes()};
+  const MemoryUsage allocation{memory_.get_allocated_bytes(), memory_.get_usage().limit_bytes};
   return memory_.get_reserved_bytes() + estimate_growth_bytes(fragment) <=
              allocation.get_free_bytes() / kAmpleMemoryDivisor &&
          !assigns_optimizer_state(fragment);

@@ -16,8 +16,15 @@ inline constexpr double kCopyMemoryMargin = 0.125;
 
 struct MemoryUsage {
   uint64_t used_bytes = 0;
-  uint64_t limit_bytes = 0;
+  uint64_t limit_bytes = 0;             // The lower of `configured_limit_bytes` and what the disk can save.
+  uint64_t configured_limit_bytes = 0;  // --memory-limit.
 
+  [[nodiscard]] bool is_limited_by_disk() const { return limit_bytes < configured_limit_bytes; }
+  /// Says how to raise `limit_bytes`, for error messages.
+  [[nodiscard]] const char* describe_remedy() const {
+    return is_limited_by_disk() ? "free disk space or raise --disk-limit, which bounds the memory limit"
+                                : "raise --memory-limit";
+  }
   [[nodiscard]] uint64_t get_free_bytes() const { return limit_bytes - std::min(used_bytes, limit_bytes); }
   [[nodiscard]] bool can_copy_rows() const {
     return static_cast<double>(used_bytes) < (1 + kCopyMemoryMargin) * static_cast<double>(limit_bytes);
@@ -40,7 +47,12 @@ class MemorySource {
   }
 
   [[nodiscard]] virtual size_t get_allocated_bytes() const = 0;
+  /// The configured limit. get_usage() has the one that applies.
   [[nodiscard]] virtual size_t get_limit_bytes() const = 0;
+
+  /// Lowers the limit of get_usage() to what the server's disk can save.
+  void set_savable_bytes(size_t byte_count) { savable_bytes_.store(byte_count, std::memory_order_relaxed); }
+  [[nodiscard]] size_t get_savable_bytes() const { return savable_bytes_.load(std::memory_order_relaxed); }
 
   /// Accounts for memory that is promised to rows that do not exist yet.
   void resize_reservation(size_t old_bytes, size_t new_bytes) {
@@ -49,7 +61,8 @@ class MemorySource {
   [[nodiscard]] size_t get_reserved_bytes() const { return reserved_bytes_.load(std::memory_order_relaxed); }
   /// Counts allocated and reserved memory.
   [[nodiscard]] MemoryUsage get_usage() const {
-    return {get_allocated_bytes() + get_reserved_bytes(), get_limit_bytes()};
+    const size_t limit_bytes = get_limit_bytes();
+    return {get_allocated_bytes() + get_reserved_bytes(), std::min(limit_bytes, get_savable_bytes()), limit_bytes};
   }
 
   /// Announces that get_allocated_bytes() may soon reach `total_bytes`, so that pages can be faulted in beforehand.
@@ -58,6 +71,7 @@ class MemorySource {
 
  private:
   std::atomic<size_t> reserved_bytes_ = 0;
+  std::atomic<size_t> savable_bytes_ = SIZE_MAX;
 };
 
 }  // namespace chainps

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <filesystem>
+
+#include "node/server_node.h"
+#include "os/file.h"
+#include "os/space_reservation.h"
+
+namespace chainps {
+
+struct CapacityOptions {
+  uint64_t disk_limit_bytes = 0;  // 0: the server's share of the free space.
+  /// False lifts the disk's bound on the memory limit, but makes every stop a crash. It suits a model that checkpoints
+  /// protect, or a benchmark, on a disk that is too small for it. See journal/one-capacity.md.
+  bool saves_replicas = true;
+};
+
+/// What one thread of a server knows about the use of its disk.
+struct DiskDemand {
+  uint32_t server_count = 1;  // The available servers of the cluster on its file system, with itself.
+  uint64_t unsaved_bytes = 0;  // What the thread would write at a stop, beyond the files that this replaces.
+};
+
+/// Returns the number of data directories of available servers on the file system of `server`, with its own.
+uint32_t count_file_system_servers(const ClusterMap& map, const ServerInfo& server);
+
+/// Call it on the thread of `node`.
+DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server);
+
+/// Bounds a server's memory by its disk.
+///
+/// Invariant: a server holds only what it can save, whatever made it take a replica. Every push, copy and restore
+/// already respects the memory limit, so that limit is lowered to a fraction of the disk limit, and the managers need
+/// not know about disks. The rest of the disk is for the margin of copies, joiner logs, synced entries and the snapshot
+/// that replaces another. Files that can grow without a bound, such as checkpoints, leave get_reservation() unused.
+///
+/// The default disk limit never falls when the disk fills, because the server's own checkpoints and synced files would
+/// then stop repairs. It rises when space is freed, as when the servers of a file system delete the files of a stop.
+class Capacity {
+ public:
+  /// Lowers the limit of `memory`. The files of `cluster` in `directory` count as available space.
+  Capacity(const CapacityOptions& options, const std::filesystem::path& directory, Durability durability,
+           ClusterId cluster, MemorySource& memory);
+
+  /// See ServerInfo::file_system_id.
+  [[nodiscard]] uint64_t get_file_system_id() const;
+  [[nodiscard]] const SpaceReservation& get_reservation() const { return reservation_; }
+
+  /// Call it periodically, with the sum of all threads. It may block on the disk.
+  void update_limits(const DiskDemand& demand);
+
+ private:
+  [[nodiscard]] uint64_t get_disk_limit_bytes() const;
+  void apply_disk_limit();
+
+  CapacityOptions options_;
+  Durability durability_;
+  MemorySource& memory_;
+  FileDescriptor directory_;
+  SpaceReservation reservation_;
+  uint64_t inherited_bytes_;
+  uint64_t initial_free_bytes_;
+  uint64_t max_free_bytes_;
+  /// Never falls: a server that has stopped leaves its files, although the map no longer lists it.
+  uint32_t max_server_count_ = 1;
+  uint64_t logged_limit_bytes_;
+};
+
+}  // namespace chainps
