@@ -66,6 +66,10 @@ void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
   }
   const bool is_client = clients_.record_activity(connection);
   if (!is_client && service_ != nullptr && service_->try_handle_frame(connection, frame)) return;
+  if (!is_client && options_.answer_restore_call) {
+    if (Buffer response = options_.answer_restore_call(frame, map_); !response.empty())
+      return transport_.send_frame(connection, std::move(response));
+  }
   const Status status = is_client ? handle_client_frame(connection, std::move(frame)) : handle_hello(connection, frame);
   if (status.is_ok()) return;
   transport_.send_frame(connection, encode_message(ConnectionError{status}));
@@ -242,6 +246,7 @@ void ServerNode::adopt_map(const Buffer& frame) {
   const MapVersion min_version =
       std::max(map_.version + 1, is_bug_seeded("no_map_fence") ? kNoMapVersion : fence_.min_version);
   if (!update || (update->map.version < min_version && !replaces_cluster(update->map))) return;
+  if (update->map.origin.restore_generation < options_.min_restore_generation) return;
   if (service_ != nullptr && !service_->accepts_map(update->map)) return;
   if (const Status status = validate_map(update->map); !status.is_ok()) {
     map_error_ = status.message;
@@ -282,6 +287,8 @@ void ServerNode::adopt_map(const Buffer& frame) {
 }
 
 void ServerNode::suspend_service(const ServiceSuspension& suspension) {
+  if (suspension.cluster_id == map_.cluster_id && suspension.reason.code == StatusCode::kWrongCluster)
+    options_.on_replacement();
   if (!history_guard_.record_suspension(suspension)) return;
   if (options_.thread_index == 0) write_error("this server refuses clients: {}", suspension.reason.message);
   clients_.close_connections();

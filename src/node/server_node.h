@@ -30,6 +30,12 @@ struct ServerNodeOptions {
   BatchPoster post_batch;  // Required if the server has several threads.
   /// An error refuses a StopRequest, because the replicas then exist only in memory.
   std::function<Status()> check_files = [] { return Status{}; };
+  /// Called once a restore has replaced the thread's cluster. The server must then start again under a new id.
+  std::function<void()> on_replacement = [] {};
+  /// After such a start, lower generations are refused: a manager that lags would bind it to the old cluster again.
+  uint64_t min_restore_generation = 0;
+  /// Returns the response if `frame` is a call of checkpoint/restore_shares.h, and otherwise an empty buffer.
+  std::function<Buffer(const Buffer& frame, const ClusterMap& map)> answer_restore_call;
 };
 
 /// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,
