@@ -3,9 +3,11 @@
 
 #include <memory>
 #include <optional>
+#include <thread>
 
 #include "base/buffer.h"
 #include "base/error.h"
+#include "base/log.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/server_stop.h"
@@ -22,12 +24,25 @@
 namespace chainps {
 namespace {
 
+/// Returns nullopt once a signal is pending, and the options of the next process once a restore has replaced its
+/// cluster.
+std::optional<ServerOptions> wait_for_replacement(const ServerProcess& process, const TerminationSignals& signals) {
+  for (; !signals.has_pending_signal(); std::this_thread::sleep_for(10ms)) {
+    if (auto options = process.get_successor_options()) return options;
+  }
+  return std::nullopt;
+}
+
 void run_server(ServerOptions options, const TerminationSignals& signals, Duration grace_period) try {
   while (true) {
     ExternalServer external(options.cluster, [&] { return signals.has_pending_signal(); });
     options.prepare_directory = std::bind_front(&ExternalServer::prepare_directory, &external);
     ServerProcess process(options);
-    if (external.wait_for_recovery()) return stop_server_on_signal(process, options.cluster, signals, grace_period);
+    if (!external.wait_for_recovery()) continue;
+    std::optional<ServerOptions> successor_options = wait_for_replacement(process, signals);
+    if (!successor_options) return stop_server_on_signal(process, options.cluster, signals, grace_period);
+    write_log("a restore has replaced the cluster, so this server starts again");
+    options = *std::move(successor_options);
   }
 } catch (const Error& error) {
   if (error.get_code() != StatusCode::kCancelled || !signals.has_pending_signal()) throw;

@@ -14,8 +14,7 @@ std::string describe_history(const ServerHeartbeat& heartbeat, HistoryRelation r
   const std::string& name = heartbeat.server.name;
   const uint64_t cluster = to_underlying(heartbeat.cluster_id);
   if (relation == HistoryRelation::kReplaced) {
-    return fmt::format("a restore has replaced cluster {:016x} of server {:?}; restart that server to add it", cluster,
-                       name);
+    return fmt::format("a restore has replaced cluster {:016x} of server {:?}", cluster, name);
   }
   if (relation == HistoryRelation::kSuccessor) {
     return fmt::format("etcd was rolled back to cluster {:016x}, which cluster {:016x} of server {:?} has replaced",

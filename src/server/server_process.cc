@@ -3,11 +3,13 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <deque>
 #include <future>
 
 #include "base/error.h"
 #include "base/log.h"
+#include "checkpoint/restore_shares.h"
 #include "checkpoint/service.h"
 #include "metrics/http_server.h"
 #include "metrics/loop_query.h"
@@ -113,6 +115,10 @@ class ServerProcess::State {
     info.disk_id = directory_->get_disk_id();
     directory_->get_options().add_predecessors(info);
     id_ = info.id;
+    info_ = info;
+    successor_options_ = options;
+    successor_options_.listen_address = listener_.get_address();
+    successor_options_.metrics_port = metrics_socket.get_local_address().port;
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
       ServerThread& thread = threads_.emplace_back(credentials, memory_, *directory_,
@@ -124,7 +130,9 @@ class ServerProcess::State {
                                                                      directory_->get_configuration(),
                                                                      options.on_stop_request,
                                                                      std::bind_front(&State::post_batch, this),
-                                                                     std::bind_front(&State::check_files, this)});
+                                                                     std::bind_front(&State::check_files, this),
+                                                                     [this] { is_replaced_ = true; },
+                                                                     options.min_restore_generation});
       targets.push_back({&thread.loop, &thread.node});
     }
     listener_.start(std::move(targets), id_);
@@ -193,6 +201,22 @@ class ServerProcess::State {
 
   [[nodiscard]] Status check_files() const { return directory_->check_files(); }
 
+  std::optional<ServerOptions> get_successor_options() {
+    if (!is_replaced_) return std::nullopt;
+    ClusterMap map;  // A thread that has adopted no map may adopt that of the new cluster at any time.
+    for (ServerThread& thread : threads_) {
+      thread.run_task([&] {
+        const ClusterMap& own_map = thread.node.get_map();
+        const bool is_older = own_map.origin.restore_generation < map.origin.restore_generation;
+        if (own_map.version != kNoMapVersion && (map.version == kNoMapVersion || is_older)) map = own_map;
+      });
+    }
+    ServerOptions options = successor_options_;
+    options.is_spare = is_spare_after_restore(map, info_);
+    options.min_restore_generation = map.origin.restore_generation + 1;
+    return options;
+  }
+
  private:
   void post_batch(uint32_t thread_index, FrameBatch batch) {
     ServerThread& thread = threads_[thread_index];
@@ -225,6 +249,9 @@ class ServerProcess::State {
   }
 
   ServerId id_{};
+  ServerInfo info_;
+  ServerOptions successor_options_;  // With the ports that this one has bound.
+  std::atomic<bool> is_replaced_ = false;
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;
   std::deque<ServerThread> threads_;
@@ -249,6 +276,8 @@ Status ServerProcess::check_files() const { return state_->check_files(); }
 size_t ServerProcess::get_allocated_bytes() const { return state_->get_allocated_bytes(); }
 
 bool ServerProcess::advance_early_save() { return state_->advance_early_save(); }
+
+std::optional<ServerOptions> ServerProcess::get_successor_options() const { return state_->get_successor_options(); }
 
 StopProgress ServerProcess::advance_stop() { return state_->advance_stop(); }
 

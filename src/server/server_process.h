@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -25,6 +26,7 @@ struct ServerOptions {
   std::function<void()> on_stop_request = [] {};  // Called on a background thread when an operator stops the cluster.
   /// Called with the data directory before the server uses it.
   std::function<void(const std::filesystem::path&)> prepare_directory = [](const std::filesystem::path&) {};
+  uint64_t min_restore_generation = 0;  // See ServerNodeOptions.
 };
 
 struct StopProgress {
@@ -52,6 +54,8 @@ class ServerProcess {
   [[nodiscard]] bool advance_early_save();
   /// See DataDirectoryLock::check_files().
   [[nodiscard]] Status check_files() const;
+  /// Once a restore has replaced the server's cluster, returns the options of the ServerProcess that is to succeed it.
+  [[nodiscard]] std::optional<ServerOptions> get_successor_options() const;
   /// The first call ends the server's part in every range. Repeat it until the server has stopped.
   StopProgress advance_stop();
 
