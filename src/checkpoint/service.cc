@@ -70,7 +70,7 @@ CheckpointResponse CheckpointService::answer_request(ConnectionId connection, Ch
       return {{StatusCode::kUnavailable, "the server has abandoned the checkpoint"}};
     }
     coordinator_ = connection;
-    task_ = std::make_shared<CheckpointTask>(context_, request);
+    task_ = std::make_shared<CheckpointTask>(context_, *store_, request);
     task_->start();
   }
   if (request.phase == CheckpointPhase::kSeal && !has_only_members(context_.node.get_map(), request.servers))
@@ -90,10 +90,10 @@ void CheckpointService::handle_message(ConnectionId connection, const ReadFileRe
     return send_response(make_status(StatusCode::kInvalidArgument, "{:?} is not a checkpoint's file", request.name),
                          {});
   }
-  const std::string path = request.directory + "/" + request.name;
+  const StoredFile file{request.directory, request.name};
   OpenFile& open_file = open_files_[connection];
-  if (open_file.path != path) open_file = {path, context_.files.open_file(path)};
-  open_file.file->read_bytes(send_response);
+  if (open_file.file != file) open_file = {file, store_->read_file(file)};
+  open_file.input->read_bytes(send_response);
 }
 
 // The manifest goes first, so that an interrupted removal leaves nothing that looks like a checkpoint.
@@ -103,11 +103,11 @@ void CheckpointService::handle_message(ConnectionId connection, const RemoveChec
     std::erase_if(names, [&](const auto& name) {
       return has_manifest ? name != kManifestName : !parse_range_file_name(name) && !is_temporary_manifest_name(name);
     });
-    for (const std::string& name : names) context_.files.remove_file(request.directory + "/" + name);
-    if (names.empty()) context_.files.remove_file(request.directory + "/");
+    for (const std::string& name : names) store_->remove_file({request.directory, name});
+    if (names.empty()) store_->remove_file({request.directory, ""});
     context_.transport.send_frame(connection, encode_message(FileResponse{status, names.empty()}));
   };
-  context_.files.list_directory(request.directory, remove_files);
+  store_->list_files(request.directory, remove_files);
 }
 
 }  // namespace chainps

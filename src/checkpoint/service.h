@@ -22,8 +22,8 @@ class CheckpointService final : public NodeService {
 
  private:
   struct OpenFile {
-    std::string path;
-    std::unique_ptr<InputFile> file;
+    StoredFile file;
+    std::unique_ptr<InputFile> input;
   };
 
   void handle_message(ConnectionId connection, CheckpointRequest& request);
@@ -34,6 +34,7 @@ class CheckpointService final : public NodeService {
   void update_worker_exclusion();
 
   CheckpointContext context_;
+  std::unique_ptr<CheckpointStore> store_ = make_checkpoint_store(context_.files);
   std::shared_ptr<CheckpointTask> task_;
   ConnectionId coordinator_{};
   /// The open connections that have had a task. A second one would be cut at the barrier of the first.

@@ -10,11 +10,14 @@ namespace {
 constexpr Duration kStepRetryDelay = 500us;
 }
 
-CheckpointTask::CheckpointTask(const CheckpointContext& context, CheckpointRequest request)
-    : context_(context), request_(std::move(request)), step_timer_(context.transport, [this] { take_step(); }) {}
+CheckpointTask::CheckpointTask(const CheckpointContext& context, CheckpointStore& store, CheckpointRequest request)
+    : context_(context),
+      store_(store),
+      request_(std::move(request)),
+      step_timer_(context.transport, [this] { take_step(); }) {}
 
 void CheckpointTask::start() {
-  context_.files.list_directory(request_.directory, [weak = weak_from_this()](const Status& status, const auto& names) {
+  store_.list_files(request_.directory, [weak = weak_from_this()](const Status& status, const auto& names) {
     if (const auto self = weak.lock()) self->check_directory(status, names);
   });
 }
@@ -56,7 +59,7 @@ bool CheckpointTask::advance_range(size_t index) {
   const RangeAssignment& assignment = request_.ranges[index];
   RangeLog* log = find_log(assignment);
   if (index == writers_.size() && log != nullptr) {
-    auto file = context_.files.create_file(get_path(get_range_file_name(request_.id, describe_file(index))));
+    auto file = store_.create_file(locate_file(get_range_file_name(request_.id, describe_file(index))));
     // The servers' logs and etcd may share the disk, and training stops if they cannot write.
     if (!request_.is_final) file->leave_free_space();
     writers_.push_back(std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_));
@@ -143,16 +146,16 @@ void CheckpointTask::publish_manifest() {
     self->status_ = status;
     self->is_waiting_for_disk_ = false;
     if (!status.is_ok()) return;
-    for (const std::string& name : self->stale_names_) self->context_.files.remove_file(self->get_path(name));
+    for (const std::string& name : self->stale_names_) self->store_.remove_file(self->locate_file(name));
   };
-  context_.files.publish_file(get_path(kManifestName), Buffer::copy_from(manifest_file_), finish_phase);
+  store_.publish_file(locate_file(kManifestName), Buffer::copy_from(manifest_file_), finish_phase);
 }
 
 bool CheckpointTask::may_be_published() const { return request_.phase >= CheckpointPhase::kSeal; }
 
 void CheckpointTask::remove_files() {
   for (size_t index = 0; index < writers_.size(); ++index) {
-    context_.files.remove_file(get_path(get_range_file_name(request_.id, describe_file(index))));
+    store_.remove_file(locate_file(get_range_file_name(request_.id, describe_file(index))));
   }
 }
 
@@ -170,9 +173,7 @@ RangeFile CheckpointTask::describe_file(size_t index) const {
   return {request_.ranges[index].range, context_.server.id, context_.server.name};
 }
 
-std::string CheckpointTask::get_path(std::string_view name) const {
-  return fmt::format("{}/{}", request_.directory, name);
-}
+StoredFile CheckpointTask::locate_file(std::string_view name) const { return {request_.directory, std::string(name)}; }
 
 size_t CheckpointTask::count_queued_bytes() const {
   size_t byte_count = 0;

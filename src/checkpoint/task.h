@@ -6,6 +6,7 @@
 
 #include "checkpoint/messages.h"
 #include "checkpoint/range_writer.h"
+#include "checkpoint/store.h"
 #include "node/server_node.h"
 
 namespace chainps {
@@ -31,7 +32,7 @@ struct CheckpointContext {
 /// One server thread's part in one checkpoint. Each loop iteration takes at most one step for one range.
 class CheckpointTask : public std::enable_shared_from_this<CheckpointTask> {
  public:
-  CheckpointTask(const CheckpointContext& context, CheckpointRequest request);
+  CheckpointTask(const CheckpointContext& context, CheckpointStore& store, CheckpointRequest request);
 
   /// Starts to write, unless the directory holds anything but the remains of failed checkpoints.
   void start();
@@ -56,10 +57,11 @@ class CheckpointTask : public std::enable_shared_from_this<CheckpointTask> {
   /// Returns null unless this thread is a member of the range, which has not been split.
   [[nodiscard]] RangeLog* find_log(const RangeAssignment& assignment) const;
   [[nodiscard]] RangeFile describe_file(size_t index) const;
-  [[nodiscard]] std::string get_path(std::string_view name) const;
+  [[nodiscard]] StoredFile locate_file(std::string_view name) const;
   [[nodiscard]] size_t count_queued_bytes() const;
 
   const CheckpointContext& context_;
+  CheckpointStore& store_;
   CheckpointRequest request_;  // The first of the current phase.
   Status status_;
   Cut cut_;

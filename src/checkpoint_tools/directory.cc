@@ -1,28 +1,26 @@
 #include "checkpoint_tools/directory.h"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
 
 #include <atomic>
 
 #include "base/error.h"
-#include "os/file.h"
+#include "checkpoint_tools/blocking_store.h"
 #include "os/parallel.h"
 
 namespace chainps {
 
 CheckpointDirectory::CheckpointDirectory(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
-  const std::filesystem::path manifest_path = path_ / kManifestName;
-  manifest_ = decode_manifest_file(read_file_bytes(manifest_path), manifest_path.native());
+  const StoredFile file{path_, std::string(kManifestName)};
+  manifest_ = decode_manifest_file(read_stored_file(file), file.get_path());
 }
 
 RangeReader CheckpointDirectory::open_copy(const RangeFile& file) const {
   const std::filesystem::path path = get_file_path(file);
-  const auto descriptor = std::make_shared<FileDescriptor>(open_file(path, O_RDONLY));
   try {
-    return {manifest_, file,
-            [=](uint64_t offset) { return read_file_range(*descriptor, path, offset, Buffer::kBlockBytes); }};
+    return {manifest_, file, open_stored_file({path_, path.filename()})};
   } catch (const Error& error) {
+    if (error.get_code() == StatusCode::kNotFound || error.get_code() == StatusCode::kIoError) throw;  // Has the path.
     throw_error(error.get_code(), "{}: {}", path.native(), error.what());
   }
 }

@@ -6,7 +6,8 @@
 
 namespace chainps {
 
-/// A checkpoint on a local or mounted file system. Methods are thread-safe, and throw an Error that names the file.
+/// A checkpoint that this process can read through its CheckpointStore. Methods are thread-safe, and throw an Error
+/// that names the file.
 class CheckpointDirectory {
  public:
   explicit CheckpointDirectory(const std::filesystem::path& path);
