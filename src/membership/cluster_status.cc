@@ -47,7 +47,10 @@ std::string describe_connection_fault(const ClusterMap& map, const ServerViews& 
 std::string describe_rebuild(const RangeConfig& range, const ServerView& target) {
   const ReplicaReport* report = target.find_report(range);
   const ReplicaPhase phase = report != nullptr && report->epoch == range.epoch ? report->phase : ReplicaPhase::kCopying;
-  if (phase == ReplicaPhase::kCaughtUp) return fmt::format("rebuilt on {}; waiting for more servers", target.info.name);
+  if (phase == ReplicaPhase::kCaughtUp) {
+    return fmt::format("rebuilt on {}; waiting for more servers with memory for it: start or remove the stopped ones",
+                       target.info.name);
+  }
   if (phase == ReplicaPhase::kRebuildFailed) {
     return fmt::format("the rebuild on {} failed; waiting for a former member", target.info.name);
   }

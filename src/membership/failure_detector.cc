@@ -32,9 +32,6 @@ constexpr int kWorkingServerTimeoutFactor = 10;
 constexpr int kStalledCatalogTimeoutFactor = 2;
 /// Servers that register within this many failure timeouts of each other join the ring together.
 constexpr int kRegistrationTimeoutFactor = 4;
-/// A server that has not registered this many failure timeouts after the last other one is no longer awaited,
-/// unless a range needs it.
-constexpr int kStartTimeoutFactor = 20;
 /// Servers that get SIGTERM within this of each other give up their drains before any range moves. The last three would
 /// otherwise receive all replicas, and might have neither the disk space nor the time to save them.
 constexpr Duration kStopDrainDelay = 1s;
@@ -97,14 +94,6 @@ Duration compute_quarantine_limit(const ClusterMap& map, const ServerViews& serv
 }
 
 /// Whether some range serves nothing until a stopped server starts, so that training waits in any case.
-bool awaits_stopped_server(const ClusterMap& map) {
-  return std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
-    return std::ranges::none_of(range.members, std::bind_front(&ClusterMap::is_available, &map)) && !range.is_lost &&
-           !is_rebuild_running(map, range) &&
-           std::ranges::any_of(range.list_referenced_servers(), std::bind_front(&ClusterMap::is_stopped, &map));
-  });
-}
-
 }  // namespace
 
 FailureDetector::FailureDetector(const ManagerSettings& settings, bool has_peers, TimePoint now)
@@ -352,8 +341,6 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   Observations observations{
       .share_limits = compute_share_limits(map, servers_),
       .has_recent_registration = now - registration_time_ < kRegistrationTimeoutFactor * failure_timeout_,
-      .may_be_starting =
-          now - registration_time_ < kStartTimeoutFactor * failure_timeout_ || awaits_stopped_server(map),
       .stored_replicas = collect_stored_replicas(servers_),
       .catch_up_candidates = find_catch_up_candidates(map, servers_),
       .isolated_ranges = find_isolated_ranges(map, servers_, failure_timeout_, now),

@@ -22,7 +22,8 @@ int compute_max_copy_count(const ClusterMap& map) {
   return std::max(kMaxCopiesPerServer, static_cast<int>(replicas_per_server) / kMaxCopyRoundCount);
 }
 
-/// Returns the share of the ring that `server` holds or has in the files of an earlier process, or 0 without such files.
+/// Returns the share of the ring that `server` holds or has in the files of an earlier process, or 0 without such
+/// files.
 double compute_inherited_share(const ClusterMap& map, ServerId server) {
   double share = 0;
   bool has_files = false;

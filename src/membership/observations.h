@@ -47,7 +47,6 @@ struct Observations {
   PhaseReports reports;                // Only the phases that call for a decision.
   ShareLimits share_limits;
   bool has_recent_registration = false;  // More servers may follow, and adding them together copies less.
-  bool may_be_starting = false;          // The same for much longer, since machines that boot together arrive apart.
   std::vector<ServerId> false_crashes;   // Alive, although the map lists them as crashed.
   std::set<ServerId> recent_crashes;     // Their verdicts are too new to report a range lost.
   std::set<ServerId> slow_servers;       // They were replaced for that, so other spares are used first.

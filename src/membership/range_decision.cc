@@ -203,13 +203,12 @@ class RangePlanner {
       if (!joiner || awaits_snapshots(*joiner)) break;
       next.joiners.push_back(*joiner);
     }
-    // The stopped members of a range that returns from its files are about to start too. Another server would pass its
-    // memory limit, and refuse the workers that have waited for the restart.
+    // A range that returns from its files waits for its stopped members, or for their removal. Another server would
+    // pass its memory limit, and refuse the new rows of all its ranges.
     const auto is_expected = [&](const FormerMember& former_member) {
       return map_.is_stopped(former_member.server) && contains_value(map_.ring, former_member.server);
     };
-    if (current_.rebuild && observations_.may_be_starting && std::ranges::any_of(current_.former_members, is_expected))
-      return;
+    if (current_.rebuild && std::ranges::any_of(current_.former_members, is_expected)) return;
     for (const ServerId server : target_) {
       if (next.list_participants().size() >= std::min(2U, map_.replica_count)) break;
       if (is_independent_of_participants(map_, next, server)) next.joiners.push_back(server);

@@ -154,7 +154,9 @@ void restore_failure_domains(MapDecision& decision, const Observations& observat
   };
   const ClusterMap& map = decision.map;
   const auto is_serving = [&](ServerId server) { return map.find_server(server)->state == ServerState::kServing; };
-  if (std::ranges::none_of(map.servers, is_candidate) || !std::ranges::all_of(map.ring, is_serving) || !is_settled(map))
+  // The ring need not be settled: without the returning server, its domain may lack the memory for that.
+  if (std::ranges::none_of(map.servers, is_candidate) || !std::ranges::all_of(map.ring, is_serving) ||
+      !list_new_servers(map).empty() || !std::ranges::all_of(map.ranges, std::bind_front(&ClusterMap::is_stable, &map)))
     return;
   MapDecision next = decision;
   for (ServerRecord& spare : next.map.servers) {

@@ -40,9 +40,12 @@ def test_servers_that_start_far_apart_stay_within_their_memory(namespace_cluster
     check_memory_after_partial_start(namespace_cluster, slice(3))
 
 
-@pytest.mark.xfail(reason="a range takes a second participant whatever its memory", strict=False)
 def test_servers_that_have_every_range_stay_within_their_memory_until_the_others_start(namespace_cluster):
-    check_memory_after_partial_start(namespace_cluster, slice(0, None, 3))
+    cluster = namespace_cluster
+    check_memory_after_partial_start(cluster, slice(0, None, 3))
+    assert "start or remove the stopped ones" in str(cluster.get_status())
+    cluster.start_nodes(*(name for name in cluster.servers if name not in cluster.servers[::3]))
+    cluster.wait_for_status(lambda status: status["healthy"])
 
 
 def test_table_creation_is_prompt_while_a_server_is_cut_from_the_managers(namespace_cluster):

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "membership/progress_monitor.h"
@@ -119,12 +118,12 @@ TEST_F(FailureDomainTest, ARestartedServerStaysASpareWithoutMemory) {
   EXPECT_EQ(list_domains(map.ring), "aac");
 }
 
-// Expected failure: the return waits for a settled ring, but the other server of its domain cannot hold every range.
 TEST_F(FailureDomainTest, ARestartedServerReturnsToServersThatAreOverHalfFull) {
   start_cluster("aabbcc", "a");
   for (const uint64_t number : {1, 2, 3, 4, 5, 6, 7, 105}) limits[ServerId{number}] = 0.83;
   restart_server(5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_domains(map.ring), "aabbcc"), "aaabbc");
+  EXPECT_EQ(list_domains(map.ring), "aabbcc");
+  EXPECT_TRUE(is_settled(map));
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ TEST_F(RestartTest, ASpareJoinsARebuildOnceNoMoreServersArrive) {
   EXPECT_EQ(get_record(7).state, ServerState::kServing);
 }
 
-TEST_F(RestartTest, AFullServerStandsInForStoppedMembersOnlyIfTheyStayAway) {
+TEST_F(RestartTest, AFullServerStandsInForStoppedMembersOnlyOnceTheyAreRemoved) {
   ClusterMap& map = decision_.map;
   for (const uint64_t number : {2, 3, 7}) get_record(number).state = ServerState::kStopped;
   RangeConfig& range = map.ranges[0];
@@ -55,9 +55,8 @@ TEST_F(RestartTest, AFullServerStandsInForStoppedMembersOnlyIfTheyStayAway) {
   observations_.reports = {{range.id, range.epoch, ServerId{1}, ReplicaPhase::kCaughtUp}};
   for (uint64_t number = 1; number <= 6; ++number) observations_.share_limits[ServerId{number}] = 0.6;
   const MoveBudget budget(map, observations_.share_limits);
-  observations_.may_be_starting = true;
   EXPECT_THAT(decide_range(map, range, observations_, budget).range.joiners, testing::IsEmpty());
-  observations_.may_be_starting = false;
+  for (const uint64_t number : {2, 3}) get_record(number).state = ServerState::kRemoved;
   EXPECT_THAT(decide_range(map, range, observations_, budget).range.joiners, testing::SizeIs(1));
 }
 
