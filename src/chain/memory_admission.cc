@@ -117,11 +117,11 @@ void MemoryAdmission::admit_fragment(Buffer fragment, size_t growth_bytes) {
 
 void MemoryAdmission::refuse_for_memory(const Buffer& request, const MemberUsage& member) const {
   replies_.refuse_request(
-      request,
-      {ReplyCode::kMemoryLimit,
-       fmt::format("the new rows would exceed the memory limit of server '{}', whose rows and pending pushes "
-                   "take {} of {} bytes: add servers, drop a table, or {}",
-                   server_.map.format_names({member.server}), member.usage.used_bytes, member.usage.limit_bytes, member.usage.describe_remedy())});
+      request, {ReplyCode::kMemoryLimit,
+                fmt::format("the new rows would exceed the memory limit of server '{}', whose rows and pending pushes "
+                            "take {} of {} bytes: add servers, drop a table, or {}",
+                            server_.map.format_names({member.server}), member.usage.used_bytes,
+                            member.usage.limit_bytes, member.usage.describe_remedy())});
 }
 
 void MemoryAdmission::release_window(LogIndex acknowledged_index) {

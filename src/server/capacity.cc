@@ -21,19 +21,19 @@ uint64_t get_disk_to_memory_ratio(Durability durability) { return durability == 
 
 FileDescriptor open_measured_directory(const std::filesystem::path& path) {
   FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.get() < 0) throw_system_error("cannot open {}", path.string());
+  if (!directory) throw_errno("cannot open {}", path.string());
   return directory;
 }
 
 dev_t read_device(const FileDescriptor& directory) {
   struct stat status{};
-  if (fstat(directory.get(), &status) != 0) throw_system_error("cannot stat the data directory");
+  if (fstat(directory.get(), &status) != 0) throw_errno("cannot stat the data directory");
   return status.st_dev;
 }
 
 uint64_t read_available_bytes(const FileDescriptor& directory) {
   struct statvfs status{};
-  if (fstatvfs(directory.get(), &status) != 0) throw_system_error("cannot measure the data directory");
+  if (fstatvfs(directory.get(), &status) != 0) throw_errno("cannot measure the data directory");
   return status.f_blocks > 0 ? uint64_t{status.f_bavail} * status.f_frsize : kUnlimitedDiskBytes;
 }
 
@@ -91,8 +91,8 @@ Capacity::Capacity(const CapacityOptions& options, const std::filesystem::path& 
   }
   if (const uint64_t available_bytes = initial_free_bytes_ + inherited_bytes_;
       options.disk_limit_bytes > available_bytes) {
-    write_warning("--disk-limit is {} bytes, but {:?} has space for {}, so a save may not fit", options.disk_limit_bytes,
-                  directory.string(), available_bytes);
+    write_warning("--disk-limit is {} bytes, but {:?} has space for {}, so a save may not fit",
+                  options.disk_limit_bytes, directory.string(), available_bytes);
   }
   apply_disk_limit();
 }

@@ -17,7 +17,7 @@ struct CapacityOptions {
 
 /// What one thread of a server knows about the use of its disk.
 struct DiskDemand {
-  uint32_t server_count = 1;  // The available servers of the cluster on its file system, with itself.
+  uint32_t server_count = 1;   // The available servers of the cluster on its file system, with itself.
   uint64_t unsaved_bytes = 0;  // What the thread would write at a stop, beyond the files that this replaces.
 };
 

@@ -184,8 +184,9 @@ struct ServerHeartbeat {
   uint32_t thread_index = 0;
   ClusterId cluster_id{};  // 0 before the first map.
   MapVersion map_version{};
-  uint64_t allocated_bytes = 0;  // Rows and indexes of the whole process.
-  uint64_t memory_limit_bytes = 0;
+  uint64_t allocated_bytes = 0;     // Rows and indexes of the whole process.
+  uint64_t memory_limit_bytes = 0;  // See MemoryUsage for both.
+  uint64_t configured_memory_limit_bytes = 0;
   std::vector<ReplicaReport> replicas;  // In the order of their range ids.
   std::vector<LinkReport> links;
   std::vector<WorkerId> abandoned_workers;  // Have staged fragments, and a disconnected or silent owner.
