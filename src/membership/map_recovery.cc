@@ -21,10 +21,15 @@ std::set<ServerId> list_range_witnesses(const ClusterMap& map) {
   return witnesses;
 }
 
+/// An operator may discard such a server at any time, so it counts as one that the map does not list.
+bool is_drained(const ClusterMap& map, const ServerRecord& record) {
+  return record.is_drain_requested && map.count_held_ranges(record.info.id) == 0;
+}
+
 std::set<ServerId> list_witnesses(const ClusterMap& map) {
   std::set<ServerId> witnesses = list_range_witnesses(map);
   for (const ServerRecord& record : map.servers) {
-    if (record.is_available()) witnesses.insert(record.info.id);
+    if (record.is_available() && !is_drained(map, record)) witnesses.insert(record.info.id);
   }
   return witnesses;
 }
@@ -33,7 +38,7 @@ std::set<ServerId> list_witnesses(const ClusterMap& map) {
 /// servers that returned after an eviction, a crash or a stop.
 void add_witnesses_for_old_directories(const ClusterMap& map, std::set<ServerId>& witnesses) {
   for (const ServerRecord& record : map.servers) {
-    if (record.may_have_data()) witnesses.insert(record.info.id);
+    if (record.may_have_data() && !is_drained(map, record)) witnesses.insert(record.info.id);
   }
 }
 

@@ -181,7 +181,7 @@ bool try_split_range(Simulation& simulation, RingPosition position) {
   const size_t range_index = map.find_range_index(position);
   const RangeConfig& range = map.ranges[range_index];
   if (!store.is_available || store.records[kMapKey] != encode_record(map)) return false;
-  if (!map.is_stable(range) || position == range.arc.last) return false;
+  if (!map.is_stable(range) || range.is_synced() || position == range.arc.last) return false;
   split_range(map, range_index, position);
   publish_successor_map(simulation, std::move(map));
   return true;
