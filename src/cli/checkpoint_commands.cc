@@ -4,7 +4,6 @@
 #include "checkpoint_tools/remote_files.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "launcher/local_cluster.h"
 #include "manager/restore.h"
 #include "os/unix_time.h"
 #include "safetensors/export.h"
@@ -68,7 +67,6 @@ void add_restore_command(CLI::App& app) {
     fmt::print("The checkpoint is intact. Start the servers now.\n");
     std::fflush(stdout);
     const ClusterId new_cluster = load_new_cluster(cluster, checkpoint, arguments.timeout);
-    LocalCluster::record_restore(arguments.cluster_file, checkpoint);
     finish_restore(cluster, arguments.timeout, new_cluster);
     print_checkpoint("Restored", checkpoint.get_manifest(), *directory);
   };

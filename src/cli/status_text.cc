@@ -2,9 +2,7 @@
 
 #include "base/containers.h"
 #include "base/text.h"
-#include "checkpoint_tools/save.h"
 #include "cli/status_report.h"
-#include "launcher/local_model.h"
 #include "membership/cluster_status.h"
 
 namespace chainps {
@@ -53,28 +51,11 @@ std::string format_summary(const StatusResponse& response) {
                      map.version);
 }
 
-/// Nothing is stopped or discarded before the checkpoint has been verified.
-std::string list_restore_steps(const StatusReport& report) {
-  const std::filesystem::path directory = report.response.checkpoint->directory;
-  const std::string cluster = quote_shell_word(report.cluster_file);
-  std::string source = quote_shell_word(directory);
-  std::string verification = fmt::format("chainps restore {} --cluster {} --verify-only", source, cluster);
-  if (!report.local_nodes.empty()) {
-    const std::filesystem::path data_directory = report.cluster_file.parent_path();
-    return fmt::format("  {} &&\n  chainps down --data-dir {} --discard\n  {}\n", verification,
-                       quote_shell_word(data_directory), format_local_restore_command(data_directory, directory));
-  }
-  // Only a periodic checkpoint is on the servers' disks. A restored one is on the machine that ran the restore.
-  if (ClusterFile::read(report.cluster_file).checkpoint_storage == CheckpointStorage::kLocal &&
-      directory.filename().native().starts_with(kAutomaticCheckpointPrefix)) {
-    const std::string output = quote_shell_word("gathered-" + directory.filename().native());
-    verification =
-        fmt::format("chainps gather {} --cluster {} --output {}", std::exchange(source, output), cluster, output);
-  }
+std::string format_restore_steps(const StatusReport& report) {
   return fmt::format(
-      "  {}\n  # If that succeeds, stop all servers, but not the managers. Keep their data directories.\n  chainps "
-      "restore {} --cluster {}\n",
-      verification, source, cluster);
+      "  # Restart the crashed servers first, or add --assume-stopped if their machines are off.\n"
+      "  chainps restore {} --cluster {}\n",
+      quote_shell_word(report.response.checkpoint->directory), quote_shell_word(report.cluster_file));
 }
 
 /// The managers end some messages with a command, but do not know the path of the operator's cluster file.
@@ -109,7 +90,7 @@ std::string format_checkpoint(const StatusReport& report) {
                         report.response.map.format_names(servers));
   }
   if (!checkpoint) return text + "No periodic checkpoint has been saved.\n";
-  return text + "A restore drops the pushes since that checkpoint on all ranges:\n" + list_restore_steps(report);
+  return text + "A restore drops the pushes since that checkpoint on all ranges:\n" + format_restore_steps(report);
 }
 
 std::string format_warnings(const StatusReport& report) {
