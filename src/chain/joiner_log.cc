@@ -51,7 +51,8 @@ void JoinerLog::discard_before(Epoch epoch) {
 }
 
 JoinerLogReader::JoinerLogReader(const JoinerLog& log, const RangeConfig& range)
-    : file_system_(log.server_.directory.get_file_system()),
+    : transport_(log.server_.transport),
+      file_system_(log.server_.directory.get_file_system()),
       status_(log.server_.directory.check_stop_markers(range)),
       timer_(log.server_.transport, [this] { read_next_part(); }) {
   if (log.first_complete_epoch_) status_ = {StatusCode::kDataLoss, "a map that etcd has lost discarded the joiner log"};
@@ -83,7 +84,7 @@ void JoinerLogReader::read_next_part() {
       return;
     }
     record_probe("joiner_log_file_read");
-    file_.emplace(file_system_, part.path, part.synced_bytes);
+    file_.emplace(transport_, file_system_, part.path, part.synced_bytes);
   }
   file_->read_frames([this](const Status& status, std::vector<Buffer> frames) {
     if (status.is_ok() && frames.empty()) {

@@ -82,6 +82,7 @@ class JoinerLogReader {
     JoinerLog::Segment segment;
   };
 
+  Transport& transport_;
   FileSystem& file_system_;
   Status status_;  // An error if a part of the log is known to be missing.
   std::deque<Part> parts_;

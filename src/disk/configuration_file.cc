@@ -7,8 +7,6 @@
 namespace chainps {
 namespace {
 
-constexpr std::string_view kConfigurationPrefix = "configuration-";
-
 std::optional<StoredConfiguration> decode_configuration(Buffer content) {
   RecordReader reader;
   reader.supply_bytes(std::move(content));
@@ -46,6 +44,7 @@ ConfigurationFile::ConfigurationFile(DataDirectory& directory, uint32_t thread_i
 void ConfigurationFile::store_changes(const ClusterMap& map, const MapFence& fence, const Registry& registry) {
   const Version version{map.cluster_id, {fence, map.version}, registry.get_version()};
   if (version == stored_version_ || std::exchange(is_writing_, true)) return;
+  is_write_obsolete_ = false;
   if (replaced_) {
     return directory_.get_file_system().replace_file(
         fmt::format("{}.{:x}", path_, to_underlying(replaced_->map.cluster_id)),
@@ -60,6 +59,11 @@ void ConfigurationFile::store_changes(const ClusterMap& map, const MapFence& fen
 void ConfigurationFile::archive_configuration(StoredConfiguration replaced) {
   replaced_ = std::move(replaced);
   // Versions and fences of the replaced cluster say nothing about the new one.
+  forget_stored_configuration();
+}
+
+void ConfigurationFile::forget_stored_configuration() {
+  is_write_obsolete_ = true;
   stored_version_ = {};
   on_store_(kNoMapVersion);
 }
@@ -76,7 +80,7 @@ void ConfigurationFile::handle_write(const Version& version, const Status& statu
     directory_.record_write_error(status);
     return;
   }
-  if (replaced_) return;
+  if (is_write_obsolete_) return;
   stored_version_ = version;
   on_store_(version.promise.map_version);
 }

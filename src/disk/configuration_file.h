@@ -19,6 +19,8 @@ struct StoredConfiguration {
   MapFence fence;
 };
 
+inline constexpr std::string_view kConfigurationPrefix = "configuration-";
+
 /// Returns the newest configuration that the threads of earlier processes stored in `directory`. It logs and skips
 /// corrupt files. `read_file` returns the content of the file at a path.
 StoredConfiguration load_configuration(const DataDirectoryOptions& directory,
@@ -35,6 +37,8 @@ class ConfigurationFile {
   /// Makes store_changes() first copy `replaced` to a file that no later configuration overwrites. The files of a
   /// replaced cluster are useless without it.
   void archive_configuration(StoredConfiguration replaced);
+  /// Makes store_changes() write the file again, whatever the result of a write in flight.
+  void forget_stored_configuration();
   [[nodiscard]] const MapPromise& get_stored_promise() const { return stored_version_.promise; }
   [[nodiscard]] const RegistryVersion& get_stored_registry() const { return stored_version_.registry; }
 
@@ -56,6 +60,7 @@ class ConfigurationFile {
   Version stored_version_;
   std::optional<StoredConfiguration> replaced_;
   bool is_writing_ = false;
+  bool is_write_obsolete_ = false;  // The one in flight.
 };
 
 }  // namespace chainps

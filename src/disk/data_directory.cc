@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 
+#include "base/check.h"
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
@@ -226,12 +227,47 @@ bool DataDirectory::has_stopped_without_map(ServerId server) const {
          });
 }
 
-void DataDirectory::remove_released_files() {
-  std::erase_if(own_files_, [this](const DataFile& file) {
-    const bool is_released = file.use_count() == 1;
-    if (is_released) file_system_.remove_file(*file);
-    return is_released;
+DataFileName DataDirectory::get_name(const DataFile& file) const {
+  const auto name = DataFileName::parse_text(std::string_view(*file).substr(path_.size() + 1));
+  CHAINPS_CHECK(name.has_value());
+  return name.value_or(DataFileName{});
+}
+
+bool DataDirectory::holds_snapshot(const Arc& arc) const {
+  const std::string_view extension = kFileExtensions.at(to_underlying(DataFileKind::kSnapshot));
+  return std::ranges::any_of(own_files_, [&](const DataFile& file) {
+    return file.use_count() > 1 && file->ends_with(extension) && get_name(file).arc.contains(arc);
   });
+}
+
+void DataDirectory::remove_released_files() {
+  const auto is_released = [](const DataFile& file) { return file.use_count() == 1; };
+  for (const DataFile& file : own_files_) {
+    if (!is_released(file)) continue;
+    const DataFileName name = get_name(file);
+    // Other processes' files have their own rules, and a marker must outlive this process.
+    CHAINPS_CHECK(name.server == server_ && !name.is_marker());
+    // A snapshot that has replaced that of an earlier stop gives way only to a later one.
+    CHAINPS_CHECK(!replaced_arcs_.contains(name.arc) || holds_snapshot(name.arc));
+    file_system_.remove_file(*file);
+  }
+  std::erase_if(own_files_, is_released);
+}
+
+void DataDirectory::remove_inherited_file(const DataFileName& name) {
+  CHAINPS_CHECK(name.server != server_);
+  // Another cluster's files may be its only copy.
+  CHAINPS_CHECK(name.cluster == map_.cluster_id || name.cluster == ClusterId{});
+  // An older map than those of the earlier processes would not show what their files are needed for.
+  CHAINPS_CHECK(map_.find_server(server_) != nullptr);
+  for (const RangeConfig& range : map_.ranges) {
+    if (!name.arc.contains(range.arc) || !contains_value(range.list_referenced_servers(), name.server)) continue;
+    // A rebuild may still read the writer's files, so it needs the markers, and a later snapshot in place of the rest.
+    CHAINPS_CHECK(!name.is_marker() && holds_snapshot(range.arc));
+    // With memory durability, a missing log would pass for an epoch without entries.
+    CHAINPS_CHECK(name.kind != DataFileKind::kJoinerLog || map_.durability == Durability::kDisk);
+  }
+  file_system_.remove_file(get_path(name));
 }
 
 void DataDirectory::remove_obsolete_inherited_files() {
@@ -247,7 +283,7 @@ void DataDirectory::remove_obsolete_inherited_files() {
     };
     const bool is_obsolete = (name.cluster == map_.cluster_id || name.cluster == ClusterId{}) &&
                              std::ranges::none_of(map_.ranges, needs_file);
-    if (is_obsolete) file_system_.remove_file(get_path(name));
+    if (is_obsolete) remove_inherited_file(name);
     return is_obsolete;
   });
   update_stop_markers();
@@ -255,9 +291,11 @@ void DataDirectory::remove_obsolete_inherited_files() {
 
 void DataDirectory::remove_superseded_files(const Arc& arc) {
   std::erase_if(inherited_files_, [&](const DataFileName& name) {
-    const bool is_superseded = name.cluster == map_.cluster_id && name.arc == arc &&
-                               (map_.durability == Durability::kDisk || name.kind == DataFileKind::kSnapshot);
-    if (is_superseded) file_system_.remove_file(get_path(name));
+    const bool is_superseded =
+        name.cluster == map_.cluster_id && name.arc == arc &&
+        (name.kind == DataFileKind::kSnapshot ||
+         (map_.durability == Durability::kDisk && !name.is_marker() && !marker_contents_.contains(name.server)));
+    if (is_superseded) remove_inherited_file(name);
     return is_superseded;
   });
 }
@@ -275,12 +313,12 @@ bool DataDirectory::has_replaceable_snapshot(const RangeConfig& range) const {
 }
 
 void DataDirectory::remove_replaced_snapshots(const RangeConfig& range, const DataFile& replacement) {
-  const auto replacement_name = DataFileName::parse_text(std::string_view(*replacement).substr(path_.size() + 1));
-  if (!replacement_name) return;
+  const DataFileName replacement_name = get_name(replacement);
   std::erase_if(inherited_files_, [&](const DataFileName& name) {
-    if (!is_later_snapshot(*replacement_name, name) || !is_replaceable_snapshot(name, range)) return false;
+    if (!is_later_snapshot(replacement_name, name) || !is_replaceable_snapshot(name, range)) return false;
     record_probe("snapshot_replaced");
-    file_system_.remove_file(get_path(name));
+    remove_inherited_file(name);
+    replaced_arcs_.insert(name.arc);
     return true;
   });
 }

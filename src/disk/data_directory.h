@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,9 @@ struct DataFileName {
     return {.server = server, .arc = {0, UINT64_MAX}, .kind = DataFileKind::kStartMarker};
   }
   [[nodiscard]] std::string format_text() const;
+  [[nodiscard]] bool is_marker() const {
+    return kind == DataFileKind::kStopMarker || kind == DataFileKind::kStartMarker;
+  }
 
   auto operator<=>(const DataFileName&) const = default;
 };
@@ -104,7 +108,7 @@ class DataDirectory {
   void remove_obsolete_inherited_files();
 
   /// Call it once this process has a durable replica of `arc`. Removes the inherited snapshots of just that arc and,
-  /// with durability = "disk", the logs. Otherwise a stop marker may list a log, which must then be readable.
+  /// with durability = "disk", the logs that no stop marker can list. A listed log must stay readable.
   void remove_superseded_files(const Arc& arc);
 
   /// Whether remove_replaced_snapshots() has a file of `range` to remove.
@@ -127,6 +131,11 @@ class DataDirectory {
   [[nodiscard]] std::string get_write_error() const;
 
  private:
+  /// Every inherited file is removed here, after its invariants are checked.
+  void remove_inherited_file(const DataFileName& name);
+  [[nodiscard]] DataFileName get_name(const DataFile& file) const;
+  /// Whether this thread keeps a snapshot of its own that contains `arc`.
+  [[nodiscard]] bool holds_snapshot(const Arc& arc) const;
   void update_stop_markers();
   void find_replacement_snapshots();
   /// Whether `server` has stopped with format version 2, whose markers list no files.
@@ -149,6 +158,7 @@ class DataDirectory {
   std::map<DataFileName, std::vector<ServerId>> replaced_writers_;
   std::map<std::pair<Arc, ServerId>, LogPosition> replica_positions_;
   std::vector<DataFile> own_files_;
+  std::set<Arc> replaced_arcs_;  // Their stop markers rely on a snapshot among `own_files_`.
   uint64_t last_number_ = 0;
   DiskBudget budget_;
   MapVersion budget_map_version_{};

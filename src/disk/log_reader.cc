@@ -3,18 +3,48 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/test_hooks.h"
 #include "disk/log_writer.h"
 
 namespace chainps {
+namespace {
+constexpr Duration kReadRetryInterval = 250ms;
+}  // namespace
+
+LogReader::LogReader(Transport& transport, FileSystem& file_system, std::string path, uint64_t synced_bytes)
+    : transport_(transport),
+      path_(std::move(path)),
+      file_(file_system.open_file(path_)),
+      synced_bytes_(synced_bytes),
+      retry_timer_(transport, [this] { read_bytes(); }) {}
 
 void LogReader::read_frames(Callback callback) {
-  file_->read_bytes(std::bind_front(&LogReader::handle_bytes, this, std::move(callback)));
+  callback_ = std::move(callback);
+  read_bytes();
 }
 
-void LogReader::handle_bytes(const Callback& callback, const Status& status, Buffer bytes) {
+void LogReader::read_bytes() { file_->read_bytes(std::bind_front(&LogReader::handle_bytes, this)); }
+
+bool LogReader::try_schedule_retry(const Status& status) {
+  if (status.code != StatusCode::kIoError) {
+    retry_deadline_.reset();
+    return false;
+  }
+  if (!retry_deadline_) {
+    write_warning("{}; retrying for {} s", status.message, kReadRetryTimeout / 1s);
+    retry_deadline_ = transport_.get_time() + kReadRetryTimeout;
+  }
+  if (transport_.get_time() >= *retry_deadline_) return false;
+  record_probe("read_retried");
+  retry_timer_.fire_within(kReadRetryInterval);
+  return true;
+}
+
+void LogReader::handle_bytes(const Status& status, Buffer bytes) {
+  if (try_schedule_retry(status)) return;
   if (!status.is_ok() || bytes.empty()) {
-    callback(status.is_ok() ? check_end() : status, {});
+    std::exchange(callback_, {})(status.is_ok() ? check_end() : status, {});
     return;
   }
   search_markers(bytes);
@@ -24,9 +54,9 @@ void LogReader::handle_bytes(const Callback& callback, const Status& status, Buf
     if (get_frame_type(*frame) != FrameType::kSyncMarker) frames.push_back(*std::move(frame));
   }
   if (frames.empty()) {
-    read_frames(callback);
+    read_bytes();
   } else {
-    callback({}, std::move(frames));
+    std::exchange(callback_, {})({}, std::move(frames));
   }
 }
 

@@ -50,7 +50,7 @@ void ReplicaLoader::open_next_continuation() {
 
 void ReplicaLoader::open_file() {
   const auto& [name, min_byte_count] = files_[file_index_];
-  reader_.emplace(disk_.directory.get_file_system(), disk_.directory.get_path(name), min_byte_count);
+  reader_.emplace(disk_.transport, disk_.directory.get_file_system(), disk_.directory.get_path(name), min_byte_count);
   read_frames();
 }
 

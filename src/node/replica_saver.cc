@@ -5,15 +5,34 @@
 namespace chainps {
 
 ReplicaSaver::ReplicaSaver(const ServerContext& server, Replica& replica, std::function<void()> on_progress)
-    : server_(server),
-      replica_(replica),
-      on_progress_(std::move(on_progress)),
-      replica_writer_(replica.start_final_snapshot()) {
-  if (replica_writer_) replica_writer_->set_observer([this] { handle_snapshot_sync(); });
-  for (const JoinerLog::EpochFile& file : replica.get_joiner_log().get_files()) {
+    : server_(server), replica_(replica), on_progress_(std::move(on_progress)) {
+  if (replica.get_log() != nullptr)
+    replica_writer_ = dynamic_cast<ReplicaWriter*>(replica.get_log()->get_persistence());
+  if (!server.is_durable() || replica_writer_ == nullptr) {
+    own_writer_ = replica.start_final_snapshot();
+    replica_writer_ = own_writer_.get();
+  }
+  if (replica_writer_ != nullptr) replica_writer_->set_observer([this] { handle_snapshot_sync(); });
+  save_joiner_log();
+}
+
+void ReplicaSaver::restart_writes() {
+  files_.clear();
+  saved_snapshot_.reset();
+  is_snapshot_saved_ = false;
+  if (replica_writer_ != nullptr) {
+    replica_writer_->suspend_writes();
+    replica_writer_->start_snapshot();
+  }
+  save_joiner_log();
+}
+
+void ReplicaSaver::save_joiner_log() {
+  // These files cannot be written again. If one is missing, the marker still lists it, so that a rebuild notices.
+  for (const JoinerLog::EpochFile& file : replica_.get_joiner_log().get_files()) {
     if (file.synced_bytes > 0) add_file(file.file, file.synced_bytes);
   }
-  if (replica.get_joiner_log().get_segment_count() > 0 && !is_bug_seeded("stop_drops_joiner_log")) start_log_file();
+  if (replica_.get_joiner_log().get_segment_count() > 0 && !is_bug_seeded("stop_drops_joiner_log")) start_log_file();
 }
 
 void ReplicaSaver::add_file(const DataFile& file, uint64_t byte_count) {
@@ -39,9 +58,10 @@ void ReplicaSaver::start_log_file() {
                           server_.id,
                           replica_.get_config().arc,
                           DataFileKind::kJoinerLog};
-  log_file_.emplace(server_.transport, server_.directory,
-                    std::make_shared<const std::string>(server_.directory.get_path(name)),
-                    [this](const LogWriter&) { handle_log_sync(); });
+  const auto file = std::make_shared<const std::string>(server_.directory.get_path(name));
+  log_file_.reset();
+  server_.directory.get_file_system().remove_file(*file);  // An earlier attempt may have left it.
+  log_file_.emplace(server_.transport, server_.directory, file, [this](const LogWriter&) { handle_log_sync(); });
   appended_segment_count_ = 0;
   append_log_segments();
 }
@@ -57,7 +77,6 @@ void ReplicaSaver::append_log_segments() {
 
 void ReplicaSaver::handle_log_sync() {
   if (log_file_->has_failed()) {
-    server_.directory.get_file_system().remove_file(*log_file_->get_file());
     start_log_file();
   } else if (appended_segment_count_ < replica_.get_joiner_log().get_segment_count()) {
     append_log_segments();

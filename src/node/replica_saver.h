@@ -16,7 +16,10 @@ class ReplicaSaver {
   ReplicaSaver(const ReplicaSaver&) = delete;
   ReplicaSaver& operator=(const ReplicaSaver&) = delete;
 
-  [[nodiscard]] bool is_finished() const { return (!replica_writer_ || is_snapshot_saved_) && !log_file_; }
+  /// Writes the replica and the log again, from memory. The earlier snapshot stays until the new one is durable.
+  void restart_writes();
+
+  [[nodiscard]] bool is_finished() const { return (replica_writer_ == nullptr || is_snapshot_saved_) && !log_file_; }
   /// Once it has finished: all files that hold the replica and its joiner log.
   [[nodiscard]] const std::vector<SavedFile>& get_files() const { return files_; }
   /// Returns the snapshot to the first call after it has become durable, and null to all others.
@@ -24,6 +27,7 @@ class ReplicaSaver {
 
  private:
   void add_file(const DataFile& file, uint64_t byte_count);
+  void save_joiner_log();
   void handle_snapshot_sync();
   void start_log_file();
   void append_log_segments();
@@ -33,7 +37,8 @@ class ReplicaSaver {
   const Replica& replica_;
   std::function<void()> on_progress_;
   std::vector<SavedFile> files_;
-  std::unique_ptr<ReplicaWriter> replica_writer_;
+  std::unique_ptr<ReplicaWriter> own_writer_;
+  ReplicaWriter* replica_writer_ = nullptr;  // `own_writer_` or, with durability = "disk", that of the replica.
   bool is_snapshot_saved_ = false;
   DataFile saved_snapshot_;
   std::optional<LogWriter> log_file_;  // Until the joiner log is durable.

@@ -1,7 +1,6 @@
 #include "os/direct_file.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -21,12 +20,6 @@ std::span<std::byte> get_aligned_buffer() {
   return {bytes->data(), bytes->size()};
 }
 
-dev_t get_device(const std::filesystem::path& path) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0) throw_errno("cannot read the status of {}", path.native());
-  return status.st_dev;
-}
-
 }  // namespace
 
 // open(2) returns the lowest free number, so all descriptors below that of `file` were in use.
@@ -35,6 +28,11 @@ bool is_descriptor_scarce(const FileDescriptor& file) { return file.get() >= get
 DirectFile::DirectFile(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
   create_parent_directories(path_);
   file_ = open_file(path_, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode);
+  if (is_descriptor_scarce(file_)) file_ = {};
+}
+
+DirectFile::DirectFile(std::shared_ptr<LockedDirectory> directory, const std::string& name)
+    : directory_(std::move(directory)), path_(directory_->get_path() / name), file_(directory_->create_file(name)) {
   if (is_descriptor_scarce(file_)) file_ = {};
 }
 
@@ -63,7 +61,8 @@ void DirectFile::append_buffers(std::span<const Buffer> buffers) {
 
 void DirectFile::reopen_file() {
   if (file_) return;
-  file_ = open_file(path_, O_WRONLY | O_NOFOLLOW);
+  constexpr int kFlags = O_WRONLY | O_NOFOLLOW;
+  file_ = directory_ ? directory_->open_file(path_.filename(), kFlags) : open_file(path_, kFlags);
   is_direct_ = false;
 }
 
@@ -72,11 +71,14 @@ void DirectFile::sync_file() {
   write_bytes(partial_block_);
   if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
   posix_fadvise(file_.get(), 0, static_cast<off_t>(offset_), POSIX_FADV_DONTNEED);
+  if (directory_) directory_->check_link(path_.filename(), file_);
   if (is_descriptor_scarce(file_)) file_ = {};
-  if (!std::exchange(is_name_durable_, true)) sync_directories();
+  if (std::exchange(is_name_durable_, true)) return;
+  directory_ ? directory_->sync_names() : sync_directory_and_ancestors(path_.parent_path());
 }
 
 uint64_t DirectFile::get_free_bytes() const {
+  if (directory_) return directory_->get_free_bytes();
   struct statvfs status{};
   const int result = file_ ? fstatvfs(file_.get(), &status) : statvfs(path_.c_str(), &status);
   return result == 0 && status.f_blocks > 0 ? status.f_bavail * status.f_frsize : UINT64_MAX;
@@ -92,17 +94,6 @@ void DirectFile::write_bytes(std::span<const std::byte> bytes) {
     if (!is_direct) throw;
     has_direct_write_failed_ = true;
     write_bytes(bytes);
-  }
-}
-
-// Any ancestor may be new, and the thread or process that created it may not have synced it yet. Those of
-// another file system are older than the mount, and may not support fsync(), like those of autofs.
-void DirectFile::sync_directories() const {
-  const dev_t device = get_device(path_.parent_path());
-  for (auto path = path_.parent_path(); access(path.c_str(), R_OK | W_OK) == 0; path = path.parent_path()) {
-    if (get_device(path) != device) break;
-    if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("cannot sync directory {}", path.native());
-    if (!path.has_relative_path()) break;
   }
 }
 

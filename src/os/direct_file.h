@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "base/buffer.h"
 #include "os/file.h"
+#include "os/locked_directory.h"
 
 namespace chainps {
 
@@ -19,6 +21,8 @@ class DirectFile {
  public:
   /// Creates the missing parent directories too. `path` must not exist.
   explicit DirectFile(const std::filesystem::path& path);
+  /// Creates `name` in `directory`. A sync then fails unless the file is still there.
+  DirectFile(std::shared_ptr<LockedDirectory> directory, const std::string& name);
 
   void append_buffers(std::span<const Buffer> buffers);
   /// Makes the content and the name durable.
@@ -30,8 +34,8 @@ class DirectFile {
   void reopen_file();
   /// Writes at `offset_`.
   void write_bytes(std::span<const std::byte> bytes);
-  void sync_directories() const;
 
+  std::shared_ptr<LockedDirectory> directory_;  // May be null.
   std::filesystem::path path_;
   FileDescriptor file_;
   uint64_t offset_ = 0;                   // Of `partial_block_`.
