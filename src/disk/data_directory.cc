@@ -341,12 +341,12 @@ void DataDirectory::update_budget() {
 
 void DataDirectory::record_write_error(const Status& status) {
   if (get_write_error().empty()) write_error("{}", status.message);
-  write_error_ = status.message;
+  write_error_ = status;
   write_error_time_ = transport_.get_time();
 }
 
 std::string DataDirectory::get_write_error() const {
-  return transport_.get_time() - write_error_time_ < kWriteErrorLifetime ? write_error_ : "";
+  return transport_.get_time() - write_error_time_ < kWriteErrorLifetime ? write_error_.message : "";
 }
 
 }  // namespace chainps

@@ -129,6 +129,10 @@ class DataDirectory {
   void record_write_error(const Status& status);
   /// Returns an empty string unless a write has failed recently.
   [[nodiscard]] std::string get_write_error() const;
+  /// The same without the errors about deleted files, which a stop writes again.
+  [[nodiscard]] std::string get_save_error() const {
+    return write_error_.code == StatusCode::kDataLoss ? "" : get_write_error();
+  }
 
  private:
   /// Every inherited file is removed here, after its invariants are checked.
@@ -163,7 +167,7 @@ class DataDirectory {
   DiskBudget budget_;
   MapVersion budget_map_version_{};
   TimePoint next_measurement_time_ = TimePoint::min();  // TimePoint::max() during a measurement.
-  std::string write_error_;
+  Status write_error_;
   TimePoint write_error_time_;
 };
 

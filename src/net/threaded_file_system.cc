@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/check.h"
 #include "os/direct_file.h"
 
 namespace chainps {
@@ -32,21 +33,21 @@ void check_free_space(const std::string& path, size_t byte_count) {
               reserved_bytes);
 }
 
-std::function<void(const std::string&)> make_write_operation(decltype(write_file_atomically)* write_content,
-                                                             Buffer content) {
-  return [write_content, content = std::move(content)](const std::string& path) {
-    create_parent_directories(path);
-    write_content(path, {reinterpret_cast<const char*>(content.data()), content.size()}, kPrivateFileMode);
-  };
+void write_content(decltype(write_file_atomically)* write_file, const std::string& path, const Buffer& content) {
+  create_parent_directories(path);
+  write_file(path, {reinterpret_cast<const char*>(content.data()), content.size()}, kPrivateFileMode);
 }
+
+std::string get_file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
 }  // namespace
 
 class ThreadedFileSystem::Output final : public OutputFile {
  public:
   Output(ThreadedFileSystem& parent, std::string path) : parent_(parent), path_(std::move(path)) {
-    parent_.submit_job(path_, [state = state_](const std::string& resolved_path) {
-      state->run_unless_failed([&] { state->file.emplace(resolved_path); });
+    parent_.submit_job(path_, [state = state_, directory = parent_.find_directory(), path = path_] {
+      state->run_unless_failed(
+          [&] { directory ? state->file.emplace(directory, get_file_name(path)) : state->file.emplace(path); });
     });
   }
 
@@ -111,7 +112,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
     const size_t byte_count = std::exchange(batch_bytes_, 0);
     state_->queued_bytes += byte_count;
     if (leaves_free_space_) {
-      parent_.submit_job(path_, [state = state_, byte_count](const std::string& path) {
+      parent_.submit_job(path_, [state = state_, path = path_, byte_count] {
         state->run_unless_failed([&] { check_free_space(path, byte_count); });
       });
     }
@@ -143,11 +144,15 @@ class ThreadedFileSystem::Input final : public InputFile {
     const auto bytes = std::make_shared<Buffer>();
     parent_.submit_job(
         path_,
-        [state = state_, bytes](const std::string& path) {
-          if (!state->file) state->file = chainps::open_file(path, O_RDONLY);
-          *bytes = read_file_range(state->file, path, state->offset, kMiB);
+        [state = state_, directory = parent_.find_directory(), path = path_, bytes] {
+          if (!state->file)
+            state->file =
+                directory ? directory->open_file(get_file_name(path), O_RDONLY) : chainps::open_file(path, O_RDONLY);
+          // An error closes the descriptor, because that of a network volume may be stale for good.
+          FileDescriptor file = std::move(state->file);
+          *bytes = read_file_range(file, path, state->offset, kMiB);
           state->offset += bytes->size();
-          if (is_descriptor_scarce(state->file)) state->file = {};
+          if (!is_descriptor_scarce(file)) state->file = std::move(file);
         },
         [state = state_, bytes, callback = std::move(callback)](const Status& status) {
           if (!state->is_closed) callback(status, std::move(*bytes));
@@ -175,12 +180,6 @@ void ThreadedFileSystem::submit_job(const std::string& path, std::function<void(
   });
 }
 
-void ThreadedFileSystem::submit_job(const std::string& path, std::function<void(const std::string&)> operation,
-                                    std::function<void(const Status&)> callback) {
-  submit_job(
-      path, [this, path, operation = std::move(operation)] { operation(resolve_path_(path)); }, std::move(callback));
-}
-
 std::unique_ptr<OutputFile> ThreadedFileSystem::create_file(const std::string& path) {
   return std::make_unique<Output>(*this, path);
 }
@@ -191,24 +190,37 @@ std::unique_ptr<InputFile> ThreadedFileSystem::open_file(const std::string& path
 
 void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
-  submit_job(path, make_write_operation(write_file_atomically, std::move(content)), std::move(callback));
+  submit_job(
+      path,
+      [directory = find_directory(), path, content = std::move(content)] {
+        directory ? directory->replace_file(get_file_name(path), content.get_bytes())
+                  : write_content(write_file_atomically, path, content);
+      },
+      std::move(callback));
 }
 
 void ThreadedFileSystem::publish_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
-  submit_job(path, make_write_operation(chainps::publish_file, std::move(content)), std::move(callback));
+  CHAINPS_CHECK(!get_directory_);
+  submit_job(
+      path, [path, content = std::move(content)] { write_content(chainps::publish_file, path, content); },
+      std::move(callback));
 }
 
 void ThreadedFileSystem::remove_file(const std::string& path) {
-  submit_job(path, [](const std::string& resolved_path) { std::filesystem::remove(resolved_path); });
+  submit_job(path, [directory = find_directory(), path] {
+    if (directory) return directory->remove_file(get_file_name(path));
+    std::filesystem::remove(path);
+  });
 }
 
 void ThreadedFileSystem::list_directory(const std::string& path,
                                         std::function<void(const Status&, std::vector<std::string>)> callback) {
+  CHAINPS_CHECK(!get_directory_);
   const auto names = std::make_shared<std::vector<std::string>>();
   submit_job(
       path,
-      [names](const std::string& directory) {
+      [names, directory = path] {
         if (!std::filesystem::exists(directory)) return;
         for (const auto& entry : std::filesystem::directory_iterator(directory))
           names->push_back(entry.path().filename());
@@ -221,10 +233,8 @@ void ThreadedFileSystem::measure_free_bytes(const std::string& path, const std::
   const auto free_bytes = std::make_shared<uint64_t>(UINT64_MAX);
   submit_job(
       path,
-      [free_bytes](const std::string& directory) {
-        std::error_code error;
-        const std::filesystem::space_info space = std::filesystem::space(directory, error);
-        if (!error && space.capacity > 0) *free_bytes = space.available;
+      [free_bytes, directory = find_directory()] {
+        if (directory) *free_bytes = directory->get_free_bytes();
       },
       [free_bytes, callback](const Status&) { callback(*free_bytes); });
 }

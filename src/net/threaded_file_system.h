@@ -4,6 +4,7 @@
 
 #include "net/event_loop.h"
 #include "os/file_job_pool.h"
+#include "os/locked_directory.h"
 #include "wire/file_system.h"
 
 namespace chainps {
@@ -12,12 +13,14 @@ namespace chainps {
 /// Destroy it after `loop` has stopped and before `loop` is destroyed.
 class ThreadedFileSystem final : public FileSystem {
  public:
-  /// Maps a path to the one that the system call gets. Background threads call it.
-  using PathResolver = std::function<std::string(const std::string&)>;
+  /// Returns the directory that has the files. An operation uses the one that is current when it is submitted.
+  using DirectoryProvider = std::function<std::shared_ptr<LockedDirectory>()>;
 
+  /// With `get_directory`, only the last component of a path selects the file, and publish_file() and list_directory()
+  /// must not be called. Without it, measure_free_bytes() knows no size.
   explicit ThreadedFileSystem(EventLoop& loop, size_t max_thread_count = FileJobPool::kMaxThreadCount,
-                              PathResolver resolve_path = std::identity())
-      : loop_(loop), resolve_path_(std::move(resolve_path)), pool_(max_thread_count) {}
+                              DirectoryProvider get_directory = {})
+      : loop_(loop), get_directory_(std::move(get_directory)), pool_(max_thread_count) {}
 
   std::unique_ptr<OutputFile> create_file(const std::string& path) override;
   std::unique_ptr<InputFile> open_file(const std::string& path) override;
@@ -35,12 +38,13 @@ class ThreadedFileSystem final : public FileSystem {
   /// Runs `operation` in the background, then `callback` on the loop with the error that it threw, if any.
   void submit_job(const std::string& path, std::function<void()> operation,
                   std::function<void(const Status&)> callback = {});
-  /// The same, for an `operation` that takes the resolved `path`.
-  void submit_job(const std::string& path, std::function<void(const std::string&)> operation,
-                  std::function<void(const Status&)> callback = {});
+  /// Returns null if files are found by their paths.
+  [[nodiscard]] std::shared_ptr<LockedDirectory> find_directory() const {
+    return get_directory_ ? get_directory_() : nullptr;
+  }
 
   EventLoop& loop_;
-  PathResolver resolve_path_;
+  DirectoryProvider get_directory_;
   FileJobPool pool_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/test_hooks.h"
 #include "node/replica_set.h"
 
 namespace chainps {
@@ -27,10 +28,22 @@ OrderlyStop::OrderlyStop(const ServerContext& server, std::vector<std::unique_pt
 }
 
 void OrderlyStop::permit_replacements() {
-  if (!std::exchange(are_replacements_permitted_, true) && !server_.is_durable()) saver_timer_.fire_within(0s);
+  if (!std::exchange(are_replacements_permitted_, true) && writes_files()) saver_timer_.fire_within(0s);
+}
+
+void OrderlyStop::restart_save() {
+  if (phase_ == StopPhase::kStopped) return;
+  record_probe("save_restarted");
+  ++restart_count_;
+  are_replicas_saved_ = false;
+  is_writing_marker_ = false;
+  has_checked_synced_snapshots_ = true;  // They may be missing, so they replace nothing.
+  for (ReplicaSaver& saver : savers_) saver.restart_writes();
+  saver_timer_.fire_within(0s);
 }
 
 void OrderlyStop::remove_replaced_snapshots() {
+  if (server_.is_durable()) return;
   if (!std::exchange(has_checked_synced_snapshots_, true)) {
     for (const auto& replica : replicas_) replica->remove_replaced_snapshots(nullptr);
   }
@@ -52,13 +65,14 @@ void OrderlyStop::start_savers() {
     const bool is_sequential = savers_.size() >= first_replacement_index_ && !has_space_for_all_replicas_;
     if (is_sequential && (!are_replacements_permitted_ || !is_map_stored || active_count > 0)) return;
     savers_.emplace_back(server_, *replicas_[savers_.size()], [this] { saver_timer_.fire_within(0s); });
+    if (restart_count_ > 0) savers_.back().restart_writes();
     if (!savers_.back().is_finished()) ++active_count;
   }
   are_replicas_saved_ = active_count == 0;
 }
 
 bool OrderlyStop::are_files_durable() const {
-  return server_.is_durable() || (are_replicas_saved_ && server_.stored_map_version >= map_version_);
+  return !writes_files() || (are_replicas_saved_ && server_.stored_map_version >= map_version_);
 }
 
 void OrderlyStop::add_files(StopMarker& marker) const {
@@ -68,22 +82,23 @@ void OrderlyStop::add_files(StopMarker& marker) const {
 void OrderlyStop::write_marker(const StopMarker& marker) {
   CHAINPS_CHECK(are_files_durable());
   if (phase_ == StopPhase::kStopped || std::exchange(is_writing_marker_, true)) return;
-  if (server_.is_durable()) return handle_marker_write({});
+  if (!writes_files()) return handle_marker_write(restart_count_, {});
   // Even without a map this server may be a joiner. Its marker then proves to a rebuild that its log is empty.
   DataDirectory& directory = server_.directory;
   const DataFileName name{server_.map.cluster_id, server_.map.version,      StopMarker::kFileNumber, server_.id,
                           {0, UINT64_MAX},        DataFileKind::kStopMarker};
   directory.get_file_system().replace_file(directory.get_path(name), encode_record_file(encode_message(marker)),
-                                           std::bind_front(&OrderlyStop::handle_marker_write, this));
+                                           std::bind_front(&OrderlyStop::handle_marker_write, this, restart_count_));
 }
 
-void OrderlyStop::handle_marker_write(const Status& status) {
+void OrderlyStop::handle_marker_write(uint64_t restart_count, const Status& status) {
+  if (restart_count != restart_count_) return;  // That marker lists the files of an abandoned save.
   is_writing_marker_ = false;
   if (!status.is_ok()) return server_.directory.record_write_error(status);
   phase_ = StopPhase::kStopped;
   server_.report_timer.fire_within(0s);
 }
 
-StopNotice OrderlyStop::build_notice() const { return {server_.id, phase_, server_.directory.get_write_error()}; }
+StopNotice OrderlyStop::build_notice() const { return {server_.id, phase_, server_.directory.get_save_error()}; }
 
 }  // namespace chainps

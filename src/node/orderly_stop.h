@@ -19,7 +19,8 @@ namespace chainps {
 /// Until a restart's repair ends, the directory also has the snapshots of the previous stop. Each is removed once its
 /// replacement is durable. Unless both saves fit, the process writes these replacements one at a time.
 ///
-/// With durability = "disk", all that was acknowledged is on disk already, and nothing is written.
+/// With durability = "disk", all that was acknowledged is on disk already, and nothing is written unless
+/// restart_save() is called.
 class OrderlyStop {
  public:
   /// Ends the roles of `replicas`. The caller stores map `map_version` in the data directory, unless that is 0.
@@ -29,6 +30,9 @@ class OrderlyStop {
   [[nodiscard]] bool holds_data() const { return !replicas_.empty(); }
   /// Call it once the files of all threads with a lower index are durable.
   void permit_replacements();
+  /// Call it on every thread once the process has opened its data directory again. Writes all files again from memory,
+  /// with either durability. The caller stores the map again.
+  void restart_save();
   /// Failed writes are retried until this is true.
   [[nodiscard]] bool are_files_durable() const;
   /// Call it once the files are durable.
@@ -38,9 +42,10 @@ class OrderlyStop {
   [[nodiscard]] StopNotice build_notice() const;
 
  private:
+  [[nodiscard]] bool writes_files() const { return !server_.is_durable() || restart_count_ > 0; }
   void remove_replaced_snapshots();
   void start_savers();
-  void handle_marker_write(const Status& status);
+  void handle_marker_write(uint64_t restart_count, const Status& status);
 
   const ServerContext& server_;
   std::vector<std::unique_ptr<Replica>> replicas_;
@@ -48,6 +53,7 @@ class OrderlyStop {
   std::deque<ReplicaSaver> savers_;  // Of the first replicas.
   Timer saver_timer_;
   size_t first_replacement_index_ = 0;  // The replicas from this index on replace an inherited snapshot.
+  uint64_t restart_count_ = 0;
   bool has_space_for_all_replicas_ = false;
   bool are_replacements_permitted_ = false;
   bool has_checked_synced_snapshots_ = false;

@@ -110,6 +110,11 @@ OrderlyStop& ServerNode::begin_stop() {
   return *stop_;
 }
 
+void ServerNode::restart_save() {
+  configuration_file_.forget_stored_configuration();
+  begin_stop().restart_save();
+}
+
 Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
   if (stop_) return {StatusCode::kUnavailable, "the server is stopping"};
   if (const auto hello = decode_message<LinkHello>(frame)) {
@@ -156,14 +161,7 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
 
 void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& frame) {
   if (decode_message<StopRequest>(frame)) {
-    const Status status = options_.check_files();
-    // The request may reach a thread without replicas, and it stops all threads.
-    const auto needs_server = [this](const RangeConfig& range) {
-      return contains_value(range.list_referenced_servers(), options_.info.id);
-    };
-    if (status.is_ok() || std::ranges::none_of(map_.ranges, needs_server)) return options_.on_stop_request();
-    transport_.send_frame(connection,
-                          encode_message(StopNotice{options_.info.id, StopPhase::kRunning, status.message}));
+    options_.on_stop_request();
   } else if (const auto request = decode_message<MapRequest>(frame)) {
     answer_map_request(connection, *request);
   } else if (const auto fence_request = decode_message<MapFenceRequest>(frame)) {

@@ -28,8 +28,6 @@ struct ServerNodeOptions {
   StoredConfiguration inherited_configuration;
   std::function<void()> on_stop_request = [] {};
   BatchPoster post_batch;  // Required if the server has several threads.
-  /// An error refuses a StopRequest, because the replicas then exist only in memory.
-  std::function<Status()> check_files = [] { return Status{}; };
   /// Called once a restore has replaced the thread's cluster. The server must then start again under a new id.
   std::function<void()> on_replacement = [] {};
   /// After such a start, lower generations are refused: a manager that lags would bind it to the old cluster again.
@@ -59,6 +57,10 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   bool advance_early_save() { return replicas_.advance_early_save(); }
   /// The first call makes the thread stop for good: it ends its roles and adopts no further map.
   OrderlyStop& begin_stop();
+  /// See OrderlyStop::restart_save().
+  void restart_save();
+  /// Reports an error of the whole data directory like a failed write of this thread.
+  void record_write_error(const Status& status) { directory_.record_write_error(status); }
   [[nodiscard]] bool is_stopping() const { return stop_.has_value(); }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }

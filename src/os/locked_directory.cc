@@ -197,7 +197,7 @@ bool LockedDirectory::has_all_files() const {
 
 void LockedDirectory::check_required_files() const {
   if (has_required_files()) return;
-  throw_error(StatusCode::kIoError,
+  throw_error(StatusCode::kDataLoss,
               "the files in data directory {:?} have been deleted, so the server acknowledges nothing that needs a "
               "disk; stop it, which saves its replicas to that path, and start it again",
               path_.native());
@@ -205,7 +205,7 @@ void LockedDirectory::check_required_files() const {
 
 void LockedDirectory::check_link(const std::string& name, const FileDescriptor& file) const {
   check_required_files();
-  if (!is_linked(name, file)) throw_error(StatusCode::kIoError, "{}/{} has been deleted", path_.native(), name);
+  if (!is_linked(name, file)) throw_error(StatusCode::kDataLoss, "{}/{} has been deleted", path_.native(), name);
 }
 
 void LockedDirectory::unlock() {

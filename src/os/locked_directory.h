@@ -52,7 +52,7 @@ class LockedDirectory {
   [[nodiscard]] bool has_required_files() const;
   /// Whether it has the required files, and all that this object has written and not removed.
   [[nodiscard]] bool has_all_files() const;
-  /// Call it after a sync of `file`. Throws unless `name` still links to it, and the required files exist.
+  /// Call it after a sync of `file`. Throws kDataLoss unless `name` still links to it, and the required files exist.
   void check_link(const std::string& name, const FileDescriptor& file) const;
   /// Releases the lock, so that the directory can be opened again. It then counts as having lost a required file.
   void unlock();

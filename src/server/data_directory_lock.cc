@@ -1,109 +1,125 @@
 #include "server/data_directory_lock.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
-#include <algorithm>
 #include <charconv>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "os/random_id.h"
 
 namespace chainps {
 namespace {
 
-DiskId read_disk_id(const std::filesystem::path& path) {
-  const std::string text = read_file(path);
+constexpr const char* kIdFileName = "disk-id";
+/// After a failure, a stop tries this often to move its save to the configured path.
+constexpr Duration kMoveRetryInterval = 1s;
+
+DiskId read_directory_id(const LockedDirectory& directory) {
+  const Buffer content = directory.read_file(kIdFileName);
+  const auto* text = reinterpret_cast<const char*>(content.data());
   uint64_t id = 0;
-  std::from_chars(text.data(), text.data() + text.size(), id, 16);
-  if (id == 0) throw_error(StatusCode::kDataLoss, "'{}' does not hold a hexadecimal disk id", path.string());
-  return DiskId{id};
+  std::from_chars(text, text + content.size(), id, 16);
+  if (id != 0) return DiskId{id};
+  throw_error(StatusCode::kDataLoss, "'{}' does not hold a hexadecimal disk id",
+              (directory.get_path() / kIdFileName).native());
 }
 
-DiskId read_or_create_disk_id(const std::filesystem::path& path) {
-  if (!std::filesystem::exists(path)) {
-    write_file_atomically(path, fmt::format("{:016x}\n", generate_random_id()));
+DiskId read_or_create_directory_id(LockedDirectory& directory) {
+  if (!directory.has_file(kIdFileName)) {
+    const std::string text = fmt::format("{:016x}\n", generate_random_id());
+    directory.replace_file(kIdFileName, std::as_bytes(std::span(text)));
   }
-  return read_disk_id(path);
+  directory.require_file(kIdFileName);
+  return read_directory_id(directory);
 }
 
-/// A server that is asked to stop must not be the first to learn that it cannot write.
-void create_writable_directory(const std::filesystem::path& path) {
+std::filesystem::path resolve_links(const std::filesystem::path& path) {
   std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (!error && access(path.c_str(), W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
-  if (!error) return;
-  throw_error(StatusCode::kIoError,
-              "cannot write to data directory {:?}, which keeps the replicas while the server is stopped: {}. Choose "
-              "another with --data-dir",
-              path.native(), error.message());
+  return weakly_canonical(absolute(path / "", error), error) / "";
 }
 
 }  // namespace
 
 DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durability durability, ServerId server)
-    : server_(server), options_{.path = path} {
-  create_writable_directory(path);
-  std::error_code canonical_error;
-  initial_canonical_path_ = canonical(path, canonical_error);
-  // NFS passes the lock of a regular file to other hosts, but not that of a directory.
-  lock_ = open_file(path / "lock", O_RDWR | O_CREAT, kPrivateFileMode);
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw_errno("cannot lock data directory '{}', which no other server may use", path.string());
-  }
-  for (const auto& entry : std::filesystem::directory_iterator(path)) {
-    if (entry.path().extension() == kTemporaryFileExtension) {
-      std::filesystem::remove(entry);
-    } else {
-      options_.file_names.push_back(entry.path().filename());
-    }
-  }
-  std::ranges::sort(options_.file_names);
-  options_.read_stop_markers(read_file_bytes);
+    : server_(server), options_{.path = path}, directory_(std::make_shared<LockedDirectory>(path)) {
+  const auto read_content = [this](const std::filesystem::path& file) {
+    return directory_->read_file(file.filename());
+  };
+  resolved_path_ = resolve_links(path);
+  options_.file_names = directory_->list_files();
+  options_.read_stop_markers(read_content);
+  current_id_ = read_or_create_directory_id(*directory_);
   if (durability == Durability::kDisk) {
-    disk_id_ = read_or_create_disk_id(path / "disk-id");
+    disk_id_ = current_id_;
   } else {
-    write_file_atomically(path / DataFileName::make_start_marker(server).format_text(), "", kPrivateFileMode);
+    const std::string marker_name = DataFileName::make_start_marker(server).format_text();
+    directory_->replace_file(marker_name, {});
+    directory_->require_file(marker_name);
     if (!options_.has_cluster_files()) return;
   }
-  configuration_ = load_configuration(options_, read_file_bytes);
+  configuration_ = load_configuration(options_, read_content);
 }
 
-bool DataDirectoryLock::is_own_directory(const std::filesystem::path& directory) const {
-  std::error_code error;
-  if (disk_id_ == DiskId{}) return exists(directory / DataFileName::make_start_marker(server_).format_text(), error);
-  return exists(directory / "disk-id", error) && read_disk_id(directory / "disk-id") == disk_id_;
+std::shared_ptr<LockedDirectory> DataDirectoryLock::get_directory() const {
+  const std::scoped_lock lock(mutex_);
+  return directory_;
 }
 
-bool DataDirectoryLock::has_replacement_directory() const {
-  const std::filesystem::path path = options_.path;
+bool DataDirectoryLock::is_replaced() const {
+  if (directory_->is_at_path(options_.path)) return false;
   std::error_code error;
-  if (disk_id_ != DiskId{} || exists(path / "lock", error) || error) return false;
-  if (is_directory(path, error)) return true;
-  const std::filesystem::path target = weakly_canonical(absolute(path, error), error);
-  return !target.empty() && !initial_canonical_path_.empty() && target != initial_canonical_path_;
+  return std::filesystem::exists(options_.path, error) || resolve_links(options_.path) != resolved_path_;
 }
 
-std::string DataDirectoryLock::resolve_path(const std::string& path) const {
-  const std::filesystem::path original_directory = options_.path;
-  const std::filesystem::path lock_link = fmt::format("/proc/self/fd/{}", lock_.get());
-  std::error_code error;
-  if (!path.starts_with(options_.path) || equivalent(original_directory / "lock", lock_link, error)) return path;
-  const std::filesystem::path directory = read_symlink(lock_link, error).parent_path();
-  if (error || !is_own_directory(directory) || is_own_directory(original_directory) || has_replacement_directory())
-    return path;
-  return directory.native() + path.substr(options_.path.size());
+bool DataDirectoryLock::prepare_save() {
+  const bool is_intact = directory_->has_all_files();
+  if (is_intact && (!is_replaced() || TimePoint::clock::now() < next_move_time_)) return false;
+  std::shared_ptr<LockedDirectory> directory;
+  try {
+    directory = open_save_directory(is_intact);
+  } catch (const Error& error) {
+    if (!is_intact) throw;
+    write_warning("the save stays in the directory that was at {:?}: {}", options_.path, error.what());
+    next_move_time_ = TimePoint::clock::now() + kMoveRetryInterval;
+    return false;
+  }
+  write_warning("data directory {:?} has {}, so all replicas are written there from memory", options_.path,
+                is_intact ? "been replaced" : "lost files");
+  const std::scoped_lock lock(mutex_);
+  directory_ = std::move(directory);
+  resolved_path_ = resolve_links(options_.path);
+  return true;
 }
 
-Status DataDirectoryLock::check_files() const {
-  // A renamed directory still has the lock file, and a copy at the same path has the disk id.
-  struct stat lock_status{};
-  if (disk_id_ == DiskId{} || fstat(lock_.get(), &lock_status) != 0 || lock_status.st_nlink > 0) return {};
-  std::error_code error;
-  if (std::filesystem::exists(options_.path + "/disk-id", error) || error) return {};
-  return make_status(StatusCode::kDataLoss, "the files in data directory {:?} have been deleted", options_.path);
+std::shared_ptr<LockedDirectory> DataDirectoryLock::open_save_directory(bool is_intact) {
+  if (directory_->is_at_path(options_.path)) directory_->unlock();
+  auto directory = std::make_shared<LockedDirectory>(options_.path);
+  // The save would overwrite the other server's stored map.
+  if (directory->has_file(kIdFileName) && read_directory_id(*directory) != current_id_)
+    throw_error(StatusCode::kConflict, "{:?} is now the data directory of another server", options_.path);
+  if (is_intact) copy_stored_files(*directory);
+  // An emptied directory gets a new id and no start marker, because each would claim files that it lacks: those of
+  // earlier processes, and the logs of this one. Only the stop marker then tells the next process what it has.
+  current_id_ = read_or_create_directory_id(*directory);
+  return directory;
+}
+
+void DataDirectoryLock::copy_stored_files(LockedDirectory& destination) const {
+  std::vector<std::string> data_names;
+  std::vector<std::string> marker_names;
+  for (const std::string& text : directory_->list_files()) {
+    const auto name = DataFileName::parse_text(text);
+    if (!name) {
+      if (text.starts_with(kConfigurationPrefix) && !text.ends_with(kTemporaryFileExtension))
+        data_names.push_back(text);
+    } else if (name->server != server_ || name->kind == DataFileKind::kJoinerLog) {
+      (name->is_marker() ? marker_names : data_names).push_back(text);
+    }
+  }
+  // The markers and the id vouch for the other files, so they come last.
+  marker_names.emplace_back(kIdFileName);
+  for (const auto& names : {data_names, marker_names}) {
+    for (const std::string& name : names) destination.copy_file(*directory_, name);
+  }
 }
 
 }  // namespace chainps

@@ -1,42 +1,52 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
+#include <mutex>
 
 #include "disk/configuration_file.h"
-#include "os/file.h"
+#include "os/locked_directory.h"
 
 namespace chainps {
 
 /// A server process's claim on its data directory. It proves that the earlier processes there have ended, so that their
 /// files no longer change.
+///
+/// Invariant: while it serves, a process uses only the directory that it opened at its start. Its stop saves to the
+/// directory that the next process will open, and the files that its stop marker lists are all in that one.
 class DataDirectoryLock {
  public:
   /// Throws an Error that names the path if the directory is unusable or another server holds it.
   DataDirectoryLock(const std::filesystem::path& path, Durability durability, ServerId server);
 
+  /// The id at the start of the process.
   [[nodiscard]] DiskId get_disk_id() const { return disk_id_; }
   [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }
   [[nodiscard]] const StoredConfiguration& get_configuration() const { return configuration_; }
-  /// With durability = "disk", returns kDataLoss if another program has emptied or deleted the directory.
-  [[nodiscard]] Status check_files() const;
+  /// Thread-safe.
+  [[nodiscard]] std::shared_ptr<LockedDirectory> get_directory() const;
 
-  /// Returns the current location of `path`, which starts with the directory's original path. It follows a renamed
-  /// directory, unless the original path leads to a copy or a replacement of it. Thread-safe.
-  [[nodiscard]] std::string resolve_path(const std::string& path) const;
+  /// Call it repeatedly during the stop, once no thread has a role. It opens the configured path if that leads to
+  /// another directory, or if files have been deleted, and then returns true: the save must start again from memory.
+  /// Throws an Error if no directory can take the save.
+  [[nodiscard]] bool prepare_save();
 
  private:
-  /// Whether `directory` has the disk id or, with memory durability, the start marker of this process.
-  [[nodiscard]] bool is_own_directory(const std::filesystem::path& directory) const;
-  /// Whether the original path has a new directory or a new symbolic link, and no server has used its target. Always
-  /// false with disk durability, whose files cannot be split between two directories.
-  [[nodiscard]] bool has_replacement_directory() const;
+  /// Whether the configured path has been given another target. False if the directory has only been renamed.
+  [[nodiscard]] bool is_replaced() const;
+  [[nodiscard]] std::shared_ptr<LockedDirectory> open_save_directory(bool is_intact);
+  /// Copies the files that a save cannot write from memory.
+  void copy_stored_files(LockedDirectory& destination) const;
 
-  FileDescriptor lock_;
   ServerId server_;
-  DiskId disk_id_{};
   DataDirectoryOptions options_;
-  std::filesystem::path initial_canonical_path_;
   StoredConfiguration configuration_;
+  DiskId disk_id_{};
+  DiskId current_id_{};                  // Of `directory_`.
+  std::filesystem::path resolved_path_;  // The configured one, when `directory_` was opened.
+  TimePoint next_move_time_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<LockedDirectory> directory_;  // Only prepare_save() changes it, under `mutex_`.
 };
 
 }  // namespace chainps

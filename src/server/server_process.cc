@@ -79,7 +79,7 @@ struct ServerThread {
                const ServerNodeOptions& options)
       : loop(credentials),
         data_files(loop, choose_file_thread_count(options.info),
-                   std::bind_front(&DataDirectoryLock::resolve_path, &directory)),
+                   std::bind_front(&DataDirectoryLock::get_directory, &directory)),
         node(loop, memory, data_files, options),
         checkpoint_files(loop, choose_file_thread_count(options.info)),
         checkpoints({options.info, loop, checkpoint_files, node}) {}
@@ -130,7 +130,6 @@ class ServerProcess::State {
                                                                      directory_->get_configuration(),
                                                                      options.on_stop_request,
                                                                      std::bind_front(&State::post_batch, this),
-                                                                     std::bind_front(&State::check_files, this),
                                                                      [this] { is_replaced_ = true; },
                                                                      options.min_restore_generation});
       targets.push_back({&thread.loop, &thread.node});
@@ -178,7 +177,7 @@ class ServerProcess::State {
   StopProgress advance_stop() {
     StopProgress progress;
     StopMarker marker;
-    bool are_files_durable = true;
+    bool are_files_durable = prepare_save();
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
         OrderlyStop& stop = thread.node.begin_stop();
@@ -199,7 +198,11 @@ class ServerProcess::State {
     return progress;
   }
 
-  [[nodiscard]] Status check_files() const { return directory_->check_files(); }
+  [[nodiscard]] Status check_files() const {
+    if (directory_->get_directory()->has_all_files()) return {};
+    return make_status(StatusCode::kDataLoss, "the files in data directory {:?} have been deleted",
+                       get_data_directory());
+  }
 
   std::optional<ServerOptions> get_successor_options() {
     if (!is_replaced_) return std::nullopt;
@@ -218,6 +221,21 @@ class ServerProcess::State {
   }
 
  private:
+  /// Ends all roles, and moves the save if the data directory has changed. Returns false while no directory can take
+  /// it.
+  bool prepare_save() {
+    for (ServerThread& thread : threads_) thread.run_task([&] { thread.node.begin_stop(); });
+    try {
+      if (!directory_->prepare_save()) return true;
+    } catch (const Error& error) {
+      threads_.front().run_task(
+          [&] { threads_.front().node.record_write_error({StatusCode::kIoError, error.what()}); });
+      return false;
+    }
+    for (ServerThread& thread : threads_) thread.run_task([&] { thread.node.restart_save(); });
+    return true;
+  }
+
   void post_batch(uint32_t thread_index, FrameBatch batch) {
     ServerThread& thread = threads_[thread_index];
     thread.loop.post([&thread, batch = std::move(batch)] { thread.node.handle_sibling_frames(batch); });

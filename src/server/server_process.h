@@ -52,7 +52,7 @@ class ServerProcess {
   [[nodiscard]] size_t get_allocated_bytes() const;
   /// Call it periodically to write the save while the server still serves. Returns false if the disk falls behind.
   [[nodiscard]] bool advance_early_save();
-  /// See DataDirectoryLock::check_files().
+  /// Call it after the stop. Returns kDataLoss if another program has deleted files of the save since.
   [[nodiscard]] Status check_files() const;
   /// Once a restore has replaced the server's cluster, returns the options of the ServerProcess that is to succeed it.
   [[nodiscard]] std::optional<ServerOptions> get_successor_options() const;
