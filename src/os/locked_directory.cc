@@ -73,9 +73,6 @@ LockedDirectory::LockedDirectory(std::filesystem::path path) : path_(std::move(p
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0)
     throw_errno("cannot lock data directory '{}', which no other server may use", path_.native());
   sync_directory_and_ancestors(path_);
-  for (const std::string& name : list_files()) {
-    if (name.ends_with(kTemporaryFileExtension)) remove_file(name);
-  }
 }
 
 bool LockedDirectory::is_at_path(const std::filesystem::path& path) const {

@@ -45,7 +45,8 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
     return directory_->read_file(file.filename());
   };
   resolved_path_ = resolve_links(path);
-  options_.file_names = directory_->list_files();
+  for (const std::string& name : directory_->list_files())
+    name.ends_with(kTemporaryFileExtension) ? directory_->remove_file(name) : options_.file_names.push_back(name);
   options_.read_stop_markers(read_content);
   current_id_ = read_or_create_directory_id(*directory_);
   if (durability == Durability::kDisk) {

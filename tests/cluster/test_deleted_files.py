@@ -58,7 +58,7 @@ def assert_push_is_not_acknowledged(cluster, interfere):
     interfere()
     with pytest.raises(chainps.TimeoutError):
         table.push(IDS, np.zeros((len(IDS), 1)), timeout=4)
-    assert "have been deleted" in str(cluster.get_status())
+    cluster.wait_for_status(lambda status: "have been deleted" in str(status))
     return client
 
 
