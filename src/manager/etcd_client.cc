@@ -70,12 +70,16 @@ StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::stri
   });
 }
 
-StoreResult EtcdClient::replace_cluster(const std::string& expected_map_record, const std::string& new_map_record) {
+StoreResult EtcdClient::replace_cluster(const std::string& expected_map_record, const std::string& new_map_record,
+                                        const std::map<std::string, std::string>& records) {
   return call_with_retries([&](EtcdKeyspace& keyspace) {
-    const std::vector<nlohmann::json> operations = {
+    std::vector<nlohmann::json> operations = {
         keyspace.make_put(kEtcdGenerationKey, make_generation_token(/*is_suspended=*/false)),
-        keyspace.make_deletion(kOwnersKey, std::string(kOwnersKey) + '\0'),
         keyspace.make_deletion(get_catalog_page_key(0), get_catalog_page_key(9) + '~')};
+    // etcd refuses a transaction that deletes and writes one key.
+    if (!records.contains(kOwnersKey))
+      operations.push_back(keyspace.make_deletion(kOwnersKey, std::string(kOwnersKey) + '\0'));
+    for (const auto& [key, record] : records) operations.push_back(keyspace.make_put(key, record));
     return record_swap(kMapKey, new_map_record,
                        keyspace.compare_and_swap(kMapKey, expected_map_record, new_map_record, operations));
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -37,7 +38,9 @@ class EtcdClient {
   StoreResult read_record(const std::string& key);
   StoreResult compare_and_swap(const std::string& key, const std::string& expected_value, const std::string& new_value);
   /// Like a swap of the map, but it also starts a new generation, without owner numbers and tables.
-  StoreResult replace_cluster(const std::string& expected_map_record, const std::string& new_map_record);
+  /// It stores `records`, which must be small, in the same transaction.
+  StoreResult replace_cluster(const std::string& expected_map_record, const std::string& new_map_record,
+                              const std::map<std::string, std::string>& records = {});
   /// etcd keeps every old value until it is compacted. Does nothing unless enough swaps have accumulated, and
   /// chainps runs this etcd: a compaction affects the keys of every application.
   void compact_history();

@@ -1,0 +1,231 @@
+#include "checkpoint_tools/share_worker.h"
+
+#include <boost/asio/post.hpp>
+
+#include <atomic>
+#include <mutex>
+
+#include "base/containers.h"
+#include "base/error.h"
+#include "base/log.h"
+#include "checkpoint/loader.h"
+#include "checkpoint_tools/blocking_store.h"
+#include "checkpoint_tools/save.h"
+#include "client/blocking_calls.h"
+
+namespace chainps {
+namespace {
+
+/// A job outlasts the restart of all managers, so that their successors need not read its files again.
+constexpr Duration kJobLifetime = 30s;
+constexpr Duration kLoadRetryDelay = 1s;
+
+bool is_file_error(const Error& error) {
+  const StatusCode code = error.get_code();
+  return code == StatusCode::kNotFound || code == StatusCode::kIoError || code == StatusCode::kDataLoss;
+}
+
+}  // namespace
+
+/// The state of one job id. Thread-safe.
+class ShareWorker::Job {
+ public:
+  Job(ClusterFile cluster, ShareRequest request) : cluster_(std::move(cluster)), request_(std::move(request)) {}
+
+  [[nodiscard]] bool is_abandoned() const { return TimePoint::clock::now() >= expiry_time_.load(); }
+  void abandon() { expiry_time_ = TimePoint::min(); }
+
+  /// Returns the parts to pass to run_part(), so that at most `max_running_count` run.
+  std::vector<PartIndex> start_parts(const ShareRequest& request, const ClusterMap& map, size_t max_running_count) {
+    const TimePoint now = TimePoint::clock::now();
+    expiry_time_ = now + kJobLifetime;
+    const std::scoped_lock lock(mutex_);
+    if (!request.share.empty()) share_ = request.share;
+    if (is_loading() && map_.ranges.empty() && map.cluster_id == request_.target_cluster) map_ = map;
+    std::vector<PartIndex> parts;
+    while (running_parts_.size() < max_running_count) {
+      const std::optional<PartIndex> part = take_part();
+      if (!part) break;
+      parts.push_back(*part);
+    }
+    return parts;
+  }
+
+  ShareResponse build_response() {
+    const std::scoped_lock lock(mutex_);
+    ShareResponse response = response_;
+    // A wait for the cluster times out sooner, so only a read can take this long. Other servers then take the share.
+    const bool is_busy = !response.has_listed_files || !running_parts_.empty();
+    if (is_busy && TimePoint::clock::now() - progress_time_.load() > kCheckpointTimeout + kLoadRetryDelay) {
+      response.has_listed_files = true;
+      response.file_error = fmt::format("a read in {:?} has hung for {} s", request_.location, kCheckpointTimeout / 1s);
+      return response;
+    }
+    for (const auto& [part, files] : held_files_) response.held_parts.push_back(part);
+    return response;
+  }
+
+  void list_files() {
+    std::map<PartIndex, std::vector<RangeFile>> held_files;
+    std::string file_error;
+    try {
+      const StoredFile file{request_.location, std::string(kManifestName)};
+      manifest_ = decode_manifest_file(read_stored_file(file), file.get_path());
+      if (manifest_.id != request_.checkpoint)
+        throw_error(StatusCode::kConflict, "{:?} has another checkpoint", request_.location);
+      const std::vector<std::string> names = list_stored_files(request_.location);
+      for (PartIndex part = 0; part < manifest_.ranges.size(); ++part) {
+        for (const RangeFile& copy : manifest_.ranges[part]) {
+          if (std::ranges::binary_search(names, get_range_file_name(manifest_.id, copy)))
+            held_files[part].push_back(copy);
+        }
+      }
+      held_files[count_parts(manifest_) - 1] = {};
+    } catch (const std::exception& error) {
+      file_error = error.what();
+    }
+    const std::scoped_lock lock(mutex_);
+    held_files_ = std::move(held_files);
+    response_ = {.has_listed_files = true, .file_error = file_error};
+  }
+
+  /// Continues with the rest of the share.
+  void run_parts(std::optional<PartIndex> part) {
+    while (part) {
+      run_part(*part);
+      const std::scoped_lock lock(mutex_);
+      running_parts_.erase(*part);
+      part = take_part();
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_loading() const { return request_.target_cluster != ClusterId{}; }
+
+  /// Requires mutex_.
+  std::optional<PartIndex> take_part() {
+    const TimePoint now = TimePoint::clock::now();
+    if (is_abandoned() || now < retry_time_ || (is_loading() && map_.ranges.empty())) return std::nullopt;
+    for (const PartIndex part : share_) {
+      if (!held_files_.contains(part) || finished_parts_.contains(part) || !running_parts_.insert(part).second)
+        continue;
+      progress_time_ = now;
+      return part;
+    }
+    return std::nullopt;
+  }
+
+  void check_cancellation() const {
+    if (is_abandoned()) throw Error(StatusCode::kCancelled, "nobody polls the job");
+  }
+
+  void run_part(PartIndex part) try {
+    const uint64_t record_bytes = is_loading() ? load_part(part) : read_part(part, [](const auto&... /*rows*/) {});
+    const std::scoped_lock lock(mutex_);
+    finished_parts_.insert(part);
+    response_.finished_parts.push_back({part, record_bytes});
+    response_.load_error.clear();
+  } catch (const std::exception& error) {
+    const std::scoped_lock lock(mutex_);
+    if (!held_files_.contains(part)) return;
+    response_.load_error = error.what();
+    retry_time_ = TimePoint::clock::now() + kLoadRetryDelay;
+  }
+
+  uint64_t load_part(PartIndex part) {
+    EventLoop loop(cluster_.read_credentials());
+    const auto run_loop = [&](const ManagerCaller& managers, const std::function<bool()>& condition) {
+      loop.run_iteration(0s);  // Sends the queued requests even if the window has room for more.
+      run_loop_until(loop, managers, kCheckpointTimeout, [&] {
+        check_cancellation();
+        return condition();
+      });
+      progress_time_ = loop.get_time();
+    };
+    CheckpointLoader loader(loop, cluster_.managers, map_, run_loop);
+    const uint64_t record_bytes = read_part(part, std::bind_front(&CheckpointLoader::load_records, &loader));
+    if (part == manifest_.ranges.size()) loader.load_sessions(manifest_);
+    loader.flush_requests();
+    if (part < manifest_.ranges.size())
+      write_log("loaded range {} of checkpoint {:?}: {} bytes", part, request_.location, record_bytes);
+    return record_bytes;
+  }
+
+  /// Passes the rows of the first intact copy to `sink`, and returns their size. Forgets the unreadable copies.
+  uint64_t read_part(PartIndex part, const RecordSink& sink) {
+    if (part == manifest_.ranges.size()) return 0;
+    while (true) {
+      std::unique_lock lock(mutex_);
+      const RangeFile copy = held_files_.at(part).front();
+      lock.unlock();
+      const StoredFile file{request_.location, get_range_file_name(manifest_.id, copy)};
+      uint64_t record_bytes = 0;
+      bool is_in_sink = false;
+      try {
+        RangeReader(manifest_, copy, open_source(file)).read_rows([&](const TableRecord& table, auto records) {
+          is_in_sink = true;
+          sink(table, records);
+          is_in_sink = false;
+          record_bytes += records.size();
+        });
+        return record_bytes;
+      } catch (const Error& error) {
+        if (is_in_sink || !is_file_error(error)) throw;
+        lock.lock();
+        const bool has_path = error.get_code() != StatusCode::kDataLoss;
+        response_.file_error = has_path ? error.what() : fmt::format("{}: {}", file.get_path(), error.what());
+        std::vector<RangeFile>& copies = held_files_.at(part);
+        copies.erase(copies.begin());
+        if (!copies.empty()) continue;
+        held_files_.erase(part);
+        throw;
+      }
+    }
+  }
+
+  ByteSource open_source(const StoredFile& file) {
+    return [this, source = open_stored_file(file)](uint64_t offset) {
+      check_cancellation();
+      progress_time_ = TimePoint::clock::now();
+      return source(offset);
+    };
+  }
+
+  const ClusterFile cluster_;
+  const ShareRequest request_;
+  Manifest manifest_;  // Constant once the files are listed.
+  ClusterMap map_;     // Constant once it has ranges.
+  std::atomic<TimePoint> expiry_time_ = TimePoint::max();
+  std::atomic<TimePoint> progress_time_ = TimePoint::clock::now();
+
+  std::mutex mutex_;
+  std::vector<PartIndex> share_;
+  std::map<PartIndex, std::vector<RangeFile>> held_files_;
+  std::set<PartIndex> running_parts_;
+  std::set<PartIndex> finished_parts_;
+  ShareResponse response_;  // Without `held_parts`.
+  TimePoint retry_time_;
+};
+
+ShareWorker::~ShareWorker() {
+  for (const auto& [id, job] : jobs_) job->abandon();
+}
+
+ShareResponse ShareWorker::answer_request(const ShareRequest& request, const ClusterMap& map) {
+  try {
+    if (!threads_) threads_.emplace(thread_count_);
+  } catch (const std::exception& error) {
+    return {.has_listed_files = true, .file_error = fmt::format("cannot start a thread: {}", error.what())};
+  }
+  std::erase_if(jobs_, [](const auto& entry) { return entry.second->is_abandoned(); });
+  std::shared_ptr<Job>& job = jobs_[request.job_id];
+  if (!job) {
+    job = std::make_shared<Job>(cluster_, request);
+    boost::asio::post(*threads_, [job] { job->list_files(); });
+  }
+  for (const PartIndex part : job->start_parts(request, map, thread_count_))
+    boost::asio::post(*threads_, [job, part] { job->run_parts(part); });
+  return job->build_response();
+}
+
+}  // namespace chainps
