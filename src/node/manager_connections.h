@@ -8,6 +8,7 @@
 
 #include "wire/chain_messages.h"
 #include "wire/codec.h"
+#include "wire/control_messages.h"
 #include "wire/transport.h"
 
 namespace chainps {
@@ -47,7 +48,7 @@ class ManagerConnections final : public ConnectionHandler {
     // The queued heartbeat may be seconds old. If it precedes the first map, a manager of any cluster would accept it.
     for (size_t index = 0; index < connections_.size(); ++index) {
       if (connections_[index] == connection && !skipped_heartbeats_[index].empty())
-        transport_.send_frame(connection, std::exchange(skipped_heartbeats_[index], {}));
+        transport_.send_frame(connection, remove_expiry_report(std::exchange(skipped_heartbeats_[index], {})));
     }
   }
   void handle_frame(ConnectionId connection, Buffer frame) override {
@@ -58,6 +59,15 @@ class ManagerConnections final : public ConnectionHandler {
   }
 
  private:
+  /// Invariant: a worker is reported as expired only while it has no connection. It may have reconnected since
+  /// `frame` was built, and otherwise the next sweep reports it again.
+  static Buffer remove_expiry_report(const Buffer& frame) {
+    std::optional<ServerHeartbeat> heartbeat = decode_message<ServerHeartbeat>(frame);
+    if (!heartbeat) return frame;  // A stop notice.
+    heartbeat->expired_workers.clear();
+    return encode_message(*heartbeat);
+  }
+
   /// Managers do not answer heartbeats, so only a ping reveals a connection that no longer carries them.
   static constexpr Duration kPingInterval = 1s;
 
