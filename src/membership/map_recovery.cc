@@ -83,8 +83,10 @@ bool has_returned_without_data(const ServerInfo& witness, const ServerViews& ser
   TimePoint directory_time = witness_time;
   for (const auto& [id, server] : servers) {
     const TimePoint receive_time = server.threads.front().receive_time;
+    // Only a new map can withdraw a false crash verdict, and there is none before the recovery ends.
+    if (server.is_presumed_dead() && server.is_disconnected()) continue;
     // The manager also remembers the processes that had this name before the witness.
-    if (!server.has_reported() || server.is_presumed_dead() || receive_time <= witness_time) continue;
+    if (!server.has_reported() || receive_time <= witness_time) continue;
     if (server.info.has_promises_of(witness)) {
       data_time = std::max(data_time, receive_time + kSuccessorSilence);
     } else {
