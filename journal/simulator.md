@@ -194,3 +194,13 @@ Six rules of 43b1c96 could be removed without failing a test. Each was removed a
 | A fused reply with an old index is ignored | `SessionTest.PullsAgainUnlessAFusedReplyHasCurrentRows` |
 | Only the record's ballot closes a session | `RangeStateTest.APreemptedRecovererDoesNotDeleteTheSession`, which at first missed named workers |
 | A copy does not end after its source's crash verdict | None: the rule was deleted when verdicts became revocable |
+
+## The four failures of a million seeds on 3d58bc7
+
+Each fix was applied to that commit, where its seeds then pass.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 140321874, 140441240 | A heartbeat that waited for its connection reported a worker that had reconnected meanwhile | Such a heartbeat carries no expiry report. The checker is unchanged |
+| 140631603 | The simulated operator emptied two directories of a range, and omitted the `remove` that `status` asks for | It accepts the loss of each directory that it empties |
+| 140559047 | A server had returned without its data, and its new process had a false crash verdict. A verdict is withdrawn only by adopting a map, and a recovery sends none, so that process never counted | A connected process counts, whatever its verdict |

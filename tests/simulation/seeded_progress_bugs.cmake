@@ -9,7 +9,7 @@ function(chainps_require_failure executable filter)
   endforeach()
 endfunction()
 
-add_dependencies(simulation_test chain_test membership_test session_test)
+add_dependencies(simulation_test chain_test membership_test node_test session_test)
 
 chainps_require_failure(membership_test AdaptiveTimeoutTest.*
   own_jitter_is_ignored median_jitter_is_ignored jitter_never_decays no_timeout_backoff backoff_never_decays
@@ -39,6 +39,8 @@ chainps_require_failure(simulation_test SlowServer.BecomesTheSpareOfLastResort s
 chainps_require_failure(chain_test CopyWindow.* copy_never_drains copy_has_no_min_share saturated_sole_member_yields)
 chainps_require_failure(session_test RangeGroups.* sole_member_keeps_groups)
 chainps_require_failure(simulation_test SyncedEpoch.APauseAndTwoCrashes* no_member_log)
+chainps_require_failure(simulation_test SyncedEpoch.OnlyAFewSnapshots* all_snapshots_at_once)
+chainps_require_failure(node_test StoredMapTest.* joiner_skips_stored_map)
 chainps_require_failure(simulation_test UnheardStop.* unheard_stop_is_crash)
 chainps_require_failure(simulation_test OldDisk.* two_old_disks_decide keep_old_files shared_disk_id)
 chainps_require_failure(simulation_test SyncedEpoch.TheOldRows* missing_snapshot_is_ignored short_rebuild_is_promoted)

@@ -106,7 +106,8 @@ void remove_erased_participants(Simulation& simulation) {
 
 /// A server that has followed a lost map keeps its data until an operator chooses a branch. This one chooses the
 /// recovered map, so the checkers fail if the other has acknowledged anything.
-void erase_abandoned_servers(Cluster& cluster) {
+void erase_abandoned_servers(Simulation& simulation) {
+  Cluster& cluster = simulation.cluster;
   for (SimulatedServer* server : cluster.list_live_servers()) {
     const auto is_abandoned = [](const ServerNode& node) {
       return node.build_heartbeat().abandoning_recovery.has_value();
@@ -115,6 +116,7 @@ void erase_abandoned_servers(Cluster& cluster) {
     write_trace("empty the data directory of {}", server->info.name);
     server->crash();
     for (const ServerId user : server->data_disk.users) cluster.get_server(user).has_lost_files = true;
+    for (const ServerId user : server->data_disk.users) accept_loss_of_server(simulation, cluster.get_server(user));
     server->data_disk.restore_image({});
     cluster.restart_server(*server);
   }
@@ -162,7 +164,7 @@ void start_removing_dead_witnesses(Simulation& simulation) {
   simulation.scheduler.schedule_task(1s, [&simulation] {
     remove_dead_witnesses(simulation);
     remove_erased_participants(simulation);
-    erase_abandoned_servers(simulation.cluster);
+    erase_abandoned_servers(simulation);
     start_removing_dead_witnesses(simulation);
   });
 }

@@ -74,7 +74,9 @@ void push_scratch_rows(Workload& workload, Worker& worker) {
 }
 
 void transform_scratch_rows(Workload& workload, Worker& worker) {
-  write_scratch_rows(workload, worker, SectionKind::kTransform);
+  write_scratch_rows(
+      workload, worker,
+      workload.get_random().draw_choice({SectionKind::kTransform, SectionKind::kReplace, SectionKind::kReplaceState}));
 }
 
 }  // namespace

@@ -88,6 +88,10 @@ std::vector<Buffer> Worker::prepare_push(Call& call, const ScratchRows& scratch_
     scratch_values.resize(scratch_rows.ids.size() * get_section_dim(scratch_rows.table->spec, scratch_rows.kind));
     const float minimum = scratch_rows.kind == SectionKind::kAssignState ? 0 : -1;
     for (float& value : scratch_values) value = scheduler_.get_random().draw_integer(0, 2000) / 1000.0F + minimum;
+    if (is_conditional(scratch_rows.kind)) {
+      // Mostly zeros, so that some rows have their expected values.
+      for (float& value : scratch_values) value = value > 0.9F ? 1 : 0;
+    }
     parts.push_back({scratch_rows.table, scratch_rows.ids, scratch_values, scratch_rows.kind});
   }
   // One row per fragment exercises the path of large pushes.
