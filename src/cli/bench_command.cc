@@ -47,7 +47,7 @@ CLI::Option* add_shard_option(CLI::App& command, bench::Shard& shard, const std:
 }
 
 void add_report_option(CLI::App& command, BenchArguments& arguments) {
-  command.add_option("--report", arguments.report_file, "Write the report, as JSON, to this file");
+  command.add_option("--report", arguments.report_file, "Write the report, as JSON, to this file")->type_name("FILE");
 }
 
 void add_set_option(CLI::App& command, BenchArguments& arguments) {
@@ -125,25 +125,29 @@ bench::Report run_workload(bench::Workload workload, BenchArguments arguments) {
 
 void add_run_command(CLI::App& app, const std::shared_ptr<BenchArguments>& arguments) {
   CLI::App& command = *app.add_subcommand("bench", "Run a workload with faults, check every update, and report");
-  command.add_option("workload", arguments->workload_file, "The workload file")->required();
+  command.add_option("workload", arguments->workload_file, "The workload file")->type_name("FILE")->required();
   auto* cluster =
-      command.add_option("--cluster", arguments->testbed.cluster_file, "Use this cluster instead of starting one");
+      command.add_option("--cluster", arguments->testbed.cluster_file, "Use this cluster instead of starting one")
+          ->type_name("FILE");
   add_report_option(command, *arguments);
   command
       .add_flag("--find-capacity", arguments->finds_capacity,
                 "Pin the servers, and find the shortest step interval with p99 within 50 ms")
       ->excludes(cluster);
   add_set_option(command, *arguments);
-  command.add_option("--data-dir", arguments->testbed.data_directory,
-                     "Keep the run's logs and cluster in this directory");
+  command
+      .add_option("--data-dir", arguments->testbed.data_directory, "Keep the run's logs and cluster in this directory")
+      ->type_name("DIR");
   auto* shard = add_shard_option(command, arguments->run.shard, "Run share I of the workers, and write its history")
                     ->needs(cluster);
   command
       .add_option("--run-id", arguments->run.run_id,
                   "Any new text, the same on all shards, after a start that some missed")
       ->needs(shard);
-  command.add_option("--history", arguments->history_file,
-                     "Write the history to this file (for a shard: WORKLOAD-I.history)");
+  command
+      .add_option("--history", arguments->history_file,
+                  "Write the history to this file (for a shard: WORKLOAD-I.history)")
+      ->type_name("FILE");
   add_keep_tables_option(command, *arguments);
   command.callback([arguments, shard] {
     const std::filesystem::path& file = arguments->workload_file;
@@ -156,8 +160,10 @@ void add_run_command(CLI::App& app, const std::shared_ptr<BenchArguments>& argum
 
 void add_check_command(CLI::App& app, const std::shared_ptr<BenchArguments>& arguments) {
   CLI::App& command = *app.add_subcommand("bench-check", "Merge the histories of a bench run, and check every update");
-  command.add_option("histories", arguments->checked_history_files, "The history file of each shard")->required();
-  command.add_option("--cluster", arguments->testbed.cluster_file, "The cluster file")->required();
+  command.add_option("histories", arguments->checked_history_files, "The history file of each shard")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--cluster", arguments->testbed.cluster_file, "The cluster file")->type_name("FILE")->required();
   add_report_option(command, *arguments);
   add_shard_option(command, arguments->check.shard, "Check only share I of the rows");
   command.add_flag("--restored", arguments->check.is_restored,

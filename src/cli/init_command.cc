@@ -100,6 +100,21 @@ void add_init_command(CLI::App& app) {
   add_ring_options(command, cluster.server_count, cluster.range_count, cluster.replica_count);
   add_encryption_option(command, cluster.encryption);
   add_durability_option(command, cluster.durability);
+  command
+      .add_option("--checkpoint-dir", cluster.checkpoint_directory,
+                  "Where the servers write periodic checkpoints; a relative path starts at the managers' cluster file")
+      ->type_name("DIR")
+      ->capture_default_str();
+  const auto set_storage = [&cluster](const std::string& name) {
+    cluster.checkpoint_storage = name == "shared" ? CheckpointStorage::kShared : CheckpointStorage::kLocal;
+  };
+  command
+      .add_option_function<std::string>("--checkpoint-storage", set_storage,
+                                        "With shared, all servers see one file system there (default: local)")
+      ->check(CLI::IsMember({"local", "shared"}))
+      ->type_name("MODE");
+  add_count_option(command, "--checkpoint-interval", cluster.checkpoint_interval_s, 0, UINT32_MAX,
+                   "Seconds between periodic checkpoints, or 0 for none");
   CLI::Option* etcd =
       command.add_option("--etcd", cluster.etcd_endpoints, "Use this etcd, instead of one that the managers run")
           ->type_name("URL,...")

@@ -2,18 +2,21 @@
 
 #include <csignal>
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/version.h"
 #include "net/openssl_setup.h"
+#include "os/path_checks.h"
 #include "os/resources.h"
 
 namespace chainps {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+constexpr std::array<std::string_view, 3> kPathTypeNames = {"DIR", "FILE", "PATH"};
 
 int report_error(const std::exception& error, int exit_code) {
   constexpr std::string_view kPrefix = "chainps: ";
@@ -23,13 +26,16 @@ int report_error(const std::exception& error, int exit_code) {
   return exit_code;
 }
 
-/// An empty value usually comes from an unset shell variable, and must not act like an omitted option.
-void reject_empty_values(CLI::App& command) {
+/// An empty value usually comes from an unset shell variable, and must not act like an omitted option. An option is a
+/// path if its type name says so.
+void add_value_checks(CLI::App& command) {
+  const auto check_path = [](const std::string& value) { return validate_file_path(value).message; };
   const auto check_value = [](const std::string& value) { return value.empty() ? "the value is empty" : ""; };
   for (CLI::Option* option : command.get_options()) {
     if (option->get_expected_min() > 0) option->check(check_value);
+    if (contains_value(kPathTypeNames, option->get_type_name())) option->check(check_path);
   }
-  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+  for (CLI::App* subcommand : command.get_subcommands({})) add_value_checks(*subcommand);
 }
 
 /// A variable, unlike an option, also reaches the nodes that this process starts.
@@ -60,7 +66,7 @@ int run_command_line(int argc, char** argv) {
   add_checkpoint_commands(app);
   add_import_command(app);
   add_bench_command(app);
-  reject_empty_values(app);
+  add_value_checks(app);
   try {
     apply_log_level_variable();
     app.parse(argc, argv);

@@ -8,6 +8,7 @@
 
 #include "net/address.h"
 #include "os/file.h"
+#include "os/path_checks.h"
 #include "os/toml_reader.h"
 
 namespace chainps {
@@ -58,6 +59,7 @@ std::vector<std::string> read_addresses(TomlReader& reader, std::string_view key
 }  // namespace
 
 ClusterFile ClusterFile::read(const Path& path) {
+  throw_if_error(validate_file_path(path.native()));
   TomlReader reader = TomlReader::parse_file(path);
   if (reader.read_integer("format_version", 0, std::numeric_limits<int64_t>::max()) != kFormatVersion) {
     reader.reject_value("format_version", fmt::format("this build reads only version {}", kFormatVersion));
@@ -81,6 +83,7 @@ ClusterFile ClusterFile::read(const Path& path) {
       reader.read_integer("checkpoint_interval_s", 0, UINT32_MAX, cluster.checkpoint_interval_s);
   for (const auto& [key, member] : kPathKeys) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
+    if (const Status status = validate_file_path(value); !status.is_ok()) reader.reject_value(key, status.message);
     cluster.*member = value.empty() ? Path() : get_directory(path) / value;
     if (member == &ClusterFile::checkpoint_directory)
       cluster.has_relative_checkpoint_directory = Path(value).is_relative();
@@ -96,6 +99,14 @@ ClusterFile ClusterFile::read(const Path& path) {
   if (cluster.checkpoint_directory.empty()) reader.reject_value("checkpoint_directory", "expected a path");
   if (cluster.secret_file.empty()) reader.reject_value("secret_file", "expected a path");
   return cluster;
+}
+
+void ClusterFile::check_checkpoint_directory() const {
+  const Status status = checkpoint_interval_s > 0 ? check_writable_directory(checkpoint_directory) : Status{};
+  if (status.is_ok()) return;
+  throw_error(status.code,
+              "checkpoint_directory is {:?}, but this server {}; change it in the cluster file of every node",
+              checkpoint_directory.native(), status.message);
 }
 
 Credentials ClusterFile::read_credentials() const {

@@ -58,6 +58,8 @@ struct ClusterFile {
   /// Creates the secret file unless it exists.
   void write(const std::filesystem::path& path) const;
 
+  /// For the start of a server. Throws if periodic checkpoints are enabled, and this process could not write them.
+  void check_checkpoint_directory() const;
   /// Call it on the result of read().
   [[nodiscard]] Credentials read_credentials() const;
 
