@@ -91,6 +91,12 @@ enum class FrameType : uint32_t {
   kReadFileRequest = 146,
   kRemoveCheckpointRequest = 147,
   kFileResponse = 148,
+  kListFilesRequest = 149,
+  kKeepFileRequest = 150,
+
+  // checkpoint/catalog.h
+  kCatalogRequest = 176,
+  kCatalogResponse = 177,
 
   // checkpoint/restore_shares.h
   kShareRequest = 152,
