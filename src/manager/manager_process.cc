@@ -5,6 +5,7 @@
 #include "manager/checkpoint_scheduler.h"
 #include "manager/etcd_store.h"
 #include "manager/manager_metrics.h"
+#include "manager/restore_driver.h"
 #include "membership/manager_node.h"
 #include "metrics/http_server.h"
 #include "metrics/loop_query.h"
@@ -36,15 +37,24 @@ struct ManagerProcess::State {
             Socket::listen_on(choose_metrics_address(options, listener)),
             {{"/metrics", MetricWriter::kContentType, [this] { return format_manager_metrics(query_status()); }},
              {"/targets", "application/json", [this] { return format_scrape_targets(query_status()); }}}),
-        checkpoints(options.cluster, generation, [this](const CheckpointStatus& status) {
-          loop.post([this, status] { node.set_checkpoint_status(status); });
-        }) {
+        checkpoints(options.cluster, generation,
+                    [this](const CheckpointStatus& status) {
+                      loop.post([this, status] { node.set_checkpoint_status(status); });
+                    }),
+        restores(
+            options.cluster, generation, std::bind_front(&State::query_unfinished_restore, this),
+            [this](const RestoreStatus& status) { loop.post([this, status] { node.set_restore_status(status); }); }) {
     listener.start({{&loop, &node}});
     write_log("manager {} listens on {}", options.manager_index, listener.get_address());
   }
 
   StatusResponse query_status() {
     return query_loop(loop, [this] { return node.get_status(); });
+  }
+
+  std::optional<StatusResponse> query_unfinished_restore() {
+    return query_loop(
+        loop, [this] { return node.is_restore_unfinished() ? std::optional(node.get_status()) : std::nullopt; });
   }
 
   /// If etcd was wiped, or rolled back to a cluster that a restore has replaced, stores the current map that this
@@ -74,6 +84,7 @@ struct ManagerProcess::State {
   LoopThread thread;
   HttpServer metrics_server;
   CheckpointScheduler checkpoints;
+  RestoreDriver restores;
 };
 
 ManagerProcess::ManagerProcess(const ManagerOptions& options) {

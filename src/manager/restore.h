@@ -3,19 +3,37 @@
 #include "checkpoint_tools/directory.h"
 #include "checkpoint_tools/save.h"
 
-// A restore replaces the cluster in etcd by a new one, whose managers open no session until every row is loaded.
-// The steps throw Error, and may be repeated after an interruption.
+// A restore replaces the cluster in etcd by a new one, which admits no worker until every row is loaded. The managers
+// carry it out (see RestoreDriver), and the running servers start again within their processes. The functions block,
+// and throw Error. They may be repeated after an interruption.
 namespace chainps {
 
-/// Forgets the previous cluster and seeds the table catalog. etcd must be running, and the servers must be
-/// stopped, unless they already wait for this checkpoint. With `assumes_stopped`, a silent server counts as stopped.
+using ProgressReporter = std::function<void(const std::string& line)>;
+
+struct RestoreOptions {
+  std::string location;          // Of the checkpoint. Empty: an empty model.
+  uint32_t server_count = 0;     // Other than spares. 0: those that run or, if they are too few, the cluster file's.
+  uint32_t range_count = 0;      // 0: that of the managers' cluster file.
+  bool assumes_stopped = false;  // The servers that do not answer are off.
+  bool is_offline = false;       // No manager or server runs, so only etcd and this machine's files are used.
+  bool verifies_only = false;
+  Duration timeout = kCheckpointTimeout;  // For each wait without progress.
+  ProgressReporter report_progress;       // Optional.
+};
+
+/// Verifies the checkpoint, and then replaces the cluster in etcd. Any earlier failure leaves the cluster unchanged.
+Manifest request_restore(const ClusterFile& cluster, const RestoreOptions& options);
+
+/// Returns once no restore is unfinished. Meanwhile it loads the files that this machine has and no server does.
+void wait_for_restore(const ClusterFile& cluster, Duration timeout, const ProgressReporter& report_progress = {});
+
+/// Both of the above. If the servers are stopped, it waits a day for their start.
+Manifest restore_checkpoint(const ClusterFile& cluster, const RestoreOptions& options);
+
+// For the launcher, which loads the rows itself.
 void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout,
                      bool assumes_stopped);
-
-/// Waits up to a day for the managers and servers to start, and loads them. Returns the id of the new cluster.
 ClusterId load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);
-
-/// Opens the cluster to workers. Throws kConflict if `loaded_cluster` is given and another restore has replaced it.
 void finish_restore(const ClusterFile& cluster, Duration timeout, std::optional<ClusterId> loaded_cluster = {});
 
 }  // namespace chainps

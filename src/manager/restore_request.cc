@@ -1,0 +1,185 @@
+#include "manager/restore_request.h"
+
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "base/containers.h"
+#include "checkpoint_tools/verification.h"
+#include "client/blocking_calls.h"
+#include "manager/etcd_records.h"
+#include "membership/map_record.h"
+#include "os/random_id.h"
+#include "os/unix_time.h"
+#include "rows/memory_source.h"
+
+namespace chainps {
+namespace {
+
+/// Whether the managers of `cluster` once had the map of `source`, and etcd now has the older `stored_map`, or none.
+bool is_source_map_lost(const ClusterFile& cluster, const CheckpointSource& source, const ClusterMap& stored_map) {
+  // A restore into another deployment replaces none of the servers of `source`.
+  if (std::ranges::find_first_of(cluster.managers, source.manager_addresses) == cluster.managers.end()) return false;
+  if (stored_map.origin.restore_generation != source.restore_generation)
+    return stored_map.origin.restore_generation < source.restore_generation;
+  return stored_map.cluster_id != source.cluster_id || stored_map.version < source.map_version;
+}
+
+/// One call of submit_restore().
+class RestoreSubmission {
+ public:
+  RestoreSubmission(const ClusterFile& cluster, const RestoreOptions& options) : cluster_(cluster), options_(options) {}
+
+  SubmittedRestore submit_restore() {
+    if (!options_.location.empty()) verify_checkpoint();
+    if (options_.verifies_only) return {manifest_};
+    EtcdClient etcd(cluster_, options_.timeout);
+    request_.id = generate_random_id();
+    find_live_servers();
+    // Servers that start during the wait below are only the first of a cluster that was down.
+    const bool is_in_place = count_serving_servers() >= cluster_.replica_count;
+    const TimePoint deadline = TimePoint::clock::now() + options_.timeout;
+    for (bool has_reported = false;; std::this_thread::sleep_for(kSharePollInterval), find_live_servers()) {
+      const bool is_term_confirmed = etcd.is_term_confirmed();  // A manager fences the map before it confirms a term.
+      const StoreResult result = etcd.read_record(kMapKey);
+      MapRecord stored;
+      throw_if_error(decode_map_record(result.status, result.value, stored));
+      const std::vector<std::string> silent_names = plan_acknowledgements(etcd, stored, is_term_confirmed);
+      if (silent_names.empty()) {
+        const ClusterMap map = plan_cluster(stored.map, is_in_place);
+        if (try_replace_cluster(etcd, result.value, map)) return {manifest_, map.origin, !has_enough_servers(map)};
+        continue;
+      }
+      const std::string names =
+          fmt::format("[{}] do not answer, and may still serve workers", fmt::join(silent_names, ", "));
+      if (TimePoint::clock::now() >= deadline) {
+        throw_error(StatusCode::kConflict,
+                    "servers {}; start them on their data directories, or pass --assume-stopped if their machines "
+                    "are off. Nothing has been changed",
+                    names);
+      }
+      if (!std::exchange(has_reported, true) && options_.report_progress) {
+        options_.report_progress(
+            fmt::format("Servers {}. Start the servers on their data directories within {} s, or repeat this with "
+                        "--assume-stopped if their machines are off.",
+                        names, options_.timeout / 1s));
+      }
+    }
+  }
+
+ private:
+  std::vector<ServerInfo> list_reachable_servers() {
+    if (!options_.is_offline) status_ = fetch_status(cluster_, options_.timeout);
+    return status_.list_reachable_servers();
+  }
+
+  void verify_checkpoint() {
+    const std::string location = std::filesystem::absolute(options_.location);
+    manifest_ = options_.is_offline ? CheckpointDirectory(location).get_manifest()
+                                    : find_manifest(cluster_, location, options_.timeout);
+    request_ = {.location = location,
+                .checkpoint = manifest_.id,
+                .unix_time_s = manifest_.unix_time_s,
+                .part_count = count_parts(manifest_),
+                .tables = manifest_.tables};
+    verifier_.emplace(cluster_, location, manifest_, [this] { return list_reachable_servers(); });
+    record_bytes_ = verifier_->verify_files();
+  }
+
+  /// The managers still report a server that has just ended as reachable.
+  void find_live_servers() {
+    ShareCoordinator coordinator(cluster_, {}, 0);
+    coordinator.poll_servers(list_reachable_servers());
+    live_servers_ = coordinator.list_live_servers();
+  }
+
+  [[nodiscard]] bool will_serve(const ServerInfo& server) const {
+    return contains_value(live_servers_, server) && !is_spare_after_restore(status_.map, server);
+  }
+
+  [[nodiscard]] uint32_t count_serving_servers() const {
+    return std::ranges::count_if(live_servers_, [this](const ServerInfo& server) { return will_serve(server); });
+  }
+
+  [[nodiscard]] bool has_enough_servers(const ClusterMap& map) const {
+    return map.origin.server_count != 0 && count_serving_servers() >= map.origin.server_count;
+  }
+
+  /// Sets the request's awaited groups. Returns the names of the servers whose acknowledgements cannot be expected.
+  std::vector<std::string> plan_acknowledgements(EtcdClient& etcd, const MapRecord& stored, bool is_term_confirmed) {
+    if (options_.assumes_stopped || options_.is_offline) return {};
+    std::vector<AwaitedGroup>& groups = request_.awaited_groups;
+    groups = list_awaited_groups(stored.map, !is_term_confirmed || stored.fence.has_value());
+    if (stored.map.origin.restore_id != 0 &&
+        !read_record<RestoreProgress>(etcd, RestoreProgress::kKey).is_acknowledged) {
+      for (AwaitedGroup& group : read_record<RestoreRequest>(etcd, RestoreRequest::kKey).awaited_groups) {
+        if (!contains_value(groups, group)) groups.push_back(std::move(group));
+      }
+    }
+    remove_ended_groups(groups, live_servers_);
+    std::vector<std::string> names = list_silent_names(groups, live_servers_);
+    if (!is_source_map_lost(cluster_, manifest_.source, stored.map)) return names;
+    // The chains may have changed since the checkpoint, and only the names of its servers are known.
+    for (const CheckpointServer& server : manifest_.source.servers) {
+      if (find_element(live_servers_, server.name, &ServerInfo::name) == nullptr && !contains_value(names, server.name))
+        names.push_back(server.name);
+    }
+    return names;
+  }
+
+  ClusterMap plan_cluster(const ClusterMap& stored_map, bool is_in_place) {
+    ClusterMap map = make_restored_map(stored_map, get_unix_time_s());
+    map.origin.restore_id = request_.id;
+    map.origin.range_count = options_.range_count;
+    map.origin.server_count = options_.server_count;
+    if (options_.server_count == 0 && is_in_place)
+      map.origin.server_count = std::max(count_serving_servers(), cluster_.replica_count);
+    if (has_enough_servers(map)) check_memory();
+    return map;
+  }
+
+  /// The servers get equal shares whatever their limits, and need more than the records for their indexes.
+  void check_memory() const {
+    const uint64_t share_bytes = record_bytes_ * cluster_.replica_count / count_serving_servers();
+    for (const ServerStatus& server : status_.servers) {
+      if (!will_serve(server.info) || MemoryUsage{share_bytes, server.memory_limit_bytes}.can_copy_rows()) continue;
+      throw_error(StatusCode::kResourceExhausted,
+                  "the checkpoint needs at least {} bytes on each of {} servers, but the memory limit of server {:?} "
+                  "is {} bytes: add servers or raise --memory-limit. Nothing has been changed",
+                  share_bytes, count_serving_servers(), server.info.name, server.memory_limit_bytes);
+    }
+  }
+
+  // Invariant: the files exist when the cluster is replaced. The stored request keeps the managers from removing them
+  // as expired, which they may have done since the verification.
+  bool try_replace_cluster(EtcdClient& etcd, const std::string& stored_record, const ClusterMap& map) {
+    write_record(etcd, RestoreRequest::kKey, request_);
+    if (verifier_) verifier_->check_files_exist();
+    verifier_.reset();  // A retry must be quick, or the map might change again.
+    return replace_stored_cluster(etcd, stored_record, map, {});
+  }
+
+  const ClusterFile& cluster_;
+  const RestoreOptions& options_;
+  Manifest manifest_;
+  std::optional<CheckpointVerifier> verifier_;
+  uint64_t record_bytes_ = 0;
+  StatusResponse status_;
+  std::vector<ServerInfo> live_servers_;
+  RestoreRequest request_;
+};
+
+}  // namespace
+
+SubmittedRestore submit_restore(const ClusterFile& cluster, const RestoreOptions& options) {
+  if (options.server_count != 0 && options.server_count < cluster.replica_count) {
+    throw_error(StatusCode::kInvalidArgument, "server_count is {}, expected at least replica_count ({})",
+                options.server_count, cluster.replica_count);
+  }
+  if (options.range_count > kMaxRangeCount)
+    throw_error(StatusCode::kInvalidArgument, "range_count is {}, expected 1 to {}", options.range_count,
+                kMaxRangeCount);
+  return RestoreSubmission(cluster, options).submit_restore();
+}
+
+}  // namespace chainps

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "manager/restore.h"
+#include "manager/restore_records.h"
+
+namespace chainps {
+
+struct SubmittedRestore {
+  Manifest manifest;
+  ClusterOrigin origin;        // Of the new cluster.
+  bool lacks_servers = false;  // The new cluster waits for servers that do not run.
+};
+
+/// Implements request_restore().
+SubmittedRestore submit_restore(const ClusterFile& cluster, const RestoreOptions& options);
+
+}  // namespace chainps
