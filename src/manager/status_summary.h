@@ -10,8 +10,9 @@
 namespace chainps {
 
 /// Those of ServerState, then two for which the map has yet to catch up.
-inline constexpr auto kServerStateNames = std::to_array<std::string_view>(
-    {"serving", "spare", "draining", "evicted", "crashed", "removed", "stopped", "unreachable", "starting"});
+inline constexpr auto kServerStateNames =
+    std::to_array<std::string_view>({"serving", "spare", "draining", "evicted", "crashed", "removed", "stopped",
+                                     "stopping", "unreachable", "starting"});
 
 std::string_view get_state_name(const ClusterMap& map, const ServerStatus& server);
 

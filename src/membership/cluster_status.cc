@@ -71,18 +71,35 @@ std::vector<ServerId> list_required_removals(const ClusterMap& map, const RangeC
   return missing_servers;
 }
 
+/// Returns the former members that may have left files of `range`, and on whose data directories no server runs.
+std::vector<ServerId> list_absent_writers(const ClusterMap& map, const RangeConfig& range) {
+  std::vector<ServerId> writers;
+  for (const auto& [server, eviction_epoch] : range.former_members) {
+    const auto is_holder = [&, writer = server](const ServerRecord& record) {
+      return record.is_available() && map.holds_data(record.info.id, writer);
+    };
+    const bool may_have_files = map.find_server(server)->may_have_data() || range.has_synced_participant(server);
+    if (may_have_files && !map.is_removed(server) && std::ranges::none_of(map.servers, is_holder))
+      writers.push_back(server);
+  }
+  return writers;
+}
+
 /// `range` is kept on disks, and has neither an available member nor a running rebuild.
 std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, const StoredReplicas& stored_replicas) {
   for (const ServerId member : range.members) range.former_members.push_back({member, range.epoch + 1});
-  const RebuildPlan plan = plan_rebuild(map, range, stored_replicas);
+  RebuildPlan plan = plan_rebuild(map, range, stored_replicas);
   if (plan.is_reading_files) return "the servers are reading their files of it";
   if (plan.rebuild) return "its files are ready; waiting for the managers to start the rebuild";
+  const bool has_replica = !plan.missing_servers.empty();
+  if (!has_replica) plan.missing_servers = list_absent_writers(map, range);
   if (plan.missing_servers.empty()) {
     return "waiting for a server with readable files of it; see the servers' logs, or restore a checkpoint";
   }
   const bool is_stopped = std::ranges::all_of(plan.missing_servers, std::bind_front(&ClusterMap::is_stopped, &map));
   return fmt::format("{} {}. If they are gone: {}",
-                     map.durability == Durability::kDisk ? "the files that returned may be old; waiting for those of"
+                     has_replica && map.durability == Durability::kDisk
+                         ? "the files that returned may be old; waiting for those of"
                      : is_stopped ? "stopped; start servers on the data directories of"
                                   : "no member is left; start servers on the data directories of",
                      map.format_names(plan.missing_servers),
@@ -130,6 +147,19 @@ std::string format_removal_command(const std::vector<ServerId>& servers) {
   // A name would mean the process that has replaced the missing one.
   for (const ServerId server : servers) command += fmt::format(" {:016x}", to_underlying(server));
   return command;
+}
+
+bool needs_checkpoint(const ClusterMap& map, MapVersion checkpoint_map_version) {
+  const auto is_waiting = [&](const RangeConfig& range) {
+    return range.awaited_checkpoint_version > checkpoint_map_version;
+  };
+  // A range that has all members again is about to remove the files of its stop, whose space a checkpoint may need.
+  const auto is_idle = [&](const RangeConfig& range) {
+    if (range.members.size() >= map.replica_count) return map.is_stable(range);
+    return !range.members.empty() && range.joiners.empty() &&
+           std::ranges::all_of(range.members, std::bind_front(&ClusterMap::is_available, &map));
+  };
+  return std::ranges::any_of(map.ranges, is_waiting) && std::ranges::all_of(map.ranges, is_idle);
 }
 
 StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& servers, const ProgressMonitor& progress,

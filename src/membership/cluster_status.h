@@ -14,4 +14,7 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
 /// Returns the command with which an operator gives up the data of `servers`.
 std::string format_removal_command(const std::vector<ServerId>& servers);
 
+/// Whether a range awaits a later checkpoint than that of `checkpoint_map_version`, and no repair would disturb it.
+bool needs_checkpoint(const ClusterMap& map, MapVersion checkpoint_map_version);
+
 }  // namespace chainps

@@ -75,8 +75,8 @@ void CrashDetector::update_verdict(const ServerViews& servers, ServerView& serve
   const bool is_connected = hears_server(server, now);
   const bool is_refused = !is_connected && server.probe_state == ProbeState::kRefused;
   const bool is_replaced = !is_connected && server.probe_state == ProbeState::kWrongServer;
-  const bool has_moved = !is_connected && server.state == ServerState::kEvicted &&
-                         is_data_directory_taken(servers, server, failure_timeout_ / 2, now);
+  const bool has_moved =
+      !is_connected && !server.is_available() && is_data_directory_taken(servers, server, failure_timeout_ / 2, now);
   const bool has_evidence = is_refused || is_replaced || has_moved;
   if (has_evidence) update_crash_witness(server, now);
   if (!has_evidence) server.crash_doubt_time = now;

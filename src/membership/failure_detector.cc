@@ -59,9 +59,15 @@ bool needs_decision(const ReplicaReport& report) {
 
 bool has_write_error(const ThreadView& thread) { return !thread.heartbeat.write_error.empty(); }
 
-std::optional<ServerFailure> find_write_failure(const ServerView& server) {
-  // Without disk durability, the end of a copy is the quickest repair, and a synced epoch has no replacement.
-  if (!server.is_available() || server.info.disk_id == DiskId{}) return std::nullopt;
+std::optional<ServerFailure> find_write_failure(const ClusterMap& map, const ServerView& server) {
+  if (!server.is_available() || std::ranges::none_of(server.threads, has_write_error)) return std::nullopt;
+  // Without disk durability, the end of a copy is the quickest repair, and most synced epochs have no replacement. But
+  // a range that awaits a checkpoint can spare a participant, and gets that checkpoint only while it serves.
+  const auto is_held_up = [&](const RangeConfig& range) {
+    const std::vector<ServerId> participants = range.list_participants();
+    return range.is_synced() && participants.size() >= kMaxReplicaCount && contains_value(participants, server.info.id);
+  };
+  if (server.info.disk_id == DiskId{} && std::ranges::none_of(map.ranges, is_held_up)) return std::nullopt;
   for (const ThreadView& thread : server.threads) {
     if (!has_write_error(thread)) continue;
     return ServerFailure{server.info.id, ServerState::kEvicted, thread.heartbeat.write_error};
@@ -71,8 +77,8 @@ std::optional<ServerFailure> find_write_failure(const ServerView& server) {
 
 /// A stop is the server's own statement, so it needs no timeout or witness.
 std::optional<ServerFailure> find_stop(const ServerView& server) {
-  if (server.stop.phase == StopPhase::kSaving && server.is_available())
-    return ServerFailure{server.info.id, ServerState::kEvicted, kStoppingReason};
+  if (server.stop.phase == StopPhase::kSaving && (server.is_available() || server.state == ServerState::kEvicted))
+    return ServerFailure{server.info.id, ServerState::kStopping, "it is saving its replicas"};
   // No map can record the stop of a removed server, and a failure that stays pending suspends the other detectors.
   if (server.stop.phase == StopPhase::kStopped && server.state && server.state != ServerState::kStopped &&
       server.state != ServerState::kRemoved)
@@ -361,7 +367,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       } else if (const auto failure = find_silent_failure(server, now)) {
         observations.failures.push_back(*failure);
       }
-      if (const auto failure = find_write_failure(server)) observations.failures.push_back(*failure);
+      if (const auto failure = find_write_failure(map, server)) observations.failures.push_back(*failure);
       if (is_candidate(map, server, now)) observations.candidates.push_back(server.info);
     }
   }

@@ -9,7 +9,6 @@ void FailureHistory::record_map(const ClusterMap& previous_map, const ClusterMap
     const ServerRecord* previous = previous_map.find_server(server.info.id);
     // The failures in a manager's first map happened at an unknown time.
     if (previous == nullptr || previous->state == server.state) continue;
-    if (server.failure_reason == kStoppingReason) continue;  // A rolling update must raise no alert.
     if (server.state == ServerState::kEvicted || server.state == ServerState::kCrashed) {
       record_failure(server, map.version, now);
     }

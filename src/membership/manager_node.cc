@@ -265,8 +265,11 @@ StatusResponse ManagerNode::get_status() const {
   if (publisher_.get_fence()) {
     for (auto& stall : response.stalled_ranges) stall.reason = response.store_status.message;
   }
-  if (!checkpoint_directory_.empty())
-    response.checkpoint = {checkpoint_directory_, transport_.get_time() - checkpoint_time_};
+  if (!checkpoint_.directory.empty()) {
+    response.checkpoint = checkpoint_;
+    response.checkpoint->age = transport_.get_time() - checkpoint_time_;
+  }
+  response.needs_checkpoint = needs_checkpoint(get_map(), get_checkpoint_map_version());
   return response;
 }
 
@@ -308,8 +311,13 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
 }
 
 void ManagerNode::set_checkpoint_status(CheckpointStatus status) {
-  checkpoint_directory_ = std::move(status.directory);
   checkpoint_time_ = transport_.get_time() - status.age;
+  checkpoint_ = std::move(status);
+}
+
+MapVersion ManagerNode::get_checkpoint_map_version() const {
+  if (settings_.allows_unsaved_model) return MapVersion{UINT64_MAX};
+  return checkpoint_.cluster_id == get_map().cluster_id ? checkpoint_.map_version : kNoMapVersion;
 }
 
 void ManagerNode::handle_tick() {
@@ -382,6 +390,7 @@ void ManagerNode::reconfigure_cluster() {
   progress_.remove_faulty_candidates(observations.candidates);
   for (const auto& thread : foreign_servers_.list_replaced_threads())
     std::erase_if(observations.candidates, [&](const ServerInfo& info) { return info.id == thread.first; });
+  observations.checkpoint_map_version = get_checkpoint_map_version();
   observations.slow_servers = progress_.list_slow_servers();
   observations.backoff_domains = progress_.list_backoff_domains();
   // Another failure may be the cause of a stall.

@@ -77,6 +77,8 @@ class ManagerNode : public ConnectionHandler {
   /// Returns kDataLoss if the store has no cluster, although a server has been part of one.
   [[nodiscard]] Status check_lost_cluster() const;
   [[nodiscard]] bool can_reconfigure() const;
+  /// See Observations::checkpoint_map_version.
+  [[nodiscard]] MapVersion get_checkpoint_map_version() const;
   void reconfigure_cluster();
   Status propose_server_action(const ServerActionRequest& request);
   void answer_opened_sessions();
@@ -112,7 +114,7 @@ class ManagerNode : public ConnectionHandler {
   std::optional<Observations> settled_observations_;  // These need no change to the current map.
   std::set<ServerId> servers_to_stop_;                // Each gets a StopRequest in answer to its next heartbeat.
   std::deque<OpenedSession> opened_sessions_;
-  std::string checkpoint_directory_;
+  CheckpointStatus checkpoint_;
   TimePoint checkpoint_time_;
   RestoreStatus restore_status_;
   Timer tick_timer_;

@@ -21,6 +21,10 @@ struct ManagerSettings {
   bool shuffles_tokens = false;
   /// Suffices for a server whose heartbeats are steady, if a chain neighbour is the witness. See Suspicion.
   Duration min_failure_timeout = 100ms;
+  /// Lets a range that was rebuilt from files stop syncing without a checkpoint, which restores the latency of memory
+  /// durability. It is off because a crash of three servers then loses the model of the stop. Turn it on only if no
+  /// checkpoint can be written. See journal/synced-until-checkpoint.md.
+  bool allows_unsaved_model = true;
 
   /// Returns these settings with the counts that a restore has chosen.
   [[nodiscard]] ManagerSettings apply_origin(const ClusterOrigin& origin) const {

@@ -35,6 +35,7 @@ std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& serv
 }
 
 std::string_view get_failure_name(ServerState state) {
+  if (state == ServerState::kStopping) return "is stopping";
   if (state == ServerState::kStopped) return "stopped";
   return state == ServerState::kCrashed ? "crashed" : "evicted";
 }
@@ -49,6 +50,7 @@ void apply_failure(MapDecision& decision, const ServerFailure& failure) {
   if (record == nullptr || record->state == failure.state) return;
   const bool corrects_verdict = record->state == ServerState::kCrashed && failure.state == ServerState::kStopped;
   if (has_crashed(record->state) && !corrects_verdict) return;
+  if (record->state == ServerState::kStopping && failure.state == ServerState::kEvicted) return;
   if (corrects_verdict && !record->may_have_stopped) reset_crash_counts(decision.map);
   record->state = failure.state;
   record->may_have_stopped = failure.may_have_stopped && decision.map.durability == Durability::kMemory;

@@ -87,10 +87,10 @@ void assert_removals_are_final(const ClusterMap& current, const ClusterMap& next
   }
 }
 
-/// Copies, former members' replicas and joiner logs cannot be divided.
+/// Copies, former members' replicas, joiner logs and synced files cannot be divided.
 void assert_range_can_split(const ClusterMap& map, const RangeConfig& previous) {
   CHAINPS_CHECK(previous.members.size() == map.replica_count && previous.joiners.empty() &&
-                previous.former_members.empty());
+                previous.former_members.empty() && !previous.is_synced());
 }
 
 }  // namespace
@@ -110,6 +110,8 @@ void assert_map_invariants(const ClusterMap& current, const ClusterMap& next, co
     } else {
       assert_serving_epoch_is_recorded(range);
       assert_enough_participants(next, previous, range);
+      // Only a checkpoint may outdate the files of a stop.
+      CHAINPS_CHECK(!range.awaits_checkpoint() || range.is_synced() || is_bug_seeded("restart_outdates_files"));
     }
   }
 }

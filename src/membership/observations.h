@@ -13,7 +13,7 @@ namespace chainps {
 
 struct ServerFailure {
   ServerId server{};
-  ServerState state = ServerState::kEvicted;  // kEvicted, kCrashed or kStopped.
+  ServerState state = ServerState::kEvicted;  // kEvicted, kCrashed, kStopping or kStopped.
   std::string reason;
   bool may_have_stopped = false;  // See ServerRecord.
 
@@ -58,6 +58,7 @@ struct Observations {
   std::map<RangeId, LogIndex> last_applied_indexes;  // See RangeConfig::min_rebuilt_index.
   bool has_recent_stop_drain = false;     // The other servers may be about to stop too, so no planned move starts.
   std::set<std::string> backoff_domains;  // Failure domains whose idle servers may not displace a serving one yet.
+  MapVersion checkpoint_map_version{};    // In which this cluster's newest saved checkpoint began.
 
   bool operator==(const Observations&) const = default;
 };

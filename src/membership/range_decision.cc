@@ -36,6 +36,7 @@ class RangePlanner {
     if (!has_members && !change) change = plan_isolated_epoch();
     RangeDecision decision = change.value_or(RangeDecision{current_});
     if (change) ++decision.range.epoch;
+    update_awaited_checkpoint(decision);
     if (change && !decision.range.members.empty()) map_.record_serving_epoch(decision.range);
     prune_repair_state(decision.range);
     record_applied_index(decision.range);
@@ -235,8 +236,26 @@ class RangePlanner {
 
   [[nodiscard]] std::optional<EpochCause> find_convergence_cause(const RangeConfig& next) const {
     if (!current_.joiners.empty()) return EpochCause::kJoinersCaughtUp;
-    if (next.joiners.empty() && next.members == current_.members) return std::nullopt;
+    if (next.joiners.empty() && next.members == current_.members) {
+      const bool may_end_sync =
+          current_.is_synced() && !awaits_checkpoint() && next.members.size() >= map_.replica_count;
+      return may_end_sync ? std::optional(EpochCause::kCheckpointSaved) : std::nullopt;
+    }
     return next.joiners.empty() && next.members != target_ ? EpochCause::kSoleMemberRelief : EpochCause::kRingOrder;
+  }
+
+  [[nodiscard]] bool awaits_checkpoint() const {
+    return current_.awaited_checkpoint_version > observations_.checkpoint_map_version;
+  }
+
+  void update_awaited_checkpoint(RangeDecision& decision) const {
+    MapVersion& version = decision.range.awaited_checkpoint_version;
+    if (decision.cause == EpochCause::kRebuildFinished && map_.durability == Durability::kMemory &&
+        current_.rebuild->former_member != current_.rebuild->target) {
+      record_probe("rebuilt_range_awaits_checkpoint");
+      version = map_.version + 1;
+    }
+    if (version <= observations_.checkpoint_map_version) version = kNoMapVersion;
   }
 
   void record_former_members(RangeConfig& next) const {
@@ -289,17 +308,24 @@ class RangePlanner {
     return is_superseded(former_member) || std::ranges::any_of(next.joiner_history, is_unlogged);
   }
 
+  /// Whether the members' files have all entries, so that those of earlier members and joiners are not needed.
+  [[nodiscard]] bool has_all_snapshots(const RangeConfig& next) const {
+    return next.epoch == current_.epoch && get_common_snapshot_epoch() == next.epoch &&
+           std::ranges::all_of(next.members, std::bind_front(&ClusterMap::is_available, &map_));
+  }
+
   static bool has_long_history(const RangeConfig& range) { return range.joiner_history.size() > kMaxJoinerHistorySize; }
 
   /// Drops the former members and past joiners that no rebuild can use, and counts each crashed server as it is
   /// dropped.
   void prune_repair_state(RangeConfig& next) const {
-    const bool is_repaired = next.members.size() >= map_.replica_count;
+    const bool is_repaired =
+        next.members.size() >= map_.replica_count && (!next.is_synced() || has_all_snapshots(next));
     std::erase_if(next.former_members, [&](const FormerMember& former_member) {
       return is_repaired || has_lost_data(former_member.server) || may_forget_former_member(next, former_member);
     });
     if (is_repaired) {
-      next.snapshot_epoch = kNoEpoch;
+      next.snapshot_epoch = next.is_synced() ? next.epoch : kNoEpoch;
     } else if (has_long_history(next) && !next.members.empty()) {
       next.snapshot_epoch = std::max(next.snapshot_epoch, get_common_snapshot_epoch());
     }
@@ -387,6 +413,8 @@ std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previ
       return "relieving a sole member";
     case EpochCause::kRingOrder:
       return "restoring ring order";
+    case EpochCause::kCheckpointSaved:
+      return "it no longer awaits a checkpoint";
   }
   return {};
 }

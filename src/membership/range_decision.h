@@ -23,6 +23,7 @@ enum class EpochCause : uint8_t {
   kJoinersCaughtUp,
   kSoleMemberRelief,
   kRingOrder,
+  kCheckpointSaved,
 };
 
 struct RangeDecision {
@@ -41,6 +42,7 @@ struct RangeDecision {
 ///   no joiner, and the chain is not the target       with the missing servers as joiners, or else in target order
 ///   no complete replica is available                 a rebuild, given a former member and enough joiner logs
 ///   the rebuild target has caught up                 with it as the only member
+///   a checkpoint has a range that came from files    with the same members, but no longer synced
 ///
 /// If no server with enough memory can replace a participant, two serve. One serves alone only with memory durability,
 /// and after crash verdicts on all others. Otherwise the range waits. Either epoch is synced: see

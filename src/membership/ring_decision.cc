@@ -208,7 +208,7 @@ void rebalance_ring(MapDecision& decision, const ShareLimits& limits) {
   const auto can_split = [&](const RangeConfig& range) {
     // A member holds the rows twice while it separates them.
     const auto has_memory = [&](ServerId member) { return budget.has_memory_for(member, range.arc.get_share()); };
-    return map.is_stable(range) && std::ranges::all_of(range.members, has_memory);
+    return map.is_stable(range) && !range.is_synced() && std::ranges::all_of(range.members, has_memory);
   };
   const size_t range_count = map.ranges.size();
   map.is_balance_pending = !balance_tokens(map, can_split);

@@ -167,6 +167,8 @@ bool ClusterMap::is_stable(const RangeConfig& range) const {
          std::ranges::all_of(range.members, [this](ServerId member) { return is_available(member); });
 }
 
+bool ClusterMap::awaits_checkpoint() const { return std::ranges::any_of(ranges, &RangeConfig::awaits_checkpoint); }
+
 bool ClusterMap::has_redundant_server() const {
   return std::ranges::all_of(ranges,
                              [this](const RangeConfig& range) { return range.members.size() == replica_count; }) &&
@@ -213,7 +215,10 @@ void ClusterMap::record_serving_epoch(RangeConfig& range) const {
   // Whatever the map says of the absent servers, they may be alive, and then do not count as failures.
   const bool lacks_participants = range.list_participants().size() < replica_count && !is_bug_seeded("no_synced_epoch");
   const bool has_long_history = range.members.size() < replica_count && history.size() >= kMaxJoinerHistorySize;
-  if (durability == Durability::kMemory && (lacks_participants || has_long_history)) {
+  // Invariant: a range that was on disk stays on disk until a checkpoint has its pushes. Its first unsynced epoch
+  // outdates the files, after which a crash of all members would lose a model that had been saved.
+  const bool is_unsaved = range.awaits_checkpoint() && !is_bug_seeded("restart_outdates_files");
+  if (durability == Durability::kMemory && (lacks_participants || has_long_history || is_unsaved)) {
     entry.synced_members = range.members;
     std::ranges::sort(entry.synced_members);
     if (range.snapshot_epoch == kNoEpoch) range.snapshot_epoch = range.epoch;

@@ -75,23 +75,26 @@ enum class ServerState : uint32_t {
   kServing = 0,
   kSpare = 1,
   kDraining = 2,
-  kEvicted = 3,  // Unreachable, but possibly alive.
-  kCrashed = 4,  // Presumed dead. The verdict is withdrawn if the server is heard again.
-  kRemoved = 5,  // An operator has declared it dead. Final.
-  kStopped = 6,  // It has exited after saving its data for the next process on its data directory.
+  kEvicted = 3,   // Unreachable, but possibly alive.
+  kCrashed = 4,   // Presumed dead. The verdict is withdrawn if the server is heard again.
+  kRemoved = 5,   // An operator has declared it dead. Final.
+  kStopped = 6,   // It has exited after saving its data for the next process on its data directory.
+  kStopping = 7,  // It has left the service for good, and is saving its data.
 };
 
 constexpr bool has_crashed(ServerState state) {
   return state == ServerState::kCrashed || state == ServerState::kRemoved || state == ServerState::kStopped;
 }
 
-constexpr bool is_available(ServerState state) { return state != ServerState::kEvicted && !has_crashed(state); }
+constexpr bool is_available(ServerState state) {
+  return state == ServerState::kServing || state == ServerState::kSpare || state == ServerState::kDraining;
+}
 
 struct ServerRecord {
   ServerInfo info;
   ServerState state = ServerState::kServing;
   bool is_drain_requested = false;  // Unlike kDraining, it outlasts an eviction.
-  std::string failure_reason;       // For operators: the evidence for kEvicted, kCrashed or kStopped.
+  std::string failure_reason;       // For operators: why it is not available.
   /// Only with kCrashed: no manager heard it just before it ended, so it may have stopped and saved its data.
   bool may_have_stopped = false;
 
@@ -165,8 +168,13 @@ struct RangeConfig {
   /// While no member is available: the highest index that a manager heard the last members apply. A rebuild from files
   /// must reach it. It is only a lower bound, so it never shows that files are current.
   LogIndex min_rebuilt_index{};
+  /// If not 0, the range has been rebuilt from files with memory durability, and all its epochs are synced until a
+  /// checkpoint that began in this map version or a later one is saved.
+  MapVersion awaited_checkpoint_version{};
 
-  static constexpr std::array kEarlierFieldCounts = {14, 14};
+  static constexpr std::array kEarlierFieldCounts = {14, 14, 16};
+
+  [[nodiscard]] bool awaits_checkpoint() const { return awaited_checkpoint_version != kNoMapVersion; }
 
   /// Whether the participants sync each entry to their data directories before it is acknowledged, although the
   /// durability is kMemory. Constant within an epoch.
@@ -223,6 +231,7 @@ struct ClusterMap {
   [[nodiscard]] size_t count_held_ranges(ServerId server) const;
   /// Returns whether `range` has replica_count available members, and no joiner or former member.
   [[nodiscard]] bool is_stable(const RangeConfig& range) const;
+  [[nodiscard]] bool awaits_checkpoint() const;
   /// Whether every range has replica_count members, and another server is available to replace any of them.
   [[nodiscard]] bool has_redundant_server() const;
   /// Whether `holder` may be alive, and either is `server` or has the data directory that `server` had when it crashed.

@@ -7,12 +7,12 @@
 namespace chainps {
 namespace {
 
-/// Whether a running copy of `range` may replace a replica of an earlier process of `server`. A range without a running
-/// copy does not count, because it may wait for servers that a scheduler starts only after `server` is ready.
+/// Whether `range` has yet to replace a replica of an earlier process of `server`. A range without an available member
+/// does not count, because it may wait for servers that a scheduler starts only after `server` is ready.
 bool is_replacing_predecessor(const ClusterMap& map, const RangeConfig& range, const ServerRecord& server) {
   const auto member_count =
       std::ranges::count_if(range.members, [&](ServerId member) { return map.is_available(member); });
-  if (member_count == 0 || range.joiners.empty()) return false;
+  if (member_count == 0 || map.is_stable(range)) return false;
   // The map may no longer list the predecessor of a spare, or list it under another name.
   if (server.state == ServerState::kSpare && member_count < map.replica_count) return true;
   return std::ranges::any_of(range.list_referenced_servers(), [&](ServerId other) {

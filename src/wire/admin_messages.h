@@ -42,6 +42,9 @@ struct StalledRange {
 struct CheckpointStatus {
   std::string directory;
   Duration age{};
+  // The map in which it began.
+  ClusterId cluster_id{};
+  MapVersion map_version{};
 };
 
 /// A restore that has not finished. See checkpoint/restore_shares.h for its parts.
@@ -86,6 +89,7 @@ struct StatusResponse {
   bool has_healthy_ranges = false;  // Like `is_healthy`, but regardless of `worker_refusal`.
   std::string worker_refusal;       // If not empty, why the cluster admits no worker. It is then not healthy.
   std::optional<RestoreStatus> restore;
+  bool needs_checkpoint = false;  // The managers are to take one now, whatever the interval.
 
   [[nodiscard]] std::vector<ServerInfo> list_reachable_servers() const {
     std::vector<ServerInfo> result;

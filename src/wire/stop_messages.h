@@ -11,13 +11,8 @@
 // The messages of an orderly stop (node/orderly_stop.h), between a server and the managers.
 namespace chainps {
 
-/// The ServerRecord::failure_reason of a server that is evicted while it saves its replicas.
-inline constexpr const char* kStoppingReason = "it is stopping";
-
-/// Whether the server is evicted, but neither stopping nor draining.
 inline bool may_return_to_service(const ServerRecord& record) {
-  return record.state == ServerState::kEvicted && record.failure_reason != kStoppingReason &&
-         !record.is_drain_requested;
+  return record.state == ServerState::kEvicted && !record.is_drain_requested;
 }
 
 /// A server that has stopped serving exits once the map lists it as stopped, or else after this long.

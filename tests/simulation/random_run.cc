@@ -82,6 +82,7 @@ SimulationOptions draw_options(Random random) {
   // The workload's requests are small.
   options.cluster.limits.min_cached_request_bytes = random.draw_choice<size_t>({0, 0, 180, kKiB});
   options.cluster.has_explicit_names = random.draw_boolean();
+  options.cluster.checkpoint_delay = random.draw_choice<Duration>({1ms, 300ms, 2s, 1h});
   return options;
 }
 

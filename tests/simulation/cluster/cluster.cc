@@ -2,6 +2,7 @@
 
 #include "base/containers.h"
 #include "base/test_hooks.h"
+#include "membership/cluster_status.h"
 #include "membership/stored_record.h"
 #include "ring/placement.h"
 
@@ -10,6 +11,7 @@ namespace chainps::simulation {
 namespace {
 
 constexpr Duration kGenerationPollInterval = 500ms;
+constexpr Duration kCheckpointPollInterval = 100ms;
 
 Buffer read_disk_file(const VirtualDisk& disk, const std::string& path) {
   return Buffer::copy_from(disk.files.at(path)->content);
@@ -86,6 +88,28 @@ Cluster::Cluster(VirtualNetwork& network, const ClusterOptions& options)
     add_server(index >= options.server_count);
   }
   if (options.counter_origin != 0) store_initial_records();
+  schedule_checkpoints();
+}
+
+void Cluster::schedule_checkpoints() {
+  Scheduler& scheduler = network_.get_scheduler();
+  scheduler.schedule_task(kCheckpointPollInterval, [this] { schedule_checkpoints(); });
+  const ClusterMap& map = get_map();
+  const MapVersion saved_version = checkpoint_.cluster_id == map.cluster_id ? checkpoint_.map_version : kNoMapVersion;
+  if (!needs_checkpoint(map, saved_version) || std::exchange(is_taking_checkpoint_, true)) return;
+  scheduler.schedule_task(options_.checkpoint_delay, [this, cluster_id = map.cluster_id, version = map.version] {
+    is_taking_checkpoint_ = false;
+    record_checkpoint(cluster_id, version);
+  });
+}
+
+void Cluster::record_checkpoint(ClusterId cluster_id, MapVersion map_version) {
+  write_trace("a checkpoint of map {} is saved", map_version);
+  checkpoint_.cluster_id = cluster_id;
+  checkpoint_.map_version = map_version;
+  for (SimulatedManager* manager : current_managers_) {
+    if (manager->is_alive()) manager->node.set_checkpoint_status(checkpoint_);
+  }
 }
 
 void Cluster::store_initial_records() {
@@ -181,9 +205,11 @@ void Cluster::restart_manager(uint32_t manager_index) {
                                  .replica_count = options_.replica_count,
                                  .failure_timeout = options_.failure_timeout,
                                  .durability = options_.durability,
-                                 .min_failure_timeout = options_.min_failure_timeout};
+                                 .min_failure_timeout = options_.min_failure_timeout,
+                                 .allows_unsaved_model = false};
   manager =
       &managers_.emplace_back(network_, store_, maps_, ManagerNodeOptions{settings, manager_addresses_, manager_index});
+  manager->node.set_checkpoint_status(checkpoint_);
 }
 
 void Cluster::restart_managers() {

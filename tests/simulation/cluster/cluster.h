@@ -26,6 +26,8 @@ struct ClusterOptions {
   /// If not 0, map versions, epochs, log indexes, owner numbers, ballots, sequences and steps start here.
   uint64_t counter_origin = 0;
   Durability durability = Durability::kMemory;
+  /// How long after the managers need a checkpoint they are told of one. It stands for the CheckpointScheduler.
+  Duration checkpoint_delay = 300ms;
   bool has_explicit_names = false;  // Otherwise a server's name is its address, as without --name.
 };
 
@@ -100,6 +102,8 @@ class Cluster {
   void permit_false_verdicts() { maps_.permit_false_verdicts(); }
   void restart_manager(uint32_t manager_index);
   void restart_managers();
+  /// Tells the managers of a saved checkpoint that began in `map_version`.
+  void record_checkpoint(ClusterId cluster_id, MapVersion map_version);
   /// Stores the records of a new cluster that waits for the rows of `manifest`, as prepare_restore() does. The
   /// processes keep running. Each manager starts again once it notices the new generation.
   void replace_cluster(const Manifest& manifest);
@@ -123,12 +127,15 @@ class Cluster {
   SimulatedServer& start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured = false);
   Host& add_host() { return network_.get_host(fmt::format("s{}", current_servers_.size())); }
   void store_initial_records();
+  void schedule_checkpoints();
   void follow_generation(uint32_t manager_index);
 
   VirtualNetwork& network_;
   ClusterOptions options_;
   VirtualStore store_;
   MapHistory maps_;
+  CheckpointStatus checkpoint_;
+  bool is_taking_checkpoint_ = false;
   std::vector<std::string> manager_addresses_;
   std::deque<SimulatedManager> managers_;
   std::vector<SimulatedManager*> current_managers_;

@@ -48,9 +48,7 @@ TEST_F(FailureHistoryTest, KeepsTheLatestFailuresAndCountsAll) {
 }
 
 TEST_F(FailureHistoryTest, IgnoresOrderlyStopsAndFailuresBeforeTheFirstMap) {
-  map_.servers.front().failure_reason = kStoppingReason;
-  publish_state(ServerState::kEvicted, 0s);
-  map_.servers.front().failure_reason = "other";
+  publish_state(ServerState::kStopping, 0s);
   publish_state(ServerState::kStopped, 1s);
   map_.servers.front().state = ServerState::kCrashed;
   history_.record_map({}, map_, TimePoint{2s});

@@ -34,9 +34,9 @@ TEST_F(ServerReadinessTest, AServingServerWaitsOnlyForTheRangesOfItsPredecessor)
   EXPECT_FALSE(is_ready());
 }
 
-TEST_F(ServerReadinessTest, ARangeWithoutAJoinerDoesNotDelayASpare) {
+TEST_F(ServerReadinessTest, ASpareWaitsForADegradedRangeThatNoServerCopies) {
   map_.ranges.front().joiners.clear();
-  EXPECT_TRUE(is_ready());
+  EXPECT_FALSE(is_ready());
 }
 
 TEST_F(ServerReadinessTest, ARangeWhoseMembersAreStoppedDoesNotDelayASpare) {
