@@ -63,8 +63,8 @@ void DiskAdmission::submit_request(Buffer request) {
   // Each worker's oldest small push may be staged beyond the limit. It has a margin, because the waiting fragments keep
   // the log at the limit.
   const bool is_pipelined = is_staged && header.sequence > header.commit.sequence + 1;
-  const bool is_admitted =
-      is_pipelined ? is_within_limit() : limit_bytes > 0 && get_unapplied_bytes() < limit_bytes + kMaxRequestBytes;
+  const uint64_t margin_bytes = std::min<uint64_t>(2 * limit_bytes, kMaxRequestBytes);
+  const bool is_admitted = is_pipelined ? is_within_limit() : get_unapplied_bytes() < limit_bytes + margin_bytes;
   if (is_admitted) return next_stage_.submit_request(std::move(request));
   replies_.refuse_request(request, {ReplyCode::kRetry});
 }
@@ -135,7 +135,7 @@ std::vector<SessionRecord> DiskAdmission::list_waiting_sessions() const {
 // Each new epoch would otherwise stage one more push.
 void DiskAdmission::adopt_staged_push() {
   if (current_push_ == PushKey{}) {
-    const Buffer fragment = log_.get_state().sessions.find_largest_push();
+    const Buffer fragment = log_.get_state().sessions.find_largest_push().fragment;
     if (fragment.empty() || !is_large_fragment(fragment)) return;
     const auto& header = get_header<RequestHeader>(fragment);
     current_push_ = {kUnknownStartTime, header.worker, header.sequence};

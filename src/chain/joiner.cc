@@ -84,6 +84,7 @@ void Joiner::record_frame(const Buffer& frame) {
     };
     log_file_ =
         std::make_unique<LogWriter>(server_.transport, server_.directory, joiner_log_.add_file(config_), handle_sync);
+    log_file_->leave_free_space();  // No compaction bounds this file.
   }
   log_file_->append_frame(frame);
 }

@@ -16,8 +16,12 @@ bool JoinerLog::try_append_to_memory(const Buffer& frame) {
       segments_.empty() ? 0 : Buffer::kBlockBytes - std::min(segments_.back().used_bytes, Buffer::kBlockBytes);
   // The unused end of a full segment takes memory too, and can be half of it.
   const size_t wasted_bytes = frame.size() > free_bytes ? free_bytes : 0;
+  // A stop saves these logs too, so those of all threads may take a quarter of the disk limit.
+  const size_t savable_bytes =
+      server_.memory.get_savable_bytes() / 2 / server_.map.find_server(server_.id)->info.thread_count;
   if (!files_.empty() || server_.is_durable() ||
-      server_.joiner_log_bytes + wasted_bytes + frame.size() > server_.limits.joiner_log_bytes) {
+      server_.joiner_log_bytes + wasted_bytes + frame.size() >
+          std::min(server_.limits.joiner_log_bytes, savable_bytes)) {
     return false;
   }
   if (segments_.empty()) first_map_version_ = server_.map.version;

@@ -53,9 +53,9 @@ void SyncedEpochWriter::compact_if_due() {
 }
 
 uint64_t SyncedEpochWriter::get_push_limit() const {
-  return replica_writer_
-             ? replica_writer_->get_push_limit()
-             : server_.directory.get_budget().get_push_limit(count_live_bytes(log_), /*awaits_snapshot=*/true);
+  if (replica_writer_) return replica_writer_->get_push_limit();
+  // The first snapshot releases no file, so the second must fit beside it.
+  return server_.directory.get_budget().get_push_limit(2 * count_live_bytes(log_), /*awaits_snapshot=*/true);
 }
 
 std::optional<LogIndex> SyncedEpochWriter::get_durable_index() const {

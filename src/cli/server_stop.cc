@@ -181,6 +181,7 @@ void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, c
       write_warning("stopping without a complete drain: {}", error.get_status().message);
     }
   }
+  if (!process.saves_replicas()) return write_warning("exiting without saving, because of --no-save");
   save_replicas(process, cluster);
 }
 

@@ -18,6 +18,7 @@ constexpr std::array<std::string_view, 5> kFileExtensions = {"snapshot", "contin
                                                              "started"};
 constexpr Duration kWriteErrorLifetime = 500ms;
 constexpr Duration kFreeSpaceInterval = 1s;
+constexpr Duration kSpaceShortageTimeout = 2s;
 
 /// Whether `name` is a snapshot of the same arc as `earlier`, by a later process.
 bool is_later_snapshot(const DataFileName& name, const DataFileName& earlier) {
@@ -331,12 +332,30 @@ void DataDirectory::record_free_bytes(uint64_t free_bytes) {
 
 void DataDirectory::update_budget() {
   if (std::exchange(budget_map_version_, map_.version) != map_.version) budget_.adopt_map(map_, server_);
-  if (!budget_.may_start_syncing() || transport_.get_time() < next_measurement_time_) return;
+  const bool is_due = budget_.may_start_syncing() && transport_.get_time() >= next_measurement_time_;
+  if (next_measurement_time_ == TimePoint::max() || !(std::exchange(is_space_awaited_, false) || is_due)) return;
   next_measurement_time_ = TimePoint::max();
   file_system_.measure_free_bytes(path_, [this](uint64_t free_bytes) {
     next_measurement_time_ = TimePoint::min();
     record_free_bytes(free_bytes);
   });
+}
+
+void DataDirectory::await_free_space(bool awaits_snapshot) {
+  is_space_awaited_ = true;
+  const TimePoint now = transport_.get_time();
+  // The snapshot of another thread or server changes the free space, and is about to release some.
+  const uint64_t free_bytes = budget_.get_free_bytes();
+  if (awaits_snapshot ||
+      std::max(free_bytes, shortage_free_bytes_) - std::min(free_bytes, shortage_free_bytes_) > kMiB ||
+      now - std::exchange(shortage_time_, now) > kSpaceShortageTimeout / 2) {
+    shortage_start_time_ = now;
+    shortage_free_bytes_ = free_bytes;
+  }
+  if (now - shortage_start_time_ < kSpaceShortageTimeout) return;
+  record_write_error(make_status(StatusCode::kIoError,
+                                 "cannot write to {}: No space left on device, apart from what the next snapshots need",
+                                 path_));
 }
 
 void DataDirectory::record_write_error(const Status& status) {

@@ -123,6 +123,9 @@ class DataDirectory {
   void record_free_bytes(uint64_t free_bytes);
   /// Call it periodically. Keeps the budget current while the thread syncs no file.
   void update_budget();
+  /// Call it periodically while a replica admits no push for lack of space. Unless it `awaits_snapshot`, a lasting
+  /// shortage counts as a write error.
+  void await_free_space(bool awaits_snapshot);
   /// As of the thread's last sync or update.
   [[nodiscard]] const DiskBudget& get_budget() const { return budget_; }
 
@@ -166,6 +169,11 @@ class DataDirectory {
   uint64_t last_number_ = 0;
   DiskBudget budget_;
   MapVersion budget_map_version_{};
+  bool is_space_awaited_ = false;  // Since the last measurement began.
+  /// Since then no snapshot has been awaited, and the free space has stayed at about `shortage_free_bytes_`.
+  TimePoint shortage_start_time_;
+  TimePoint shortage_time_;  // Of the last call of await_free_space().
+  uint64_t shortage_free_bytes_ = UINT64_MAX;
   TimePoint next_measurement_time_ = TimePoint::min();  // TimePoint::max() during a measurement.
   Status write_error_;
   TimePoint write_error_time_;

@@ -185,8 +185,9 @@ void ReplicaWriter::retire_current_file() {
 
 bool ReplicaWriter::is_compaction_due() const {
   if (!current_ || next_ || current_->get_synced_bytes() < snapshot_bytes_ || current_->has_failed()) return false;
-  if (snapshot_bytes_ == 0) return true;
   const uint64_t live_bytes = count_live_bytes(log_);
+  if (!disk_.directory.get_budget().has_space_for_snapshot(live_bytes)) return false;
+  if (snapshot_bytes_ == 0) return true;
   // What has since been dropped or committed does not count as part of the snapshot.
   const uint64_t released_bytes = subtract_or_zero(current_start_.live_bytes, live_bytes);
   const uint64_t stored_bytes = current_start_.live_bytes + appended_bytes_ - current_start_.appended_bytes;
@@ -196,6 +197,7 @@ bool ReplicaWriter::is_compaction_due() const {
 }
 
 void ReplicaWriter::compact_if_due() {
+  if (get_push_limit() == 0) disk_.directory.await_free_space(/*awaits_snapshot=*/next_ || is_compaction_due());
   if (!is_compaction_due() || disk_.compaction_token.use_count() > 1 || log_.get_state().tables.is_shared()) return;
   record_probe("compaction");
   compaction_token_ = disk_.compaction_token;
@@ -204,12 +206,21 @@ void ReplicaWriter::compact_if_due() {
 
 uint64_t ReplicaWriter::get_push_limit() const {
   const DiskBudget& budget = disk_.directory.get_budget();
-  if (!next_) return budget.get_push_limit(count_live_bytes(log_), is_compaction_due());
-  // The snapshot includes the rows that are created meanwhile, and a staged fragment may create some at any time.
   const RangeState& state = log_.get_state();
+  const uint64_t live_bytes = count_live_bytes(log_);
+  if (!next_) {
+    const bool awaits_snapshot = is_compaction_due();
+    if (const uint64_t limit_bytes = budget.get_push_limit(live_bytes, awaits_snapshot)) return limit_bytes;
+    // Only its commit or abort makes a staged push obsolete, so one push may use the space of its own part of the next
+    // snapshot.
+    return budget.get_push_limit(live_bytes - state.sessions.find_largest_push().byte_count, awaits_snapshot);
+  }
+  // The snapshot includes the rows that are created meanwhile, and a staged fragment may create some at any time.
   const uint64_t created_bytes =
       state.tables.get_created_bytes() - next_start_.created_bytes + state.sessions.get_staged_bytes();
-  return budget.get_push_limit(subtract_or_zero(next_start_.live_bytes + created_bytes, copied_bytes_),
+  // The one after it must fit too, in what the current file releases and what is still free.
+  const uint64_t later_bytes = subtract_or_zero(live_bytes, current_ ? current_->get_byte_count() : 0);
+  return budget.get_push_limit(subtract_or_zero(next_start_.live_bytes + created_bytes, copied_bytes_) + later_bytes,
                                /*awaits_snapshot=*/true);
 }
 

@@ -30,6 +30,7 @@ class TimedFileSystem::Output final : public OutputFile {
   Output(TimedFileSystem& parent, const std::string& path)
       : parent_(parent), file_(parent.file_system_.create_file(path)) {}
 
+  void leave_free_space() override { file_->leave_free_space(); }
   void append_bytes(Buffer bytes) override { file_->append_bytes(std::move(bytes)); }
   void sync_bytes(std::function<void(const Status&)> callback) override {
     file_->sync_bytes(parent_.measure_operation(std::move(callback)));
@@ -83,6 +84,11 @@ void TimedFileSystem::handle_tick() {
   tick_time_ = transport_.get_time();
   std::erase_if(start_times_, [](const std::weak_ptr<Duration>& start_time) { return start_time.expired(); });
   if (running_time_ - longest_end_time_ > kDelayRetention) longest_duration_ = {};
+  if (const Duration service_time = file_system_.take_longest_service_time();
+      service_time >= longest_service_time_ || running_time_ - service_end_time_ > kDelayRetention) {
+    longest_service_time_ = service_time;
+    service_end_time_ = running_time_;
+  }
 }
 
 Duration TimedFileSystem::get_delay() const {

@@ -33,6 +33,8 @@ class TimedFileSystem final : public FileSystem {
   void handle_tick();
   /// Returns the longest that a pending or recently completed operation has taken.
   [[nodiscard]] Duration get_delay() const;
+  /// The same without the wait for a file thread, which says nothing about the disk. As of the last tick.
+  [[nodiscard]] Duration get_service_time() const { return longest_service_time_; }
   /// Of all completed operations.
   [[nodiscard]] const LatencyHistogram& get_latencies() const { return latencies_; }
 
@@ -52,6 +54,8 @@ class TimedFileSystem final : public FileSystem {
   std::deque<std::weak_ptr<Duration>> start_times_;  // Oldest first. Expired once the operation has ended.
   Duration longest_duration_{};
   Duration longest_end_time_{};
+  Duration longest_service_time_{};
+  Duration service_end_time_{};
   LatencyHistogram latencies_;
 };
 

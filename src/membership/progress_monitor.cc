@@ -93,7 +93,12 @@ void ProgressMonitor::update_servers(TimePoint now) {
     progress.store_failure_duration =
         progress.store_error.empty() ? 0s : progress.store_failure_duration + kHeartbeatInterval;
 
-    progress.disk_delay = server.get_disk_delay();
+    // A long queue for few file threads explains a stall, but is no fault of the disk.
+    progress.disk_delay = {};
+    for (const ThreadView& thread : server.threads) {
+      const Duration delay = std::min(thread.heartbeat.disk_delay, thread.heartbeat.disk_service_time);
+      progress.disk_delay = std::max(progress.disk_delay, delay);
+    }
     progress.smoothed_disk_delay += (std::min(progress.disk_delay, failure_timeout_) - progress.smoothed_disk_delay) /
                                     (kDiskTimeConstant / kHeartbeatInterval);
   }

@@ -5,6 +5,7 @@
 #include "net/event_loop.h"
 #include "os/file_job_pool.h"
 #include "os/locked_directory.h"
+#include "os/space_reservation.h"
 #include "wire/file_system.h"
 
 namespace chainps {
@@ -17,10 +18,11 @@ class ThreadedFileSystem final : public FileSystem {
   using DirectoryProvider = std::function<std::shared_ptr<LockedDirectory>()>;
 
   /// With `get_directory`, only the last component of a path selects the file, and publish_file() and list_directory()
-  /// must not be called. Without it, measure_free_bytes() knows no size.
+  /// must not be called. Without it, measure_free_bytes() knows no size. The bytes of `reservation` do not count as
+  /// free.
   explicit ThreadedFileSystem(EventLoop& loop, size_t max_thread_count = FileJobPool::kMaxThreadCount,
-                              DirectoryProvider get_directory = {})
-      : loop_(loop), get_directory_(std::move(get_directory)), pool_(max_thread_count) {}
+                              DirectoryProvider get_directory = {}, const SpaceReservation* reservation = nullptr)
+      : loop_(loop), get_directory_(std::move(get_directory)), reservation_(reservation), pool_(max_thread_count) {}
 
   std::unique_ptr<OutputFile> create_file(const std::string& path) override;
   std::unique_ptr<InputFile> open_file(const std::string& path) override;
@@ -30,6 +32,7 @@ class ThreadedFileSystem final : public FileSystem {
   void list_directory(const std::string& path,
                       std::function<void(const Status&, std::vector<std::string>)> callback) override;
   void measure_free_bytes(const std::string& path, const std::function<void(uint64_t)>& callback) override;
+  Duration take_longest_service_time() override { return pool_.take_longest_service_time(); }
 
  private:
   class Output;
@@ -43,8 +46,14 @@ class ThreadedFileSystem final : public FileSystem {
     return get_directory_ ? get_directory_() : nullptr;
   }
 
+  /// `free_bytes` is that of the file system of the directory provider, or UINT64_MAX.
+  [[nodiscard]] uint64_t subtract_reservation(uint64_t free_bytes) const;
+  /// Throws unless `byte_count` more bytes in `path` leave the space that other files need. It blocks.
+  void check_free_space(const LockedDirectory* directory, const std::string& path, size_t byte_count) const;
+
   EventLoop& loop_;
   DirectoryProvider get_directory_;
+  const SpaceReservation* reservation_;
   FileJobPool pool_;
 };
 

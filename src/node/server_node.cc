@@ -161,7 +161,9 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
 
 void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& frame) {
   if (decode_message<StopRequest>(frame)) {
-    options_.on_stop_request();
+    if (options_.saves_replicas) return options_.on_stop_request();
+    transport_.send_frame(
+        connection, encode_message(StopNotice{options_.info.id, StopPhase::kRunning, "it was started with --no-save"}));
   } else if (const auto request = decode_message<MapRequest>(frame)) {
     answer_map_request(connection, *request);
   } else if (const auto fence_request = decode_message<MapFenceRequest>(frame)) {
@@ -351,7 +353,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .cluster_id = map_.cluster_id,
           .map_version = map_.version,
           .allocated_bytes = context_.memory.get_allocated_bytes(),
-          .memory_limit_bytes = context_.memory.get_limit_bytes(),
+          .memory_limit_bytes = context_.memory.get_usage().limit_bytes,
+          .configured_memory_limit_bytes = context_.memory.get_limit_bytes(),
           .replicas = replicas_.build_reports(),
           .links = links_.build_reports(),
           .registry = registry_.get_version(),
@@ -360,6 +363,7 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .has_cluster_marker = cluster_marker_.is_inherited(),
           .stored_replicas = file_survey_.get_reports(),
           .disk_delay = file_system_.get_delay(),
+          .disk_service_time = file_system_.get_service_time(),
           .map_error = map_error_,
           .map_tag = map_.lineage.empty() ? 0 : map_.lineage.back(),
           .promise = promise,

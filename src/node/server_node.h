@@ -32,6 +32,7 @@ struct ServerNodeOptions {
   std::function<void()> on_replacement = [] {};
   /// After such a start, lower generations are refused: a manager that lags would bind it to the old cluster again.
   uint64_t min_restore_generation = 0;
+  bool saves_replicas = true;  // If not, it refuses a StopRequest.
   /// Returns the response if `frame` is a call of checkpoint/restore_shares.h, and otherwise an empty buffer.
   std::function<Buffer(const Buffer& frame, const ClusterMap& map)> answer_restore_call;
 };

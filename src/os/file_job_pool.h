@@ -5,9 +5,12 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "base/time.h"
 
 namespace chainps {
 
@@ -23,8 +26,25 @@ class FileJobPool {
   /// the caller does: all replicas meet a task limit at the same moment, so it must not keep them from being saved.
   void submit_job(const std::string& path, std::function<void()> job);
 
+  /// Returns the longest that a pending job, or one that has ended since the previous call, has waited for the disk:
+  /// the time for which it and the earlier jobs of its path have run. The wait for a thread does not count.
+  Duration take_longest_service_time();
+
  private:
-  using JobQueues = std::map<std::string, std::deque<std::function<void()>>>;
+  struct Job {
+    std::function<void()> operation;
+    Duration prior_run_time{};  // Of its path, when it was submitted.
+  };
+
+  struct JobQueue {
+    [[nodiscard]] Duration get_run_time(TimePoint now) const { return run_time + (now - start_time.value_or(now)); }
+
+    std::deque<Job> jobs;                 // With the running one.
+    Duration run_time{};                  // Of the jobs that have ended.
+    std::optional<TimePoint> start_time;  // Of the running job.
+  };
+
+  using JobQueues = std::map<std::string, JobQueue>;
 
   void run_jobs(const std::stop_token& stop_token);
   void run_next_job(std::unique_lock<std::mutex>& lock);
@@ -34,6 +54,7 @@ class FileJobPool {
   std::condition_variable_any condition_;
   JobQueues queues_;                              // Of the paths with a waiting or running job.
   std::deque<JobQueues::iterator> ready_queues_;  // Those without a running job.
+  Duration longest_service_time_{};               // Of the jobs that have ended.
   std::vector<std::jthread> threads_;
 };
 

@@ -221,18 +221,15 @@ const SessionRecord* SessionTable::find_staging_record(WorkerId worker, uint64_t
   return is_staged ? &found->second.record : nullptr;
 }
 
-Buffer SessionTable::find_largest_push() const {
-  Buffer result;
-  size_t max_byte_count = 0;
+SessionTable::StagedPush SessionTable::find_largest_push() const {
+  StagedPush result;
   for (const auto& [worker, session] : sessions_) {
     uint64_t sequence = 0;
     size_t byte_count = 0;
     for (const StagedFragment& fragment : session.staged) {
       if (std::exchange(sequence, fragment.sequence) != fragment.sequence) byte_count = 0;
       byte_count += fragment.frame.size();
-      if (byte_count <= max_byte_count || !fragment.awaits_commit()) continue;
-      max_byte_count = byte_count;
-      result = fragment.frame;
+      if (byte_count > result.byte_count && fragment.awaits_commit()) result = {fragment.frame, byte_count};
     }
   }
   return result;

@@ -68,8 +68,12 @@ class SessionTable {
 
   /// Returns the record of `worker` if its push with `sequence` has a staged fragment, and otherwise null.
   [[nodiscard]] const SessionRecord* find_staging_record(WorkerId worker, uint64_t sequence) const;
-  /// Returns a fragment of the push that has the most staged bytes, or an empty buffer.
-  [[nodiscard]] Buffer find_largest_push() const;
+  struct StagedPush {
+    Buffer fragment;  // Any one of them.
+    size_t byte_count = 0;
+  };
+  /// Returns the push that has the most staged bytes, or an empty one.
+  [[nodiscard]] StagedPush find_largest_push() const;
   /// Returns the sessions with a fragment that awaits its commit.
   [[nodiscard]] std::vector<SessionRecord> list_staging_records() const;
   /// Returns kMaxLogIndex if no fragment awaits its commit.

@@ -1,8 +1,6 @@
 #include "server/capacity.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -19,27 +17,20 @@ constexpr uint64_t kUnlimitedDiskBytes = uint64_t{1} << 60;
 /// With disk durability, a replica's file doubles before its next snapshot, and a recovery keeps the earlier files.
 uint64_t get_disk_to_memory_ratio(Durability durability) { return durability == Durability::kDisk ? 5 : 2; }
 
-FileDescriptor open_measured_directory(const std::filesystem::path& path) {
-  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory) throw_errno("cannot open {}", path.string());
-  return directory;
-}
-
-dev_t read_device(const FileDescriptor& directory) {
+dev_t read_device(const std::string& path) {
   struct stat status{};
-  if (fstat(directory.get(), &status) != 0) throw_errno("cannot stat the data directory");
+  if (stat(path.c_str(), &status) != 0) throw_errno("cannot stat {}", path);
   return status.st_dev;
 }
 
-uint64_t read_available_bytes(const FileDescriptor& directory) {
-  struct statvfs status{};
-  if (fstatvfs(directory.get(), &status) != 0) throw_errno("cannot measure the data directory");
-  return status.f_blocks > 0 ? uint64_t{status.f_bavail} * status.f_frsize : kUnlimitedDiskBytes;
+uint64_t read_available_bytes(const DataDirectoryLock& directory) {
+  return std::min(directory.get_directory()->get_free_bytes(), kUnlimitedDiskBytes);
 }
 
-uint64_t count_cluster_file_bytes(const std::filesystem::path& directory, ClusterId cluster) {
+uint64_t count_cluster_file_bytes(const DataDirectoryLock& directory) {
+  const ClusterId cluster = directory.get_configuration().map.cluster_id;
   uint64_t byte_count = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_options().path)) {
     const auto name = DataFileName::parse_text(entry.path().filename().string());
     std::error_code error;  // A rebuild reports an unreadable file.
     const uint64_t file_bytes = name && name->cluster == cluster ? entry.file_size(error) : 0;
@@ -73,14 +64,14 @@ DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server)
   return demand;
 }
 
-Capacity::Capacity(const CapacityOptions& options, const std::filesystem::path& directory, Durability durability,
-                   ClusterId cluster, MemorySource& memory)
+Capacity::Capacity(const CapacityOptions& options, const DataDirectoryLock& directory, Durability durability,
+                   MemorySource& memory)
     : options_(options),
       durability_(durability),
       memory_(memory),
-      directory_(open_measured_directory(directory)),
-      reservation_(read_device(directory_)),
-      inherited_bytes_(count_cluster_file_bytes(directory, cluster)),
+      directory_(directory),
+      reservation_(read_device(directory.get_options().path)),
+      inherited_bytes_(count_cluster_file_bytes(directory)),
       initial_free_bytes_(read_available_bytes(directory_)),
       max_free_bytes_(initial_free_bytes_),
       logged_limit_bytes_(memory.get_limit_bytes()) {
@@ -92,7 +83,7 @@ Capacity::Capacity(const CapacityOptions& options, const std::filesystem::path& 
   if (const uint64_t available_bytes = initial_free_bytes_ + inherited_bytes_;
       options.disk_limit_bytes > available_bytes) {
     write_warning("--disk-limit is {} bytes, but {:?} has space for {}, so a save may not fit",
-                  options.disk_limit_bytes, directory.string(), available_bytes);
+                  options.disk_limit_bytes, directory.get_options().path, available_bytes);
   }
   apply_disk_limit();
 }
@@ -108,8 +99,8 @@ void Capacity::update_limits(const DiskDemand& demand) {
   // Rows are hashed evenly, so the other servers of the file system need about as much.
   reservation_.set_byte_count(demand.unsaved_bytes * demand.server_count);
   max_server_count_ = std::max(max_server_count_, demand.server_count);
-  apply_disk_limit();
   max_free_bytes_ = std::max(max_free_bytes_, read_available_bytes(directory_));
+  apply_disk_limit();
 }
 
 uint64_t Capacity::get_disk_limit_bytes() const {

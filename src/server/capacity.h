@@ -1,19 +1,11 @@
 #pragma once
 
-#include <filesystem>
-
 #include "node/server_node.h"
-#include "os/file.h"
 #include "os/space_reservation.h"
+#include "server/capacity_options.h"
+#include "server/data_directory_lock.h"
 
 namespace chainps {
-
-struct CapacityOptions {
-  uint64_t disk_limit_bytes = 0;  // 0: the server's share of the free space.
-  /// False lifts the disk's bound on the memory limit, but makes every stop a crash. It suits a model that checkpoints
-  /// protect, or a benchmark, on a disk that is too small for it. See journal/one-capacity.md.
-  bool saves_replicas = true;
-};
 
 /// What one thread of a server knows about the use of its disk.
 struct DiskDemand {
@@ -38,9 +30,9 @@ DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server)
 /// then stop repairs. It rises when space is freed, as when the servers of a file system delete the files of a stop.
 class Capacity {
  public:
-  /// Lowers the limit of `memory`. The files of `cluster` in `directory` count as available space.
-  Capacity(const CapacityOptions& options, const std::filesystem::path& directory, Durability durability,
-           ClusterId cluster, MemorySource& memory);
+  /// Lowers the limit of `memory`. The files of the directory's cluster count as available space.
+  Capacity(const CapacityOptions& options, const DataDirectoryLock& directory, Durability durability,
+           MemorySource& memory);
 
   /// See ServerInfo::file_system_id.
   [[nodiscard]] uint64_t get_file_system_id() const;
@@ -56,7 +48,7 @@ class Capacity {
   CapacityOptions options_;
   Durability durability_;
   MemorySource& memory_;
-  FileDescriptor directory_;
+  const DataDirectoryLock& directory_;
   SpaceReservation reservation_;
   uint64_t inherited_bytes_;
   uint64_t initial_free_bytes_;

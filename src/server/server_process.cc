@@ -17,8 +17,10 @@
 #include "net/address.h"
 #include "net/listener.h"
 #include "net/threaded_file_system.h"
+#include "os/polling.h"
 #include "os/random_id.h"
 #include "os/resources.h"
+#include "server/capacity.h"
 #include "server/data_directory_lock.h"
 #include "server/page_pool.h"
 #include "server/readiness.h"
@@ -76,12 +78,12 @@ size_t choose_file_thread_count(const ServerInfo& server) {
 
 struct ServerThread {
   ServerThread(const Credentials& credentials, MemorySource& memory, const DataDirectoryLock& directory,
-               const ServerNodeOptions& options)
+               const SpaceReservation& reservation, const ServerNodeOptions& options)
       : loop(credentials),
         data_files(loop, choose_file_thread_count(options.info),
-                   std::bind_front(&DataDirectoryLock::get_directory, &directory)),
+                   std::bind_front(&DataDirectoryLock::get_directory, &directory), &reservation),
         node(loop, memory, data_files, options),
-        checkpoint_files(loop, choose_file_thread_count(options.info)),
+        checkpoint_files(loop, choose_file_thread_count(options.info), {}, &reservation),
         checkpoints({options.info, loop, checkpoint_files, node}) {}
 
   /// Returns once `task` has run on the thread.
@@ -114,6 +116,8 @@ class ServerProcess::State {
     directory_.emplace(data_directory, options.cluster.durability, info.id);
     info.disk_id = directory_->get_disk_id();
     directory_->get_options().add_predecessors(info);
+    capacity_.emplace(options.capacity, *directory_, options.cluster.durability, memory_);
+    info.file_system_id = capacity_->get_file_system_id();
     id_ = info.id;
     info_ = info;
     successor_options_ = options;
@@ -121,7 +125,7 @@ class ServerProcess::State {
     successor_options_.metrics_port = metrics_socket.get_local_address().port;
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
-      ServerThread& thread = threads_.emplace_back(credentials, memory_, *directory_,
+      ServerThread& thread = threads_.emplace_back(credentials, memory_, *directory_, capacity_->get_reservation(),
                                                    ServerNodeOptions{info,
                                                                      index,
                                                                      options.cluster.managers,
@@ -131,7 +135,8 @@ class ServerProcess::State {
                                                                      options.on_stop_request,
                                                                      std::bind_front(&State::post_batch, this),
                                                                      [this] { is_replaced_ = true; },
-                                                                     options.min_restore_generation});
+                                                                     options.min_restore_generation,
+                                                                     options.capacity.saves_replicas});
       targets.push_back({&thread.loop, &thread.node});
     }
     listener_.start(std::move(targets), id_);
@@ -139,10 +144,14 @@ class ServerProcess::State {
         std::move(metrics_socket),
         std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType, [this] { return render_metrics(); }},
                               {"/ready", "text/plain", [this] { return render_readiness(); }}});
+    if (saves_replicas())
+      capacity_thread_ =
+          start_polling_thread("measure the disk", [this](const std::stop_token&) { update_capacity(); });
     write_log("server '{}' (id {:016x}) listens on {}", info.name, to_underlying(info.id), listener_.get_address());
   }
 
   ~State() {
+    capacity_thread_ = {};
     for (ServerThread& thread : threads_) thread.thread.reset();  // A running thread may post to any other.
   }
 
@@ -166,6 +175,8 @@ class ServerProcess::State {
   }
 
   [[nodiscard]] size_t get_allocated_bytes() const { return memory_.get_allocated_bytes(); }
+
+  [[nodiscard]] bool saves_replicas() const { return successor_options_.capacity.saves_replicas; }
 
   bool advance_early_save() {
     bool is_current = true;
@@ -221,6 +232,17 @@ class ServerProcess::State {
   }
 
  private:
+  void update_capacity() {
+    DiskDemand total;
+    for (ServerThread& thread : threads_) {
+      thread.run_task([&] {
+        const DiskDemand demand = measure_disk_demand(thread.node, info_);
+        total = {std::max(total.server_count, demand.server_count), total.unsaved_bytes + demand.unsaved_bytes};
+      });
+    }
+    capacity_->update_limits(total);
+  }
+
   /// Ends all roles, and moves the save if the data directory has changed. Returns false while no directory can take
   /// it.
   bool prepare_save() {
@@ -272,9 +294,11 @@ class ServerProcess::State {
   std::atomic<bool> is_replaced_ = false;
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;
+  std::optional<Capacity> capacity_;
   std::deque<ServerThread> threads_;
   Listener listener_;
   std::optional<HttpServer> metrics_server_;
+  std::jthread capacity_thread_;
 };
 
 ServerProcess::ServerProcess(const ServerOptions& options) {
@@ -293,10 +317,12 @@ Status ServerProcess::check_files() const { return state_->check_files(); }
 
 size_t ServerProcess::get_allocated_bytes() const { return state_->get_allocated_bytes(); }
 
-bool ServerProcess::advance_early_save() { return state_->advance_early_save(); }
+bool ServerProcess::saves_replicas() const { return state_->saves_replicas(); }
+
+bool ServerProcess::advance_early_save() { return !saves_replicas() || state_->advance_early_save(); }
 
 std::optional<ServerOptions> ServerProcess::get_successor_options() const { return state_->get_successor_options(); }
 
-StopProgress ServerProcess::advance_stop() { return state_->advance_stop(); }
+StopProgress ServerProcess::advance_stop() { return saves_replicas() ? state_->advance_stop() : StopProgress{}; }
 
 }  // namespace chainps

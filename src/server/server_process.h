@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "net/cluster_file.h"
+#include "server/capacity_options.h"
 
 namespace chainps {
 
@@ -21,6 +22,7 @@ struct ServerOptions {
   uint16_t metrics_port = 0;       // 0: a free port.
   uint32_t thread_count = 0;       // 0: by the machine's cores.
   size_t memory_limit_bytes = 0;   // Of rows and indexes. 0: 80% of the machine's memory.
+  CapacityOptions capacity;
   bool is_spare = false;
   std::string data_directory;                     // Empty: the name, under the cluster's servers_directory.
   std::function<void()> on_stop_request = [] {};  // Called on a background thread when an operator stops the cluster.
@@ -50,6 +52,8 @@ class ServerProcess {
   /// Whether the server's own map has too few other serving servers and spares to take over its ranges.
   [[nodiscard]] bool lacks_drain_targets() const;
   [[nodiscard]] size_t get_allocated_bytes() const;
+  /// If not, advance_early_save() and advance_stop() do nothing.
+  [[nodiscard]] bool saves_replicas() const;
   /// Call it periodically to write the save while the server still serves. Returns false if the disk falls behind.
   [[nodiscard]] bool advance_early_save();
   /// Call it after the stop. Returns kDataLoss if another program has deleted files of the save since.

@@ -197,8 +197,9 @@ struct ServerHeartbeat {
   bool has_cluster_marker = false;          // An earlier process on its data directory has joined a cluster.
   std::vector<StoredReplicaReport> stored_replicas;
   Duration disk_delay{};  // The longest that a pending or recent operation on the data directory has taken.
-  std::string map_error;  // Not empty if the thread has refused the latest map that it received.
-  uint64_t map_tag = 0;   // The last element of the map's lineage.
+  Duration disk_service_time = Duration::max();  // The same, without the wait for a file thread, if that is known.
+  std::string map_error;                         // Not empty if the thread has refused the latest map that it received.
+  uint64_t map_tag = 0;                          // The last element of the map's lineage.
   MapPromise promise;
   std::vector<SurveyResult> survey_results;
   RepairTraffic repair_traffic;

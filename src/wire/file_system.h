@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/time.h"
 #include "chainps/status.h"
 
 // All that protocol code sees of a disk. No method blocks. Callbacks run on the caller's event loop, never from inside
@@ -60,6 +61,8 @@ class FileSystem {
   /// Calls back as OutputFile::get_free_bytes() for the disk of `path`. The default knows no size, and never calls
   /// back.
   virtual void measure_free_bytes(const std::string& /*path*/, const std::function<void(uint64_t)>& /*callback*/) {}
+  /// See FileJobPool::take_longest_service_time(). The default knows no bound.
+  virtual Duration take_longest_service_time() { return Duration::max(); }
 };
 
 }  // namespace chainps

@@ -4,12 +4,10 @@ import shutil
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import chainps
 
 
-@pytest.mark.xfail(reason="the wait for a file thread counts as the disk's delay", strict=False)
 def test_queue_of_file_operations_evicts_no_server(namespace_cluster):
     cluster = namespace_cluster
     cluster.configure_nodes("--durability", "disk", ranges=128, thread_count=1)
