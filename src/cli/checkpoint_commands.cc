@@ -54,28 +54,33 @@ void add_gather_command(CLI::App& app) {
   add_output_option(command, paths->output, "on this machine");
 }
 
+void print_progress(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
 void add_restore_command(CLI::App& app) {
-  const auto directory = std::make_shared<std::string>();
-  const auto verifies_only = std::make_shared<bool>();
-  const auto assumes_stopped = std::make_shared<bool>();
-  const auto run_restore = [directory, verifies_only, assumes_stopped](const ClusterArguments& arguments) {
-    const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
-    const CheckpointDirectory checkpoint(*directory);
-    checkpoint.verify_ranges();  // Before the previous cluster is forgotten.
-    if (*verifies_only) return print_checkpoint("Verified", checkpoint.get_manifest(), *directory);
-    prepare_restore(cluster, checkpoint, arguments.timeout, *assumes_stopped);
-    fmt::print("The checkpoint is intact. Start the servers now.\n");
-    std::fflush(stdout);
-    const ClusterId new_cluster = load_new_cluster(cluster, checkpoint, arguments.timeout);
-    finish_restore(cluster, arguments.timeout, new_cluster);
-    print_checkpoint("Restored", checkpoint.get_manifest(), *directory);
+  const auto options = std::make_shared<RestoreOptions>(RestoreOptions{.report_progress = print_progress});
+  const auto run_restore = [options](const ClusterArguments& arguments) {
+    options->timeout = arguments.timeout;
+    const Manifest manifest = restore_checkpoint(ClusterFile::read(arguments.cluster_file), *options);
+    print_checkpoint(options->verifies_only ? "Verified" : "Restored", manifest, options->location);
   };
-  CLI::App& command = add_cluster_command(app, "restore", "Replace a cluster whose servers are stopped by a checkpoint",
-                                          run_restore, kCheckpointTimeout);
-  command.add_flag("--verify-only", *verifies_only, "Check every file and change nothing; the servers may still run");
-  command.add_flag("--assume-stopped", *assumes_stopped,
+  CLI::App& command = add_cluster_command(app, "restore", "Replace the model of a cluster by a checkpoint", run_restore,
+                                          kCheckpointTimeout);
+  command.add_flag("--verify-only", options->verifies_only, "Check a copy of every range, and change nothing");
+  command.add_flag("--assume-stopped", options->assumes_stopped,
                    "State that the servers that do not answer are off; pushes to any that still run are lost");
-  add_checkpoint_argument(command, *directory);
+  command
+      .add_option("--servers", options->server_count, "Servers to wait for, besides spares (default: those that run)")
+      ->type_name("N")
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option("--ranges", options->range_count,
+                  "Ranges of the restored cluster (default: the managers' cluster file)")
+      ->type_name("N")
+      ->check(CLI::Range(1U, kMaxRangeCount));
+  add_checkpoint_argument(command, options->location);
 }
 
 void add_export_command(CLI::App& app) {

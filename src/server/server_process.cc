@@ -9,8 +9,8 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "checkpoint/restore_shares.h"
 #include "checkpoint/service.h"
+#include "checkpoint_tools/share_worker.h"
 #include "metrics/http_server.h"
 #include "metrics/loop_query.h"
 #include "metrics/metric_writer.h"
@@ -120,23 +120,26 @@ class ServerProcess::State {
     info.file_system_id = capacity_->get_file_system_id();
     id_ = info.id;
     info_ = info;
+    share_worker_.emplace(options.cluster, info.thread_count);
     successor_options_ = options;
     successor_options_.listen_address = listener_.get_address();
     successor_options_.metrics_port = metrics_socket.get_local_address().port;
     std::vector<Listener::Target> targets;
     for (uint32_t index = 0; index < info.thread_count; ++index) {
-      ServerThread& thread = threads_.emplace_back(credentials, memory_, *directory_, capacity_->get_reservation(),
-                                                   ServerNodeOptions{info,
-                                                                     index,
-                                                                     options.cluster.managers,
-                                                                     {},
-                                                                     directory_->get_options(),
-                                                                     directory_->get_configuration(),
-                                                                     options.on_stop_request,
-                                                                     std::bind_front(&State::post_batch, this),
-                                                                     [this] { is_replaced_ = true; },
-                                                                     options.min_restore_generation,
-                                                                     options.capacity.saves_replicas});
+      ServerThread& thread =
+          threads_.emplace_back(credentials, memory_, *directory_, capacity_->get_reservation(),
+                                ServerNodeOptions{info,
+                                                  index,
+                                                  options.cluster.managers,
+                                                  {},
+                                                  directory_->get_options(),
+                                                  directory_->get_configuration(),
+                                                  options.on_stop_request,
+                                                  std::bind_front(&State::post_batch, this),
+                                                  [this] { is_replaced_ = true; },
+                                                  options.min_restore_generation,
+                                                  options.capacity.saves_replicas,
+                                                  std::bind_front(&State::answer_restore_call, this, index)});
       targets.push_back({&thread.loop, &thread.node});
     }
     listener_.start(std::move(targets), id_);
@@ -258,6 +261,11 @@ class ServerProcess::State {
     return true;
   }
 
+  Buffer answer_restore_call(uint32_t thread_index, const Buffer& frame, const ClusterMap& map) {
+    const std::optional<ShareRequest> request = thread_index == 0 ? decode_message<ShareRequest>(frame) : std::nullopt;
+    return request ? encode_message(share_worker_->answer_request(*request, map)) : Buffer{};
+  }
+
   void post_batch(uint32_t thread_index, FrameBatch batch) {
     ServerThread& thread = threads_[thread_index];
     thread.loop.post([&thread, batch = std::move(batch)] { thread.node.handle_sibling_frames(batch); });
@@ -292,6 +300,7 @@ class ServerProcess::State {
   ServerInfo info_;
   ServerOptions successor_options_;  // With the ports that this one has bound.
   std::atomic<bool> is_replaced_ = false;
+  std::optional<ShareWorker> share_worker_;
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;
   std::optional<Capacity> capacity_;
