@@ -69,10 +69,13 @@ void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) 
 void assert_enough_participants(const ClusterMap& map, const RangeConfig& previous, const RangeConfig& next) {
   const std::vector<ServerId> participants = next.list_participants();
   CHAINPS_CHECK(!next.members.empty() && !next.is_lost);
-  const bool only_changes_joiners = next.members == previous.members && !previous.joiners.empty();
+  // A chain on the evicted side of a cut may lose participants and replace its joiners, but it gains no member.
+  const bool gains_no_member =
+      std::ranges::all_of(next.members, std::bind_front(&RangeConfig::has_member, &previous)) &&
+      (next.members.size() < previous.members.size() || !previous.joiners.empty());
   CHAINPS_CHECK(std::ranges::all_of(participants, [&](ServerId server) {
     const bool may_be_isolated = next.has_member(server) || map.find_server(server)->state == ServerState::kEvicted;
-    return map.is_available(server) || (only_changes_joiners && participants.size() > 1 && may_be_isolated);
+    return map.is_available(server) || (gains_no_member && participants.size() > 1 && may_be_isolated);
   }));
   CHAINPS_CHECK(participants.size() >= map.replica_count || map.durability == Durability::kDisk || next.is_synced() ||
                 is_bug_seeded("no_synced_epoch"));

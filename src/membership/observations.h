@@ -37,8 +37,15 @@ using ShareLimits = std::map<ServerId, double>;
 /// Former members that can become members again with less traffic than a copy.
 using CatchUpCandidates = std::set<std::pair<RangeId, ServerId>>;
 
-/// For each range, the other evicted servers that its first member reaches.
-using IsolatedRanges = std::map<RangeId, std::vector<ServerId>>;
+/// The members of a range that can continue on the evicted side of a cut.
+struct IsolatedChain {
+  std::vector<ServerId> members;
+  std::vector<ServerId> peers;  // The other evicted servers that the first member reaches.
+
+  bool operator==(const IsolatedChain&) const = default;
+};
+
+using IsolatedRanges = std::map<RangeId, IsolatedChain>;
 
 /// What one manager has observed and the map does not reflect yet. Constant in a stable cluster.
 struct Observations {

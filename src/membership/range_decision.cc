@@ -85,14 +85,16 @@ class RangePlanner {
     return RangeDecision{std::move(next), cause};
   }
 
-  /// Members on the evicted side of a cut keep serving, but not with a joiner on the other side. A sole member
-  /// needs a second participant, so it gets a joiner from its own side.
+  /// Members on the evicted side of a cut keep serving, but not with a failed participant or a joiner on the other
+  /// side. A sole member needs a second participant, so it gets a joiner from its own side.
   [[nodiscard]] std::optional<RangeDecision> plan_isolated_epoch() const {
-    if (!observations_.isolated_ranges.contains(current_.id)) return std::nullopt;
+    const auto chain = observations_.isolated_ranges.find(current_.id);
+    if (chain == observations_.isolated_ranges.end()) return std::nullopt;
     RangeConfig next = current_;
+    next.members = chain->second.members;
     next.joiners.clear();
     if (next.members.size() == 1) {
-      std::vector<ServerId> peers = observations_.isolated_ranges.at(current_.id);
+      std::vector<ServerId> peers = chain->second.peers;
       std::erase_if(peers, [&](ServerId peer) {
         const ServerRecord* record = map_.find_server(peer);
         return record == nullptr || record->state != ServerState::kEvicted ||
@@ -102,6 +104,11 @@ class RangePlanner {
       record_probe("isolated_member_gets_joiner");
       const auto has_memory = [&](ServerId peer) { return budget_.has_memory_for_replica(peer, next); };
       next.joiners = {std::ranges::max(peers, {}, has_memory)};
+    }
+    if (next.members != current_.members) {
+      record_probe("isolated_chain_drops_member");
+      record_former_members(next);
+      return RangeDecision{std::move(next), EpochCause::kIsolatedMemberFailed};
     }
     record_probe("isolated_chain_drops_joiner");
     return RangeDecision{std::move(next), EpochCause::kJoinerCutOff};
@@ -401,6 +408,8 @@ std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previ
       return "a copy stream broke";
     case EpochCause::kJoinerOutOfMemory:
       return "a joiner ran out of memory";
+    case EpochCause::kIsolatedMemberFailed:
+      return "a member failed on the evicted side of a cut";
     case EpochCause::kJoinerCutOff:
       return fmt::format("the members cannot reach {}", map.format_names(previous.joiners));
     case EpochCause::kServerAvailable:

@@ -17,6 +17,7 @@ enum class EpochCause : uint8_t {
   kStreamBroken,
   kJoinerOutOfMemory,
   kJoinerCutOff,
+  kIsolatedMemberFailed,
   kServerAvailable,
   kFormerMemberReturned,
   // Steps towards the target chain, which wait for the copies to end.

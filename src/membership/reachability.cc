@@ -1,6 +1,7 @@
 #include "membership/reachability.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 namespace chainps {
@@ -68,6 +69,38 @@ std::vector<ServerId> list_evicted_peers(const ServerViews& servers, const Serve
       peers.push_back(id);
   }
   return peers;
+}
+
+/// A chain that lies entirely on the evicted side of a cut keeps its epoch, and keeps serving.
+bool is_intact(const RangeConfig& range, const ServerViews& servers, Duration failure_timeout, TimePoint now) {
+  const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
+  return !range.members.empty() && std::ranges::none_of(range.joiners, is_available) &&
+         are_servers_connected(range.list_participants(), servers, failure_timeout, now);
+}
+
+/// Returns the members that can replace a failed participant of `range` without leaving the evicted side of a cut.
+/// Admitted, they would get joiners across the cut, and be evicted again a link timeout later, without end.
+std::optional<IsolatedChain> find_surviving_chain(const RangeConfig& range, const ServerViews& servers,
+                                                  Duration failure_timeout, TimePoint now) {
+  const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
+  const auto has_failed = [&](ServerId server) {
+    return !is_available(server) && !is_evicted_but_running(servers.at(server), failure_timeout, now);
+  };
+  if (std::ranges::any_of(range.members, is_available) || std::ranges::none_of(range.list_participants(), has_failed) ||
+      is_intact(range, servers, failure_timeout, now))
+    return std::nullopt;
+  IsolatedChain chain{range.members};
+  std::erase_if(chain.members, has_failed);
+  if (chain.members.empty()) return std::nullopt;
+  const ServerView& head = servers.at(chain.members.front());
+  chain.peers = list_evicted_peers(servers, head, failure_timeout, now);
+  const auto is_cut = [&](const ServerView* server) { return get_reachability(head, *server) == Reachability::kCut; };
+  const auto is_peer = [&](ServerId member) { return contains_value(chain.peers, member); };
+  const bool can_continue = std::ranges::any_of(list_working_servers(servers, failure_timeout, now), is_cut) &&
+                            !chain.peers.empty() &&
+                            std::all_of(chain.members.begin() + 1, chain.members.end(), is_peer) &&
+                            are_servers_connected(chain.members, servers, failure_timeout, now);
+  return can_continue ? std::optional(chain) : std::nullopt;
 }
 
 /// With only two servers to compare, the managers may have evicted the wrong end of a link. Once more servers are kept
@@ -138,11 +171,10 @@ std::vector<ServerId> list_admission_obstacles(const ClusterMap& map, const Serv
   }
   const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
   const auto needs_candidate = [&](const RangeConfig& range) {
-    // A chain that lies entirely on the evicted side of a cut keeps its epoch, and keeps serving.
-    const bool is_intact = !range.members.empty() && std::ranges::none_of(range.joiners, is_available) &&
-                           are_servers_connected(range.list_participants(), servers, failure_timeout, now);
-    return !is_intact && std::ranges::none_of(range.members, is_available) &&
-           contains_value(range.list_referenced_servers(), candidate.info.id);
+    return std::ranges::none_of(range.members, is_available) &&
+           contains_value(range.list_referenced_servers(), candidate.info.id) &&
+           !is_intact(range, servers, failure_timeout, now) &&
+           !find_surviving_chain(range, servers, failure_timeout, now);
   };
   if (obstacles.empty() || std::ranges::any_of(map.ranges, needs_candidate)) return {};
   return may_have_kept_minority(map, servers, failure_timeout, now) ? std::vector<ServerId>{} : obstacles;
@@ -152,6 +184,10 @@ IsolatedRanges find_isolated_ranges(const ClusterMap& map, const ServerViews& se
                                     TimePoint now) {
   IsolatedRanges ranges;
   for (const RangeConfig& range : map.ranges) {
+    if (auto chain = find_surviving_chain(range, servers, failure_timeout, now)) {
+      ranges[range.id] = *std::move(chain);
+      continue;
+    }
     if (range.joiners.empty()) continue;
     const auto is_cut_off = [&](ServerId member) {
       const auto is_cut = [&](ServerId joiner) {
@@ -161,7 +197,8 @@ IsolatedRanges find_isolated_ranges(const ClusterMap& map, const ServerViews& se
     };
     if (std::ranges::all_of(range.members, is_cut_off) &&
         are_servers_connected(range.members, servers, failure_timeout, now)) {
-      ranges[range.id] = list_evicted_peers(servers, servers.at(range.members.front()), failure_timeout, now);
+      ranges[range.id] = {range.members,
+                          list_evicted_peers(servers, servers.at(range.members.front()), failure_timeout, now)};
     }
   }
   return ranges;

@@ -37,7 +37,8 @@ std::map<ServerId, SurveyRequest> plan_surveys(const ServerViews& servers, Durat
 std::vector<ServerId> list_admission_obstacles(const ClusterMap& map, const ServerViews& servers,
                                                const ServerView& candidate, Duration failure_timeout, TimePoint now);
 
-/// Returns the ranges whose members are all on the evicted side of a cut, while a joiner is on the other side.
+/// Returns the ranges whose members are all on the evicted side of a cut, and that need a new epoch there:
+/// a joiner is on the other side, or a participant has failed.
 IsolatedRanges find_isolated_ranges(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,
                                     TimePoint now);
 

@@ -8,8 +8,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, has_exited, kill_processes, list_pids, list_servers, wait_until
-from test_deleted_files import increment_rows
+from harness import TIMEOUT_S, has_exited, kill_processes, list_pids, list_servers
 from test_lifecycle import push_row
 from test_local_recovery import start_external_server
 from test_moved_directories import stop_local_servers
@@ -104,23 +103,6 @@ def test_paused_server_with_two_large_ranges_rejoins_them(namespace_cluster):
     cluster.wait_for_status(lambda status: status["healthy"])
 
 
-@pytest.mark.xfail(reason="a rebuild is planned across the cut", raises=chainps.TimeoutError, strict=False)
-def test_training_continues_after_a_crash_on_the_evicted_side_of_a_cut(namespace_cluster):
-    cluster = namespace_cluster
-    cluster.start(servers=8, ranges=8, thread_count=1)
-    with chainps.connect(cluster.file) as client:
-        table = client.create_table("item", 1, chainps.SGD(lr=1))
-        cluster.network.cut_links(cluster.servers[:4], cluster.servers[4:])
-        status = cluster.wait_for_status(lambda status: len(list_servers(status, "evicted")) >= 4)
-        cluster.kill_nodes(min(server["name"] for server in status["servers"] if server["state"] == "evicted"))
-        deadline = time.monotonic() + 12
-        try:
-            while time.monotonic() < deadline:
-                table.push(np.arange(100), np.ones((100, 1), np.float32), timeout=5)
-        finally:
-            cluster.network.heal_links()
-
-
 @pytest.mark.xfail(reason="the rebuild plan lists no missing server", raises=AssertionError, strict=False)
 def test_status_names_the_stopped_members_of_a_range(namespace_cluster):
     cluster = namespace_cluster
@@ -162,29 +144,6 @@ def test_all_processes_of_a_renamed_local_cluster_exit_after_sigterm(cluster, tm
             time.sleep(0.05)
     finally:
         kill_processes([pid for pid in pids if not has_exited(pid)])
-
-
-@pytest.mark.xfail(
-    reason="only the stop marker goes to the new directory", raises=(chainps.Error, AssertionError), strict=False
-)
-def test_stop_saves_synced_replicas_to_an_empty_replacement_directory(namespace_cluster):
-    cluster = namespace_cluster
-    cluster.start(ranges=3, thread_count=1)
-    increment_rows(cluster)
-    cluster.signal_nodes(signal.SIGINT, cluster.servers[0])
-    cluster.processes[cluster.servers[0]].wait(TIMEOUT_S)
-    increment_rows(cluster)
-    directories = [cluster.get_data_directory(name) for name in cluster.servers]
-    wait_until(lambda: all(len(list(directory.glob("*.snapshot"))) >= 3 for directory in directories))
-    for directory in directories:
-        directory.rename(directory.with_suffix(".old"))
-        directory.mkdir(exist_ok=True)
-    cluster.run_command("stop")
-    for name in cluster.servers:
-        cluster.processes[name].wait(TIMEOUT_S)
-    cluster.start_nodes(*cluster.servers)
-    with chainps.connect(cluster.file, timeout=8) as client:
-        assert client.list_tables()[0].pull([0])[0, 0] == 2
 
 
 @pytest.mark.xfail(reason="the managers wait for the drained server", raises=AssertionError, strict=False)

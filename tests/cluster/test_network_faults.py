@@ -6,11 +6,13 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
+import numpy as np
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
-from harness import has_exited, wait_until
+from harness import has_exited, list_servers, wait_until
 
 import chainps
 
@@ -139,3 +141,19 @@ def test_killed_test_process_leaves_no_node_running(tmp_path):
         process.kill()
     assert len(pids) >= 9
     wait_until(lambda: all(map(has_exited, pids)))
+
+
+def test_training_continues_after_a_crash_on_the_evicted_side_of_a_cut(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=8, ranges=8, thread_count=1)
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 1, chainps.SGD(lr=1))
+        cluster.network.cut_links(cluster.servers[:4], cluster.servers[4:])
+        status = cluster.wait_for_status(lambda status: len(list_servers(status, "evicted")) >= 4)
+        cluster.kill_nodes(min(server["name"] for server in status["servers"] if server["state"] == "evicted"))
+        deadline = time.monotonic() + 12
+        try:
+            while time.monotonic() < deadline:
+                table.push(np.arange(100), np.ones((100, 1), np.float32), timeout=5)
+        finally:
+            cluster.network.heal_links()

@@ -152,6 +152,34 @@ TEST(Partition, TwoMembersThatAreCutFromTheirJoinerKeepServing) {
   });
 }
 
+TEST(Partition, TrainingContinuesAfterACrashOnTheEvictedSideOfACut) {
+  for (uint32_t crashed_index = 0; crashed_index < 4; ++crashed_index) {
+    run_scenario({.cluster = {.server_count = 8, .range_count = 8}}, [&](Scenario& scenario) {
+      const std::vector<ServerId> ring = scenario.cluster.get_map().ring;
+      for (const ServerId first : std::span(ring).first(4)) {
+        for (const ServerId second : std::span(ring).last(4)) {
+          scenario.network.add_rule({.sources = {&scenario.cluster.get_server(first).get_host()},
+                                     .destinations = {&scenario.cluster.get_server(second).get_host()},
+                                     .is_bidirectional = true});
+        }
+      }
+      std::vector<ServerId> evicted;
+      scenario.wait_until("the eviction of one side", [&] {
+        evicted = ring;
+        std::erase_if(evicted, std::bind_front(&ClusterMap::is_available, &scenario.cluster.get_map()));
+        return evicted.size() >= 4;
+      });
+      scenario.train_for(scenario.scheduler.get_random().draw_duration(0s, 500ms));
+      scenario.cluster.get_server(evicted[crashed_index])
+          .crash(scenario.scheduler.get_random().draw_boolean() ? CrashKind::kPowerLoss : CrashKind::kProcessExit);
+      for (int round = 0; round < 10; ++round) {
+        scenario.expect_progress(5s);
+        scenario.train_for(500ms);
+      }
+    });
+  }
+}
+
 TEST(Partition, AnIsolatedServerDoesNotKeepOutTheTwoOthers) {
   run_scenario({.cluster = {.server_count = 3}}, [](Scenario& scenario) {
     const auto cut_link = [&](const SimulatedServer& first, const SimulatedServer& second) {
