@@ -63,6 +63,7 @@ class WriteKind:
     REPLACE: WriteKind
     REPLACE_STATE: WriteKind
     TRANSFORM: WriteKind
+    name: str
 
 class Future:
     def is_ready(self) -> bool: ...

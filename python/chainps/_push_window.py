@@ -24,6 +24,17 @@ class _SentPush(NamedTuple):
     previous_last_step: int  # The client's, before the push.
 
 
+class AppliedOffsets(NamedTuple):
+    """The servers already have a batch's pushes and writes up to these offsets."""
+
+    default: int
+    # A table has more if rank 0 has pushed it for all ranks, and fewer if a load has erased them.
+    by_table: dict[str, int]
+
+    def get_offset(self, table_name: str) -> int:
+        return self.by_table.get(table_name, self.default)
+
+
 class ProgressRecorder:
     """Stores a rank's job step on the servers, as a part of each of its pushes.
 
@@ -78,25 +89,27 @@ class PushWindow:
     is_in_loop: Callable[[], bool] | None  # Tests whether the `for` loop that has received the batch is still running.
     outer_window: "PushWindow | None"  # Of another job, in whose batch this job runs.
     is_padding: bool
-    applied_offset: int  # The servers already have the pushes and writes up to this one.
-    # Rank 0 pushes some tables for all ranks, so for those the servers may have more pushes of the batch.
-    applied_offsets_by_table: dict[str, int]
-    first_rank_offsets: tuple[int, dict[str, int]]  # The previous two fields of rank 0.
+    applied_offsets: AppliedOffsets
+    first_rank_offsets: AppliedOffsets
+    check_push: Callable[[set[int]], None]  # Receives the ids of a push's tables, and may refuse it.
     has_applied_load: bool  # Whether an earlier process has loaded a state in this batch, or in a later one.
     offset: int = 0  # Of the last push or write.
     _previous_offset: int = 0
     _is_new_push: bool = False  # Whether the last admitted push has advanced `offset`.
 
+    @property
+    def applied_offset(self) -> int:
+        return self.applied_offsets.default
+
     def is_next_push_skipped(self) -> bool:
         return self._get_next_push_offset() <= self.applied_offset
 
     def is_next_write_skipped(self, table_name: str) -> bool:
-        return self.offset < max(self.applied_offset, self.applied_offsets_by_table.get(table_name, 0))
+        return self.offset < self.applied_offsets.get_offset(table_name)
 
     def follow_writes(self, table_name: str, write_count: int) -> bool:
         """Takes the job steps of writes that rank 0 sends for all ranks. Returns whether that rank skips the first."""
-        applied_offset, offsets_by_table = self.first_rank_offsets
-        is_skipped = self.offset < max(applied_offset, offsets_by_table.get(table_name, 0))
+        is_skipped = self.offset < self.first_rank_offsets.get_offset(table_name)
         for _ in range(write_count):
             self._advance_offset(is_write=True)
         return is_skipped
@@ -106,6 +119,7 @@ class PushWindow:
 
     def admit_push(self, pushes: list["_native.Push"], step: int | None, timeout: float | None, is_write: bool) -> bool:
         """Returns whether to send `pushes`, after it has removed their applied parts and added their job step."""
+        self.check_push(_list_table_ids(pushes))
         self._is_new_push = False
         if not all(np.isfinite(push[2]).all() for push in pushes):
             return True  # The client refuses it, also in a repeated batch, so it has no job step.
@@ -116,7 +130,7 @@ class PushWindow:
                 self.offset = self._previous_offset
             self._advance_offset(is_write)
             self._is_new_push = True
-            if self.offset <= self.applied_offset:
+            if self.offset <= self.applied_offset and not self._select_unapplied_parts(pushes):
                 return False
             if self.recorder.is_last_step(step):  # The client would take the push for a retry, and apply nothing.
                 self.release_refused_push()
@@ -151,9 +165,9 @@ class PushWindow:
         return has_equal_tables and failed_push.job_step == self.base_step + self.offset
 
     def _select_unapplied_parts(self, pushes: list["_native.Push"]) -> list["_native.Push"]:
-        if not (applied_offsets := self.applied_offsets_by_table):
-            return pushes
-        return [push for push in pushes if self.offset > applied_offsets.get(push[0].get_spec().name, -1)]
+        if not (offsets := self.applied_offsets).by_table:
+            return pushes if self.offset > offsets.default else []
+        return [push for push in pushes if self.offset > offsets.get_offset(push[0].get_spec().name)]
 
 
 def _list_table_ids(pushes: list["_native.Push"]) -> set[int]:

@@ -3,7 +3,6 @@
 import contextlib
 import gc
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 import torch
@@ -28,15 +27,82 @@ def train_epoch(job, model, rows):
         rows.step()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its name identifies a job")
 @pytest.mark.parametrize("has_shared_table", [False, True])
-def test_second_fold_with_the_default_job_name_is_trained_or_refused(cluster, name, has_shared_table):
-    for fold in range(2):
-        with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
-            objects = build_objects(client, f"{name} {fold}")
+@pytest.mark.parametrize("is_built_first", [False, True])
+def test_second_fold_needs_its_own_job_name(cluster, name, has_shared_table, is_built_first):
+    def train_fold(fold, **options):
+        with cluster.connect(name) as client:
+            folds = [build_objects(client, f"{name} {i}") if is_built_first or i == fold else None for i in range(2)]
             shared_objects = {"shared": Embedding(4, 1, client=client, name=name)} if has_shared_table else {}
-            train_epoch(resume(client, objects | shared_objects), **objects)
-            assert objects["model"].weight.flatten().tolist() == [1] * 4
+            train_epoch(resume(client, folds[fold] | shared_objects, **options), **folds[fold])
+            return folds[fold]["model"].weight.flatten().tolist()
+
+    assert train_fold(0) == [1] * 4
+    with pytest.raises(chainps.ConflictError, match=f"job '{name}' has not trained '{name} 1'; pass a new name"):
+        train_fold(1)
+    assert train_fold(1, name=f"{name} second") == train_fold(0) == [1] * 4
+
+
+def test_fold_whose_modules_follow_resume_needs_its_own_job_name(cluster, name):
+    def train_fold(fold):
+        with cluster.connect(name) as client:
+            train_epoch(resume(client, {}), **build_objects(client, f"{name} {fold}"))
+
+    train_fold(0)
+    with pytest.raises(chainps.ConflictError, match="has not trained"):
+        train_fold(1)
+
+
+def test_named_job_continues_after_its_model_has_gained_a_table(cluster, name):
+    def train(table_names, epoch, **options):
+        with cluster.connect(name) as client:
+            model = torch.nn.ModuleDict({key: build_objects(client, name + key)["model"] for key in table_names})
+            scheduler = torch.optim.lr_scheduler.ExponentialLR(rows := Optimizer(model), 0.5)
+            job = resume(client, {"model": model, "rows": rows, "scheduler": scheduler}, **options)
+            for _ in job.iterate_batches(range(1), epoch=epoch):
+                sum(module(torch.tensor(0)) for module in model.values()).neg().backward()
+                rows.step()
+                scheduler.step()
+            return {key: module.weight[0].item() for key, module in model.items()}
+
+    assert train(["user"], 0) == {"user": 1}
+    with pytest.raises(chainps.ConflictError, match=f"name='{name}' to continue it"):
+        train(["item", "user"], 1)
+    assert train(["item", "user"], 1, name=name) == {"item": 0.5, "user": 1.5}
+    assert train(["item", "user"], 2) == {"item": 0.75, "user": 1.75}
+
+
+def test_resume_of_a_complete_job_leaves_its_former_worker_running(cluster, name):
+    with cluster.connect(f"{name} a") as first_client, cluster.connect(f"{name} b") as second_client:
+        for _ in resume(first_client, {}, name=f"{name} 1").iterate_batches(range(2)):
+            first_client.push({})
+        for _ in resume(first_client, {}, name=f"{name} 2").iterate_batches(range(2)):
+            assert not list(resume(second_client, {}, name=f"{name} 1").iterate_batches(range(2)))
+            first_client.push({})
+        assert first_client.last_step == 4
+
+
+def test_former_worker_of_a_complete_job_cannot_begin_its_next_epoch(cluster, name):
+    with cluster.connect(f"{name} a") as first_client, cluster.connect(f"{name} b") as second_client:
+        for _ in (job := resume(first_client, {}, name=name)).iterate_batches(range(1)):
+            first_client.push({})
+        resume(second_client, {}, name=name)
+        with pytest.raises(chainps.SupersededError):
+            next(job.iterate_batches(range(1), epoch=1))
+
+
+def test_push_of_another_thread_in_a_batch_is_refused(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client, ThreadPoolExecutor(1) as executor:
+            table = client.create_table(name, 1, chainps.SGD(1))
+            for index in resume(client, {}).iterate_batches(range(2)):
+                if index == 1 and not is_restart:
+                    with pytest.raises(chainps.UnsupportedOperationError, match="iterates in another thread"):
+                        executor.submit(table.push, [2], [[-1]]).result()
+                    break
+                table.push([index], [[-1]])
+            counts = table.pull(range(3)).ravel().tolist()
+    assert counts == [1, 1, 0]
 
 
 def test_job_resumes_after_it_has_replaced_its_only_table(cluster, name):
@@ -49,20 +115,6 @@ def test_job_resumes_after_it_has_replaced_its_only_table(cluster, name):
             gc.collect()
             train_epoch(job, **objects)
             assert model[0].weight.flatten().tolist() == [1] * 4
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job numbers the pushes of all threads together")
-def test_push_of_a_background_thread_does_not_replace_that_of_a_batch(cluster, name):
-    for is_restart in (False, True):
-        with cluster.connect(name) as client, ThreadPoolExecutor(1) as executor:
-            table, events = (client.create_table(name + suffix, 1, chainps.SGD(1)) for suffix in ("", " events"))
-            for index in resume(client, {}).iterate_batches(range(2)):
-                if index == 1 and not is_restart:
-                    executor.submit(events.push, [0], [[-1]]).result()
-                    break
-                table.push([index], [[-1]])
-            counts = table.pull([0, 1]).ravel().tolist()
-    assert counts == [1, 1]
 
 
 def test_new_job_applies_or_refuses_a_copy_after_a_failed_start(cluster, name):
@@ -86,23 +138,6 @@ def test_first_scaling_of_a_trained_dense_is_applied_or_refused(cluster, name):
                 assert model(torch.tensor(0)).item() == 0.5
             else:
                 train_epoch(resume(client, {}), model, Optimizer(model))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 has not recorded its writes")
-def test_job_that_version_0_2_saved_applies_or_refuses_a_write_after_its_last_push():
-    checkpoint = Path(__file__).with_name("job_of_version_0_2") / "checkpoint"
-    with (
-        chainps.LocalCluster(ranges=4, restore=checkpoint) as cluster,
-        cluster.connect("trainer-0") as client,
-        contextlib.suppress(chainps.ConflictError),
-    ):
-        model = Embedding(25, 1, client=client, name="counts")
-        for index in resume(client, {}, name="counts").iterate_batches(range(12)):
-            model.table.push([index], [[-1]])
-            if index == 6:  # The saved job has stopped here.
-                model.weight.data[24] = 1
-            model.table.push([12 + index], [[-1]])
-        assert model.weight[24].item() == 1
 
 
 @pytest.mark.parametrize("is_cleared_first", [False, True])
@@ -211,19 +246,3 @@ def test_first_addition_to_a_trained_dense_is_applied_or_refused(cluster, name):
     train_dense(cluster, name, lambda _: None)
     with contextlib.suppress(chainps.ConflictError):
         assert train_dense(cluster, name, lambda layer: layer.weight.data.add_(torch.arange(2)))[0] == [2, 3]
-
-
-@pytest.mark.parametrize("is_order_reversed", [False, True])
-def test_pushes_of_a_batch_and_of_its_executor_are_applied_once(cluster, name, is_order_reversed):
-    for is_restart in (False, True):
-        with cluster.connect(name) as client, ThreadPoolExecutor(1) as executor:
-            table = client.create_table(name, 1, chainps.SGD(1))
-            for _ in resume(client, {}).iterate_batches(range(1)):
-                for row_id in (1, 0) if is_restart and is_order_reversed else (0, 1):
-                    if row_id == 0:
-                        executor.submit(table.push, [0], [[-1]]).result()
-                    else:
-                        table.push([1], [[-1]])
-                if not is_restart:
-                    break
-            assert table.pull([0, 1]).ravel().tolist() == [1, 1]

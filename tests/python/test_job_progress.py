@@ -2,12 +2,24 @@
 
 import contextlib
 import itertools
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
+from job_support import (
+    BATCH_COUNT,
+    BATCHES,
+    COUNTER_OPTIONS,
+    Holder,
+    SimulatedCrashError,
+    build_counter,
+    create_counters,
+    increment_counter,
+    load_counter,
+    open_attempt,
+    read_counts,
+)
 from server_pause import pause_servers
 
 pytest.importorskip("torch", minversion="2.3")
@@ -16,31 +28,7 @@ import chainps
 from chainps.torch import Dense, Embedding, Optimizer, resume
 from chainps.torch.job_store import JobStore
 
-BATCH_COUNT = 12
-BATCHES = range(BATCH_COUNT)
-COUNTER_OPTIONS = {"optimizer": chainps.SGD(1), "initializer": chainps.Zeros()}
-
 pytestmark = pytest.mark.usefixtures("configure_torch")
-
-
-class SimulatedCrashError(Exception):
-    pass
-
-
-@contextlib.contextmanager
-def open_attempt(cluster, worker_id):
-    with contextlib.suppress(SimulatedCrashError), cluster.connect(worker_id) as client:
-        yield client
-
-
-def create_counters(client, name):
-    return client.create_table(name, 1, chainps.SGD(1))
-
-
-def read_counts(cluster, name, row_count=BATCH_COUNT):
-    with cluster.connect() as client:
-        client.sync()
-        return client.get_table(name).pull(range(row_count)).ravel().tolist()
 
 
 def count_batches(client, name, batch_count=BATCH_COUNT, stop_index=None):
@@ -136,17 +124,6 @@ def test_failed_asynchronous_push_is_made_again(cluster, name):
     assert read_counts(cluster, name) == [1] * BATCH_COUNT
 
 
-class Holder:
-    def __init__(self, value):
-        self.value = value
-
-    def state_dict(self):
-        return {"value": self.value}
-
-    def load_state_dict(self, state):
-        self.value = state["value"]
-
-
 @pytest.mark.parametrize("make_value", [np.float64, np.int32, np.bool_, np.arange], ids=lambda make: make.__name__)
 def test_state_may_acquire_numpy_values(cluster, name, make_value):
     with cluster.connect(name) as client:
@@ -187,7 +164,7 @@ def test_push_after_break_from_a_repeated_batch_is_sent(cluster, name, wrap, has
         assert table.pull([0, 1, 100]).ravel().tolist() == [1, 1, 9]
 
 
-def test_push_in_an_exception_handler_or_another_thread_belongs_to_the_batch(cluster, name):
+def test_push_in_an_exception_handler_belongs_to_the_batch(cluster, name):
     for _ in range(2):
         with cluster.connect(name) as client:
             table = create_counters(client, name)
@@ -196,11 +173,9 @@ def test_push_in_an_exception_handler_or_another_thread_belongs_to_the_batch(clu
                     raise KeyError
                 except KeyError:
                     table.push([batch], [[-1]])
-                with ThreadPoolExecutor(1) as executor:
-                    executor.submit(table.push, [batch], [[-1]]).result()
                 if batch == 2:
                     break
-    assert read_counts(cluster, name, 4) == [2, 2, 2, 0]
+    assert read_counts(cluster, name, 4) == [1, 1, 1, 0]
 
 
 def test_iterators_of_several_epochs_may_exist_at_once(cluster, name):
@@ -239,21 +214,6 @@ def test_write_in_a_repeated_batch_is_applied_once(cluster, name, is_dense, cras
                 layer.weight.data.mul_(2)
             value = layer.weight.item()
     assert value == 11 * (2**9 - 2)
-
-
-def test_gradients_that_accumulate_across_batches_survive_a_restart(cluster, name):
-    for crash_index in (7, None):
-        with open_attempt(cluster, name) as client:
-            model = Embedding(BATCH_COUNT, 1, client=client, name=name, **COUNTER_OPTIONS)
-            optimizer = Optimizer(model)
-            for batch in resume(client, {}, save_interval=6).iterate_batches(BATCHES, epoch=1):
-                if batch == crash_index:
-                    raise SimulatedCrashError
-                model([batch]).neg().sum().backward()
-                if batch in (0, 4, 8, 11):
-                    optimizer.step()
-                    optimizer.zero_grad()
-    assert read_counts(cluster, name) == [1] * BATCH_COUNT
 
 
 def test_reading_ahead_is_refused_whatever_the_first_epoch(cluster, name):
@@ -404,25 +364,6 @@ def test_skipped_dense_write_does_not_change_the_input_of_the_next_write(cluster
     assert value == 1
 
 
-def build_counter(client, name, is_dense):
-    """Returns a model with one weight of zero, and the layer that has that weight."""
-    if is_dense:
-        layer = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
-        return Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)), layer
-    return (layer := Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)), layer
-
-
-def increment_counter(model):
-    model.zero_grad()
-    model(torch.tensor([0])).neg().sum().backward()
-    Optimizer(model).step()
-
-
-def load_counter(model, value):
-    with chainps.torch.overwrite_server_rows():
-        model.load_state_dict({key: torch.full((1, 1), value) for key, _ in model.named_parameters()})
-
-
 @pytest.mark.parametrize("is_dense", [False, True])
 @pytest.mark.parametrize("is_read", [False, True])
 def test_write_to_a_frozen_module_is_applied_once_across_a_restart(cluster, name, is_dense, is_read):
@@ -454,36 +395,6 @@ def test_restart_before_the_first_periodic_save_repeats_a_write_before_the_backw
                     raise SimulatedCrashError
             value = layer.weight.item()
     assert value == 33
-
-
-@pytest.mark.parametrize("is_dense", [False, True])
-def test_restart_between_epochs_makes_the_write_that_follows_the_complete_one(cluster, name, is_dense):
-    for crash_epoch in (1, None):
-        with open_attempt(cluster, name) as client:
-            model, layer = build_counter(client, name, is_dense)
-            job = resume(client, {})
-            for epoch in range(3):
-                for _ in job.iterate_batches(range(4), epoch=epoch):
-                    increment_counter(model)
-                if epoch == crash_epoch:
-                    raise SimulatedCrashError
-                layer.weight.data.mul_(0.5)
-            value = model(torch.tensor([0])).item()
-    assert value == 3.5
-
-
-def test_restart_in_a_later_stage_does_not_repeat_the_initialization_between_the_stages(cluster, name):
-    for crash_index in (1, None):
-        with open_attempt(cluster, name) as client:
-            model, _ = build_counter(client, name, is_dense=False)
-            for _ in resume(client, {}, name=f"{name} first").iterate_batches(range(2)):
-                increment_counter(model)
-            torch.nn.init.constant_(model.weight, 100)
-            for batch in resume(client, {}).iterate_batches(range(3)):
-                increment_counter(model)
-                if batch == crash_index:
-                    raise SimulatedCrashError
-    assert read_counts(cluster, name, 1) == [103]
 
 
 @pytest.mark.parametrize("is_dense", [False, True])
@@ -616,53 +527,6 @@ def test_write_to_a_frozen_module_after_a_step_is_no_initialization_outside_a_jo
     assert value == 2
 
 
-def train_two_stages(client, name, crash_point, is_second_job):
-    """Sets the counter to 100 after a job of two batches, and then trains on three more."""
-    model, _ = build_counter(client, name, is_dense=False)
-    for _ in resume(client, {}, name=f"{name} first").iterate_batches(range(2)):
-        increment_counter(model)
-    if crash_point == "between stages":
-        return
-    torch.nn.init.constant_(model.weight, 100)
-    batches = range(client.last_step - 2, 3)
-    for batch in resume(client, {}, name=name).iterate_batches(range(3)) if is_second_job else batches:
-        increment_counter(model)
-        if batch == crash_point:
-            break
-
-
-@pytest.mark.parametrize("crash_points", [(1, None), ("between stages", 1, None)])
-def test_restart_with_another_worker_id_does_not_repeat_the_initialization_between_stages(cluster, name, crash_points):
-    for attempt, crash_point in enumerate(crash_points):
-        with cluster.connect(f"{name} {attempt}") as client:
-            train_two_stages(client, name, crash_point, is_second_job=True)
-    assert read_counts(cluster, name, 1) == [103]
-
-
-@pytest.mark.parametrize("is_second_job", [False, True])
-def test_retry_with_the_same_client_does_not_repeat_the_initialization_between_stages(cluster, name, is_second_job):
-    with cluster.connect(name) as client:
-        for crash_point in (1, None):
-            train_two_stages(client, name, crash_point, is_second_job)
-    assert read_counts(cluster, name, 1) == [103]
-
-
-@pytest.mark.parametrize("is_dense", [False, True])
-@pytest.mark.parametrize("is_read", [False, True])
-def test_push_to_another_table_does_not_prevent_the_write_that_follows_an_epoch(cluster, name, is_dense, is_read):
-    for is_restart in (False, True):
-        with cluster.connect(name) as client:
-            model, layer = build_counter(client, name, is_dense)
-            for _ in resume(client, {}).iterate_batches(range(4)):
-                increment_counter(model)
-            if is_read:
-                model(torch.tensor([0]))
-            create_counters(client, f"{name} metrics").assign([0], [[1]])
-            if is_restart:
-                layer.weight.data.mul_(0.5)
-    assert read_counts(cluster, layer.weight.table.name, 1) == [2]
-
-
 def test_training_continues_after_the_complete_job_is_deleted(cluster, name):
     with cluster.connect(name) as client:
         model, _ = build_counter(client, name, is_dense=False)
@@ -740,73 +604,6 @@ def test_jobs_that_are_resumed_together_keep_the_newer_local_state(cluster, name
     assert [holder.value, *read_counts(cluster, name, 1)] == [16, 16]
 
 
-@pytest.mark.parametrize("is_dense", [False, True])
-@pytest.mark.parametrize("is_middle_stage_complete", [False, True])
-def test_restart_does_not_repeat_the_write_after_a_stage_that_ends_with_break(
-    cluster, name, is_dense, is_middle_stage_complete
-):
-    for crash_point in ("between stages", 1, 2, None):
-        with open_attempt(cluster, name) as client:
-            model, layer = build_counter(client, name, is_dense)
-            for stage in range(2):
-                for batch in resume(client, {}, name=f"{name} {stage}").iterate_batches(range(3)):
-                    increment_counter(model)
-                    if batch == 1 and not (stage == 1 and is_middle_stage_complete):
-                        break
-                if crash_point == "between stages":
-                    raise SimulatedCrashError
-                layer.weight.data.mul_(10)
-            for batch in resume(client, {}).iterate_batches(range(3)):
-                increment_counter(model)
-                if batch == crash_point:
-                    raise SimulatedCrashError
-            layer.weight.data.neg_()
-    assert read_counts(cluster, layer.weight.table.name, 1) == [-233 if is_middle_stage_complete else -223]
-
-
-def test_write_after_break_is_applied_if_the_job_has_passed_its_earlier_break(cluster, name):
-    for stop_index in (0, 1):
-        with cluster.connect(name) as client:
-            model, _ = build_counter(client, name, is_dense=False)
-            for batch in resume(client, {}).iterate_batches(range(3)):
-                increment_counter(model)
-                if batch == stop_index:
-                    break
-            model.weight.data.mul_(10)
-            increment_counter(model)
-    assert read_counts(cluster, name, 1) == [121]
-
-
-@pytest.mark.parametrize("is_dense", [False, True])
-@pytest.mark.parametrize("has_all_epochs", [False, True])
-def test_job_that_evaluates_and_writes_between_epochs_can_be_resumed(cluster, name, is_dense, has_all_epochs):
-    for crash_epoch in (2, None):
-        with open_attempt(cluster, name) as client:
-            model, layer = build_counter(client, name, is_dense)
-            job = resume(client, {})
-            for epoch in range(0 if has_all_epochs else job.epoch, 3):
-                model(torch.tensor([0]))
-                layer.weight.data.mul_(2)
-                for batch in job.iterate_batches(range(2), epoch=epoch):
-                    increment_counter(model)
-                    if (epoch, batch) == (crash_epoch, 0):
-                        raise SimulatedCrashError
-    assert read_counts(cluster, layer.weight.table.name, 1) == [14]
-
-
-def test_retry_with_the_same_modules_does_not_repeat_the_writes_after_complete_epochs(cluster, name):
-    with cluster.connect(name) as client:
-        model, _ = build_counter(client, name, is_dense=False)
-        for epoch_count in (2, 3):
-            job = resume(client, {})
-            for epoch in range(epoch_count):
-                for _ in job.iterate_batches(range(2), epoch=epoch):
-                    increment_counter(model)
-                if epoch < epoch_count - 1:
-                    model.weight.data.mul_(2)
-    assert read_counts(cluster, name, 1) == [14]
-
-
 def test_reading_ahead_is_refused_at_every_start(cluster, name):
     for _ in range(2):
         with cluster.connect(name) as client, pytest.raises(chainps.UnsupportedOperationError, match="reading ahead"):
@@ -833,51 +630,6 @@ def test_unsent_dense_write_of_an_interrupted_batch_is_applied_once(cluster, nam
             for crash_index in crash_indices:
                 train(client, model, layer, crash_index)
     assert read_counts(cluster, f"{name}.weight", 1) == [33]
-
-
-@pytest.mark.parametrize("is_dense", [False, True])
-@pytest.mark.parametrize("has_next_epoch", [False, True])
-def test_new_write_after_the_evaluation_of_a_resumed_job_is_not_silently_ignored(
-    cluster, name, is_dense, has_next_epoch
-):
-    with cluster.connect(name) as client:
-        model, _ = build_counter(client, name, is_dense)
-        for _ in resume(client, {}).iterate_batches(range(2)):
-            increment_counter(model)
-    with pytest.raises(chainps.ConflictError, match="would erase"), cluster.connect(name) as client:
-        model, layer = build_counter(client, name, is_dense)
-        job = resume(client, {})
-        model(torch.tensor([0]))
-        layer.weight.data.mul_(10)
-        for _ in job.iterate_batches(range(2), epoch=job.epoch + 1) if has_next_epoch else ():
-            pytest.fail("the epoch has begun without the write")
-
-
-def test_earlier_job_is_not_taken_for_a_later_stage(cluster, name):
-    for is_restart in (False, True):
-        with open_attempt(cluster, name) as client:
-            model, _ = build_counter(client, name, is_dense=False)
-            for stage in range(2):
-                for _ in resume(client, {}, name=f"{name} {stage}").iterate_batches(range(2)):
-                    increment_counter(model)
-            create_counters(client, f"{name} metrics").assign([0], [[1]])
-            if not is_restart:
-                raise SimulatedCrashError
-            model.weight.data.mul_(10)
-    assert read_counts(cluster, name, 1) == [40]
-
-
-@pytest.mark.xfail(strict=True, reason="code outside the loop runs again, and its writes have no job step")
-def test_write_that_follows_an_epoch_is_applied_once_after_a_crash_before_the_next(cluster, name):
-    for is_restart in (False, True):
-        with open_attempt(cluster, name) as client:
-            model, _ = build_counter(client, name, is_dense=False)
-            for _ in resume(client, {}).iterate_batches(range(2)):
-                increment_counter(model)
-            model.weight.data.mul_(10)
-            if not is_restart:
-                raise SimulatedCrashError
-    assert read_counts(cluster, name, 1) == [20]
 
 
 def test_resume_sends_the_unsent_write_of_a_batch_whose_push_has_timed_out(cluster, name):
@@ -993,23 +745,3 @@ def test_job_whose_table_was_dropped_before_a_restore_does_not_skip_its_batches(
             train(client)
             client.drop_table("counter")
             client.save_checkpoint(tmp_path / str(index + 1))
-
-
-def test_accumulation_that_a_restart_shifts_is_refused(cluster, name):
-    def train(crash_index=None, uses_batch_index=False):
-        with open_attempt(cluster, name) as client:
-            model = Embedding(BATCH_COUNT, 1, client=client, name=name, **COUNTER_OPTIONS)
-            optimizer = Optimizer(model)
-            for iteration, batch in enumerate(resume(client, {}, save_interval=5).iterate_batches(BATCHES)):
-                if batch == crash_index:
-                    raise SimulatedCrashError
-                model([batch]).neg().sum().backward()
-                if (batch if uses_batch_index else iteration) % 4 == 0 or batch == BATCH_COUNT - 1:
-                    optimizer.step()
-                    optimizer.zero_grad()
-
-    train(crash_index=9)
-    with pytest.raises(chainps.ConflictError, match="batch_index"):
-        train()
-    train(uses_batch_index=True)
-    assert read_counts(cluster, name) == [1] * BATCH_COUNT

@@ -87,23 +87,6 @@ def test_restart_keeps_a_write_that_it_does_not_repeat(cluster, name, is_dense, 
     assert read_counts(cluster, name, is_dense) == [11, 11]
 
 
-@pytest.mark.parametrize("ending", ["close", "resume"])
-def test_copy_has_a_write_that_has_followed_a_finished_run(cluster, name, ending):
-    def train_and_copy(client):
-        model = build_counter(client, name)
-        for _ in resume(client, {}).iterate_batches(range(2)):
-            increment_counter(model)
-        values = model.weight.detach().clone()
-        model.weight.data.fill_(10)
-        return values.flatten().tolist()
-
-    with cluster.connect(name) as client:
-        assert train_and_copy(client) == [2, 2]
-        assert ending != "resume" or train_and_copy(client) == [10, 10]
-    with cluster.connect(name) as client:
-        assert train_and_copy(client) == [10, 10]
-
-
 def test_restart_does_not_erase_a_push_that_follows_the_write(cluster, name):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
@@ -195,19 +178,6 @@ def test_write_to_a_table_that_another_client_has_recreated_is_not_skipped(clust
                 model.load_state_dict({"weight": torch.ones(2, 1)})
                 model.weight.data.mul_(10)
     assert read_counts(cluster, name) == [10, 10]
-
-
-def test_close_does_not_report_an_ignored_write_to_a_dropped_table(cluster, name):
-    with cluster.connect(name) as client:
-        model = build_counter(client, name)
-        for _ in resume(client, {}).iterate_batches(range(1)):
-            increment_counter(model)
-    with cluster.connect(name) as client:
-        model = build_counter(client, name)
-        resume(client, {})
-        model(IDS)
-        model.weight.data.fill_(7)
-        client.drop_table(name)
 
 
 def test_interrupted_write_to_a_dropped_table_does_not_block_its_successor(client, name, monkeypatch):

@@ -12,7 +12,14 @@ from chainps.errors import ArgumentTypeError, InvalidArgumentError
 
 class EpochBatches:
     def __init__(
-        self, dataset: Any, epoch: int, batch_size: int | None, shuffle: bool, seed: int, loader_options: dict[str, Any]
+        self,
+        dataset: Any,
+        epoch: int,
+        batch_size: int | None,
+        shuffle: bool,
+        seed: int,
+        accumulation_steps: int,
+        loader_options: dict[str, Any],
     ) -> None:
         if (
             isinstance(dataset, IterableDataset)
@@ -34,12 +41,15 @@ class EpochBatches:
         self.batch_count, remainder = divmod(len(dataset), self._batch_size or 1)
         if not self._loader_options.pop("drop_last", False) and remainder:
             self.batch_count += 1
+        self.unit_size = convert_integer("accumulation_steps", accumulation_steps, minimum=1)
+        self.unit_count = -(-self.batch_count // self.unit_size)
 
     def describe_batching(self) -> dict[str, Any]:
         """Returns what determines the samples of each batch. An unshuffled sequence of batches may be extended."""
-        is_extensible = self._batch_size is None and self._seed is None
+        is_extensible = self._batch_size is None and self._seed is None and self.unit_size == 1
         length = None if is_extensible else len(self._dataset)
-        return {"batch_size": self._batch_size, "shuffle_seed": self._seed, "dataset_length": length}
+        batching = {"batch_size": self._batch_size, "shuffle_seed": self._seed, "dataset_length": length}
+        return batching | ({"accumulation_steps": self.unit_size} if self.unit_size > 1 else {})
 
     def load_batches(self, batch_indices: Iterable[int]) -> Iterable[Any]:
         order: Any = range(len(self._dataset))

@@ -1,43 +1,32 @@
 """Resumes training so that the servers and the local layers each train on every batch once."""
 
 import contextlib
+import dataclasses
 import functools
-import weakref
+import threading
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import Any
 
 import torch
 from torch import distributed
 
 from chainps._arguments import check_type, convert_integer, convert_string
-from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, ProgressRecorder, PushWindow
+from chainps._native import WriteKind
+from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, ProgressRecorder, PushWindow
+from chainps._write_buffer import BufferedWrite, buffer_writes
 from chainps.client import Client
-from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentError, UnsupportedOperationError
+from chainps.errors import ConflictError, Error, InvalidArgumentError, UnsupportedOperationError
 from chainps.torch.batches import EpochBatches, prefetch_batches
-from chainps.torch.dense_parameter import DenseParameter
-from chainps.torch.dense_state import load_listeners
-from chainps.torch.gradient import GradientRows
-from chainps.torch.job_prologue import (
-    are_factors_repeated,
-    compute_rate_factors,
-    compute_unscheduled_factors,
-    list_learning_rates,
-    list_reset_optimizers,
-    undo_optimizer_resets,
-    undo_prologue,
-)
-from chainps.torch.job_record import JobRecord, Schedule, find_applied_offsets
-from chainps.torch.job_state import check_replicated_objects, decode_state, encode_state, replace_lazy_entries
-from chainps.torch.job_store import JOB_PREFIX, JobStore, list_training_jobs, make_progress_assignment
-from chainps.torch.load_policy import is_keeping_rows, keep_server_rows
+from chainps.torch.job_gate import Gate, JobStatus, get_gate, is_buffering
+from chainps.torch.job_gradients import watch_remaining_gradients
+from chainps.torch.job_objects import JobObjects
+from chainps.torch.job_ranks import Ranks
+from chainps.torch.job_record import Schedule, Slot, find_applied_offsets
+from chainps.torch.job_store import JOB_PREFIX, JobStore, make_progress_assignment, record_load
+from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import find_wrapper_group, mask_gradients
-from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters
-
-_Value = TypeVar("_Value")
-
-_live_jobs: "weakref.WeakSet[Job]" = weakref.WeakSet()
+from chainps.torch.parameter import ServerParameter, finish_setups, list_live_parameters, select_server_parameters
 
 
 def resume(
@@ -47,29 +36,38 @@ def resume(
     save_interval: int = 100,
     name: str | None = None,
     process_group: "distributed.ProcessGroup | None" = None,
+    restore_hyperparameters: bool = False,
 ) -> "Job":
     """Restores `objects` and the data position from the servers, or starts a new job. All ranks must call it.
 
     Args:
         client: Has a `worker_id` that no other rank has.
         objects: Names everything with `state_dict()` and `load_state_dict()` that training changes: the model,
-            optimizers, schedulers and gradient scaler. All ranks receive the state of rank 0.
+            optimizers, schedulers and gradient scaler. All ranks receive the parameters and optimizers of rank 0.
         save_interval: The number of iterations between saves. A restart computes at most that many again.
         name: Identifies the job in the cluster. By default, it is the `worker_id` of rank 0.
         process_group: The ranks that share the batches. By default all, or without torch.distributed, this process.
+        restore_hyperparameters: Returns the optimizers' `param_groups` to their saved values without an error. It is
+            for loops that scale a rate before each epoch, and is off because it would discard a new rate too
+            (journal/restart-rules.md).
     """
-    return Job(client, objects, save_interval, name, process_group)
+    return Job(client, objects, save_interval, name, process_group, restore_hyperparameters)
 
 
 class Job:
     """The result of `resume`.
+
+    The position of a job is the call of `iterate_batches` or `run_once` in which it was last saved. Invariant: until a
+    restarted program reaches that call, only a new `run_once` changes the servers, and at that call `objects` return to
+    their saved state.
 
     Attributes:
         is_new: Whether the servers had no saved state of this job.
         epoch: The epoch in progress.
         batch_index: The index of the current batch among those of all ranks in its epoch.
         is_repeat: Whether the servers already have pushes of the current batch, which are therefore skipped.
-        is_padding: Whether this rank has no batch of its own in this iteration, and so computes another rank's.
+        is_padding: Whether this rank has no batch of its own in this iteration, and so computes another's.
+        is_step_due: Whether the current batch is the last of its `accumulation_steps`.
     """
 
     def __init__(
@@ -79,59 +77,56 @@ class Job:
         save_interval: int,
         name: str | None,
         process_group: "distributed.ProcessGroup | None",
+        restore_hyperparameters: bool,
     ) -> None:
         self._client = check_type("client", client, Client, "the result of chainps.connect()")
-        self._objects = _check_objects(objects)
         self._save_interval = convert_integer("save_interval", save_interval, minimum=1)
-        self._ranks = _Ranks(process_group)
-        if client.worker_id is None:
-            raise InvalidArgumentError('client must have a worker_id, as in connect(file, f"trainer-{rank}"), got None')
+        self._ranks, self._gate = Ranks(process_group), get_gate(client)
+        self._ranks.gather_results(self._check_client)
         client._native.flush(None)  # An earlier attempt with this client may have a push in flight.
         client.forget_timed_out_pushes()
-        check_replicated_objects(self._objects)  # It may send the writes of that attempt's last batch.
+        self._objects = JobObjects(objects, self._ranks, restore_hyperparameters)
         if client._get_abandoned_window() is not None:
             client._run_deferred_writes()  # That batch's last writes belong to the progress that is read below.
             client._unfinished_window = None
         client._assign_without_step([])  # Raises in a superseded worker, before that fences its successor's saves.
-        workers = self._ranks.gather_values((client.worker_id, client._initial_step))
-        self._worker_ids = [worker_id for worker_id, _ in workers]
+        workers = self._ranks.gather_values((client.worker_id, client._initial_step, client._native.get_worker_hash()))
+        self._worker_ids = [str(worker_id) for worker_id, _, _ in workers]
         if len(set(self._worker_ids)) < len(workers):
             raise InvalidArgumentError(f"each rank must have its own worker_id, got {self._worker_ids!r:.200}")
         self.name = self._worker_ids[0] if name is None else convert_string("name", name)
+        self._has_default_name = name is None
         self._end_abandoned_batches()
 
-        client._complete_jobs.pop(self.name, None)
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
         self._confirm_worker_ids()
-        record, self._saved_state = self._ranks.broadcast_result(lambda: self._read_snapshot(dict(workers)))
-        self._record = record or JobRecord()
-        self._check_table_ids()
-        self._earlier_schedules = self._record.schedules
-        self._next_base_step = record.schedules[-1].get_end_step() if record and record.schedules else 0
-        table = client.get_table(JOB_PREFIX + self.name)
-        make_assignment = functools.partial(make_progress_assignment, table, self._ranks.rank)
+        client_steps = {str(worker_id): step for worker_id, step, _ in workers}
+        record, state, loaded_tables = self._ranks.broadcast_result(lambda: self._get_store().take_over(client_steps))
+        if is_keeping_rows():
+            record.table_ids, loaded_tables = {}, {}
+        record.worker_hashes = sorted({*record.worker_hashes, *(worker_hash for _, _, worker_hash in workers)})
+        client._own_workers.update(record.worker_hashes)
+        client._native.sync(None)  # Pulls then have the writes of an interrupted `run_once`.
+        self._record, self._table = record, client.get_table(JOB_PREFIX + self.name)._native
+        self._earlier_schedules = record.schedules
+        self._next_base_step = record.schedules[-1].get_end_step() if record.schedules else 0
+        make_assignment = functools.partial(make_progress_assignment, self._table, self._ranks.rank)
         self._recorder = ProgressRecorder(client._native, make_assignment)
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
-        self.is_new = record is None
-        self.epoch = self._first_epoch = self._record.epoch
-        self._has_finished_batch = False
-        self._has_later_pushes = workers[0][1] > self._record.client_step  # To any table.
-        self.batch_index = self._record.next_batch_index
-        self.is_repeat = self.is_padding = False
-        self._loaded_objects: list[object] = []
-        self._foreign_object_ids: set[int] = set()
-        self._table_ids: set[int] = set()  # Of the record's `table_names`, as of this call or of a later save.
-        self._has_later_load = False  # Whether any of the modules has loaded a state since this job's.
-        _live_jobs.add(self)
-        if self.is_new:
-            encode_state(self._objects)  # A state that cannot be loaded is reported before any training.
-        else:
-            self._load_state()
-            self._mark_resumed_tables()
-            if table.name in client._resumed_jobs and client._get_push_window() is None:
-                self._discard_gradients()
-        self._saved_rates = list_learning_rates(self._objects)
-        client._resumed_jobs.add(table.name)
+        self._is_first_call = self._is_before_position = bool(state)
+        self._has_finished_unit = self._has_unsaved_batches = self._is_committing = False
+        self.is_new = not state
+        self.epoch = self._first_epoch = record.epoch
+        self.batch_index = record.next_batch_index * record.batching.get("accumulation_steps", 1)
+        self.is_repeat, self.is_padding, self.is_step_due = False, False, True
+        self._ranks.gather_results(self._check_tables)
+        self._objects.resume_states(record, state, self.name)
+        record.object_tables = sorted({*record.object_tables, *self._list_object_tables()})
+        if state and JOB_PREFIX + self.name in client._resumed_jobs and client._get_push_window() is None:
+            self._discard_gradients()
+        client._resumed_jobs.add(JOB_PREFIX + self.name)
+        self._gate.replace_loads(self.name, loaded_tables)
+        self._update_gate()
 
     def iterate_batches(
         self,
@@ -142,6 +137,7 @@ class Job:
         shuffle: bool = False,
         seed: int = 0,
         prefetch: Callable[[Any], object] | None = None,
+        accumulation_steps: int = 1,
         **loader_options: Any,
     ) -> Iterator[Any]:
         """Yields this rank's share of the batches that remain, and saves the job's state between them.
@@ -155,80 +151,191 @@ class Job:
             epoch: Increases from call to call. An epoch before `self.epoch` is complete, and yields nothing.
             shuffle: Permutes the items by a function of `seed` and `epoch`.
             prefetch: Receives each batch one iteration early, for example to call `EmbeddingCollection.prefetch`.
+            accumulation_steps: The number of consecutive batches that one rank takes for a step. See `is_step_due`.
             loader_options: Arguments of `DataLoader`, such as `num_workers`, `collate_fn` and `drop_last`.
         """
         epoch = convert_integer("epoch", epoch)
         if self._previous_epoch is not None and epoch <= self._previous_epoch:
             raise InvalidArgumentError(f"epoch must exceed {self._previous_epoch}, that of the last call, got {epoch}")
-        batches = EpochBatches(dataset, epoch, batch_size, shuffle, seed, loader_options)
+        batches = EpochBatches(dataset, epoch, batch_size, shuffle, seed, accumulation_steps, loader_options)
         if epoch == self.epoch and self._record.schedules and batches.describe_batching() != self._record.batching:
             raise ConflictError(
                 f"job {self.name!r} began epoch {epoch} with {self._record.batching}, got "
                 f"{batches.describe_batching()}; finish the epoch with the same batches, or pass a higher epoch"
             )
-        if self._previous_epoch is None:
-            self._check_table_ids()  # The program may have constructed its modules after `resume`.
-        if epoch > self._first_epoch and (self._previous_epoch is None or self._previous_epoch < self._first_epoch):
-            self._check_saved_training(epoch)
-        is_first_call, self._previous_epoch = self._previous_epoch is None, epoch
-        if epoch >= self._first_epoch:
-            return self._run_epoch(epoch, batches, prefetch, is_first_call)
-        self._client._skipped_tables |= self._list_table_ids()
-        self._resolve_ignored_writes(epoch)
-        return iter(())
+        self._previous_epoch = epoch
+        return self._run_epoch(epoch, batches, prefetch)
 
-    def _begin_epoch(self, epoch: int, batches: EpochBatches, is_first_call: bool) -> None:
-        """Runs when the first batch is requested, because a program may create the iterators of all epochs at once."""
-        if epoch > self.epoch or not self._record.schedules:
-            self.epoch, self._earlier_schedules = epoch, []
-            factors = compute_rate_factors(self._objects, self._saved_rates)
-            self._record = JobRecord(
-                epoch,
-                0,
-                batches.describe_batching(),
-                rate_factors=factors,
-                first_rate_factors=self._record.first_rate_factors if self._record.schedules else factors,
-                unscheduled_rate_factors=compute_unscheduled_factors(self._objects),
-                # A new optimizer is empty without any reset.
-                reset_optimizers=list_reset_optimizers(self._objects) if self._record.schedules else [],
+    def run_once(self, key: str, function: Callable[[], object]) -> bool:
+        """Calls `function` unless the job has saved a call with `key`, and returns whether it did. All ranks call it.
+
+        Its writes and loads reach the servers together with the state of `objects`, or not at all. Its own reads see
+        them at once. Call it unconditionally, outside the batches. After `break`, it ends that epoch.
+        """
+        key, record = convert_string("key", key), self._record
+        check_type("function", function, Callable, "a function without arguments")
+        if self._client._get_push_window() is not None:
+            raise UnsupportedOperationError(
+                f"run_once({key!r}) is inside a batch, whose writes are applied once anyway"
             )
-        elif epoch == self.epoch and (not is_first_call or self._has_foreign_state()):
-            self._load_state()  # Undoes what the program did after each complete epoch, such as stepping a scheduler.
-        elif epoch == self.epoch and not self._has_later_load:
-            factors = compute_rate_factors(self._objects, self._saved_rates)
-            has_repeated_factors = are_factors_repeated(factors, self._record)
-            states = decode_state(self._saved_state)
-            undo_prologue(self._objects, states, has_repeated_factors, len(self._worker_ids))
-            undo_optimizer_resets(self._objects, states, self._record)
-        self._saved_state = b""
-        self._check_current_epoch(epoch)
+        self._enter_call("the key of run_once()", key)
+        if key in record.once_keys:
+            if self._is_before_position and key == record.position_key:
+                self._restore_objects(reaches_position=True)
+            return False
+        if self._is_before_position:
+            self._restore_objects(reaches_position=False)
+        else:
+            self._check_loads(include_earlier=False)
+            self._objects.record_changes(record, is_epoch_start=False, has_unsaved_batches=self._has_unsaved_batches)
+        writes, loaded_tables = self._collect_writes(function)
+        self._is_committing = True
+        self._objects.accept_arguments(record)
+        record.once_keys.append(key)
+        if not self._is_before_position:
+            record.position_key, record.is_epoch_closed = key, record.is_epoch_closed or record.has_remaining_batches()
+        for schedule in record.schedules:
+            schedule.loaded_tables = sorted({*schedule.loaded_tables, *loaded_tables})
+        self._save_objects(writes)
+        self._client.sync()
+        self._is_committing = False
+        if self._is_before_position:
+            self._objects.take_snapshot()
+        return True
 
-    def _check_equal_batches(self, epoch: int, batches: EpochBatches) -> None:
-        """The ranks divide one sequence of batches. With different ones, some samples would be trained on twice."""
+    def _collect_writes(self, function: Callable[[], object]) -> tuple[list[BufferedWrite], set[str]]:
+        """Returns the writes of `function`, and the tables whose rows it has loaded. An error undoes its changes."""
+        client, earlier_loads = self._client, dict(self._gate.earlier_loads)
+        client.flush()
+        self._begin_training()  # Waits for the other ranks.
+        client.sync()
+        self._objects.take_snapshot()
+        loaded_tables = self._gate.buffered_loads = set()
+        try:
+            with buffer_writes(client) as writes:
+                try:
+                    function()
+                finally:
+                    client._run_deferred_writes()
+            self._check_loads(include_earlier=True)
+            names = {write.table.get_spec().name for write in writes}
+            names_by_rank = self._ranks.gather_values(names)
+            if rank_names := set.union(*names_by_rank) - names_by_rank[0]:
+                raise UnsupportedOperationError(
+                    f"run_once() stores the writes of rank 0, which has not written to {sorted(rank_names)}; "
+                    "make the same writes on all ranks, or write a rank's own table in a batch"
+                )
+        except BaseException:
+            self._gate.buffered_loads, self._gate.earlier_loads = None, earlier_loads
+            self._objects.restore_snapshot()
+            with contextlib.suppress(Error):
+                client.sync()  # Each Dense pulls its values again.
+            raise
+        self._gate.buffered_loads = None
+        value_names = {write.table.get_spec().name for write in writes if write.kind != WriteKind.ASSIGN_STATE}
+        return writes, self._ranks.gather_values(loaded_tables & value_names)[0]
+
+    def _enter_call(self, description: str, arguments: object) -> None:
+        if is_buffering(self._client) or self._is_committing:
+            raise UnsupportedOperationError(
+                f"a run_once() of job {self.name!r} has not returned; call the job after its function, or call "
+                "resume() again after its error"
+            )
+        self._end_abandoned_batches()
+        finish_setups(self._client)
+        self._update_gate()
+        self._ranks.check_equal_values(description, arguments)
+
+    def _restore_objects(self, *, reaches_position: bool) -> None:
+        record, objects = self._record, self._objects
+        self._check_loads(include_earlier=False)
+        if self._is_first_call:
+            self._ranks.gather_results(lambda: objects.check_first_call(record, is_at_position=True))
+        if record.changed_entries is None:  # Earlier releases have not recorded them.
+            objects.record_changes(record, is_epoch_start=True, has_unsaved_batches=False)
+        self._ranks.gather_results(lambda: objects.undo_repeats(record, self.name))
+        self._is_before_position = not reaches_position
+        self._update_gate()
+
+    def _begin_epoch(self, epoch: int, batches: EpochBatches) -> bool:
+        """Returns whether batches remain. It runs at the first request, as all epochs' iterators may exist at once."""
+        record = self._record
         description = {"epoch": epoch, "batch_count": batches.batch_count} | batches.describe_batching()
-        descriptions = self._ranks.gather_values(description)
-        for rank, description in enumerate(descriptions):
-            if description != descriptions[0]:
-                raise InvalidArgumentError(
-                    f"the dataset, epoch, batch_size, shuffle and seed must be equal on all ranks, got "
-                    f"{descriptions[0]} on rank 0 and {description} on rank {rank}"
+        self._enter_call("the dataset, epoch, batch_size, shuffle, seed and accumulation_steps", description)
+        is_begun = epoch <= record.epoch and bool(record.schedules)
+        is_finished = is_begun and (record.is_epoch_closed or record.next_batch_index >= batches.unit_count)
+        is_position = self._is_before_position and is_begun and epoch == record.epoch and record.position_key is None
+        self._ranks.gather_results(lambda: self._check_start(epoch, is_begun, is_position))
+        if is_position:
+            self._restore_objects(reaches_position=True)
+        self._is_first_call = False
+        if epoch < self._first_epoch or (is_finished and epoch == record.epoch):
+            return False
+        if self._is_before_position and record.position_key is not None:
+            raise ConflictError(
+                f"job {self.name!r} was saved in run_once({record.position_key!r}), which this run has not called "
+                f"before the new batches of epoch {epoch}; call it unconditionally"
+            )
+        self._check_loads(include_earlier=True)
+        self._is_before_position = False
+        if not is_begun:
+            self._objects.record_changes(record, is_epoch_start=True, has_unsaved_batches=self._has_unsaved_batches)
+            self.epoch, self._earlier_schedules = epoch, []
+            self._record = dataclasses.replace(
+                record, epoch=epoch, next_batch_index=0, load_end_index=0, batching=batches.describe_batching()
+            )
+            self._record.is_epoch_closed = False
+        self._check_current_epoch(epoch)
+        return batches.unit_count > 0
+
+    def _check_start(self, epoch: int, is_begun: bool, is_position: bool) -> None:
+        record = self._record
+        if self._is_first_call:
+            self._check_tables()  # The program may have constructed its modules after `resume`.
+        if not record.first_checksums or (self._is_first_call and is_begun and not is_position):
+            self._objects.check_first_call(record, is_at_position=False)
+        if epoch >= record.epoch:
+            self._objects.check_arguments()
+        if self._is_before_position and epoch > record.epoch and record.has_remaining_batches():
+            has_later_batches = bool(self._select_schedules(record.next_batch_index))
+            has_local_layers = any(map(_has_local_parameters, self._objects.by_key.values()))
+            if has_later_batches and has_local_layers and not is_keeping_rows():
+                raise ConflictError(
+                    f"the local layers of job {self.name!r} lack the batches of epoch {self.epoch} from index "
+                    f"{self.batch_index} on, because a crash or `break` preceded the next save, got epoch={epoch}; "
+                    "begin with epoch=job.epoch to repeat them, or iterate inside "
+                    "`with chainps.torch.keep_server_rows()` to continue without that training"
                 )
 
-    def _check_saved_training(self, epoch: int) -> None:
-        """Call it if the program omits the saved epoch, whose batches since the save only a repetition restores."""
-        has_later_batches = bool(self._select_schedules(self._record.next_batch_index))
-        if has_later_batches and any(map(_has_local_parameters, self._objects.values())) and not is_keeping_rows():
-            raise ConflictError(
-                f"the local layers of job {self.name!r} lack the batches of epoch {self.epoch} from index "
-                f"{self._record.next_batch_index} on, because a crash or `break` preceded the next save, got "
-                f"epoch={epoch}; begin with epoch=job.epoch to repeat them, or call iterate_batches() inside "
-                "`with chainps.torch.keep_server_rows()` to continue without that training"
+    def _check_loads(self, *, include_earlier: bool) -> None:
+        self._ranks.gather_results(lambda: self._gate.check_loads(self.name, include_earlier=include_earlier))
+
+    def _check_client(self) -> None:
+        if self._client.worker_id is None:
+            raise InvalidArgumentError('client must have a worker_id, as in connect(file, f"trainer-{rank}"), got None')
+        if self._gate.write_without_job is not None or is_buffering(self._client):
+            raise UnsupportedOperationError(
+                f"{self._gate.write_without_job or 'run_once()'} has preceded resume(), so a restart would repeat it; "
+                "call resume() first, and then write in job.run_once(key, function)"
             )
 
-    def _check_table_ids(self) -> None:
-        for table in (parameter.table for parameter in self._list_parameters()):
-            if self._record.table_ids.get(table.name) not in (None, table._native.get_id()) and (
-                self._client.get_table(table.name)._native.get_id() != self._record.table_ids[table.name]
+    def _check_tables(self) -> None:
+        record, parameters = self._record, self._list_parameters()
+        loaded_names, self._gate.loads_without_job = self._gate.loads_without_job, set()
+        for name in sorted(loaded_names.intersection(record.table_names)):
+            raise ConflictError(
+                f"load_state_dict() has overwritten {name!r} before resume() of the saved job {self.name!r}; load "
+                "after resume(): initial weights if job.is_new, and others in job.run_once(key, function)"
+            )
+        if self._has_default_name and self._ranks.rank == 0 and record.schedules:
+            names = {p.table.name for p in parameters if p.requires_grad and p.has_optimizer} - set(record.table_names)
+            for name in sorted(names | (self._list_object_tables() - set(record.object_tables or record.table_names))):
+                raise ConflictError(
+                    f"job {self.name!r} has not trained {name!r}; pass a new name, or name={self.name!r} to continue it"
+                )
+        for table in (parameter.table for parameter in parameters):
+            if record.table_ids.get(table.name) not in (None, table._native.get_id()) and (
+                self._client.get_table(table.name)._native.get_id() != record.table_ids[table.name]
             ):  # The second test excludes an older module that still exists.
                 raise ConflictError(
                     f"table {table.name!r} was dropped after job {self.name!r} had trained it, and lacks the batches "
@@ -237,160 +344,97 @@ class Job:
                 )
 
     def _check_current_epoch(self, epoch: int) -> None:
-        if epoch != self.epoch:
+        if epoch != self.epoch or self._record.is_epoch_closed:
             raise UnsupportedOperationError(
-                f"a batch of epoch {epoch} was requested after job {self.name!r} began epoch {self.epoch}; iterate "
-                "over the epochs one after another"
+                f"a batch of epoch {epoch} was requested after job {self.name!r} began epoch {self.epoch} or called "
+                "run_once(); iterate over the epochs one after another"
             )
 
-    def _run_epoch(
-        self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None, is_first_call: bool
-    ) -> Iterator[Any]:
-        self._end_abandoned_batches()
-        if self._client._resumed_tables.intersection(self._table_ids):
-            self._client._run_deferred_writes()  # Those to a Dense are classified only now.
-        self._resolve_ignored_writes(epoch)
-        self._client._resumed_tables.difference_update(self._table_ids)
-        self._check_equal_batches(epoch, batches)
-        self._begin_epoch(epoch, batches, is_first_call)
-        is_complete, is_repeated = self._record.next_batch_index >= batches.batch_count, bool(self._record.schedules)
-        has_later_stage = is_repeated and self._ranks.broadcast_result(lambda: self._has_later_stage(is_complete))
-        self._client._skipped_tables = self._list_table_ids() if has_later_stage else set()
-        if is_complete:
-            # The program may have been interrupted before a write that follows the epoch.
-            if is_repeated and not has_later_stage:
-                self._watch_for_later_stage()
-                self._begin_training([p for p in self._list_parameters() if p.table.name in self._record.table_names])
+    def _run_epoch(self, epoch: int, batches: EpochBatches, prefetch: Callable[[Any], object] | None) -> Iterator[Any]:
+        if not self._begin_epoch(epoch, batches):
             return
-        rank, boundaries = self._ranks.rank, self._plan_boundaries(batches.batch_count)
-        schedule = self._save_snapshot(boundaries)
-        self._begin_training(self._list_parameters())
-        base_step, is_save_due = schedule.base_step, False
-        has_omitted_push = False  # Whether the previous batch is applied, and has made no push in this process.
-        loader = batches.load_batches(group[rank % len(group)] for group in schedule.iterate_groups())
+        boundaries = self._plan_boundaries(batches.unit_count)
+        self._begin_training()
+        schedule = self._save_position(boundaries, batches.unit_size)
+        step_shift, iteration_count, has_pushed = 0, 0, False  # Each save begins a schedule with higher steps.
+        list_slots = functools.partial(schedule.iterate_slots, self._ranks.rank, batches.batch_count)
+        loader = batches.load_batches(slot.batch_index for slot in list_slots())
         if prefetch is not None:
             loader = prefetch_batches(loader, prefetch)
-        for iteration_count, (group, batch) in enumerate(zip(schedule.iterate_groups(), loader, strict=True), 1):
-            self.batch_index, self.is_padding = group[rank % len(group)], rank >= len(group)
-            applied_offset, offsets_by_table = find_applied_offsets(self._earlier_schedules, self.batch_index)
-            self.is_repeat = applied_offset > 0
-            if self.is_padding:
-                applied_offset = STEPS_PER_BATCH
-            if has_omitted_push and applied_offset == 0 and not any(offsets_by_table.values()):
-                self._mark_applied_gradients()  # With another number of ranks, another rank has the last applied push.
-            window = PushWindow(
-                self._recorder,
-                base_step,
-                self.name,
-                track_calling_loop(),
-                self._client._get_push_window(),
-                self.is_padding,
-                applied_offset,
-                offsets_by_table,
-                find_applied_offsets(self._earlier_schedules, group.start),
-                group.start < self._record.load_end_index,
-            )
-            with self._open_window(window):
+        for slot, batch in zip(list_slots(), loader, strict=True):
+            self.is_step_due, self._has_unsaved_batches = slot.slot_index == batches.unit_size - 1, True
+            with self._open_window(slot, slot.base_step + step_shift, track_calling_loop()) as window:
                 yield batch
                 self._check_current_epoch(epoch)
                 window.is_in_loop = None
                 self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
-            if self.batch_index == 0 and not self._has_finished_batch and (epoch == 0 or self._is_untrained()):
-                _check_first_batch(window)
-            has_omitted_push = window.offset < STEPS_PER_PUSH <= applied_offset and not self.is_padding
-            if has_omitted_push and applied_offset < STEPS_PER_BATCH:  # It omits the last applied push.
-                self._mark_applied_gradients()
-            self._has_finished_batch = True
-            base_step += STEPS_PER_BATCH
-            is_save_due = is_save_due or iteration_count % self._save_interval == 0
-            if group.stop == batches.batch_count or (is_save_due and not self._is_accumulating(window)):
-                remaining_boundaries = [group.stop, *(index for index in boundaries if index > group.stop)]
-                base_step, is_save_due = self._save_snapshot(remaining_boundaries).base_step, False
-        self._client._skipped_tables = set()
-
-    def _mark_applied_gradients(self) -> None:
-        for rows in self._list_pending_gradients():
-            rows.is_applied = bool(rows.values.any())
-
-    def _resolve_ignored_writes(self, epoch: int) -> None:
-        """A write before the saved epoch, or an earlier one, is a repetition. One before a later epoch is new."""
-        errors = [self._client._ignored_write_errors.pop(name, None) for name in self._record.table_names]
-        if epoch > self._first_epoch and (error := next(filter(None, errors), None)) is not None:
-            raise error
+            has_pushed |= window.offset >= STEPS_PER_PUSH
+            if not self.is_step_due:
+                continue
+            if slot.unit_index == 0 and not has_pushed and not self._has_finished_unit and self._is_untrained():
+                raise UnsupportedOperationError(  # A save would count a batch that has not been trained on.
+                    "the second batch of iterate_batches() was taken before any push for the first; step in each "
+                    "iteration, or pass accumulation_steps and step if job.is_step_due, and pass prefetch= instead of "
+                    "reading ahead"
+                )
+            self._has_finished_unit, iteration_count = True, iteration_count + 1
+            parameters = [p for p in self._list_parameters() if p.has_optimizer and p.gradient_job_name == self.name]
+            watch_remaining_gradients(parameters, self._objects.by_key.values(), self.batch_index)
+            if slot.group.stop == batches.unit_count or iteration_count % self._save_interval == 0:
+                remaining_boundaries = [slot.group.stop, *(index for index in boundaries if index > slot.group.stop)]
+                base_step = self._save_position(remaining_boundaries, batches.unit_size).base_step
+                step_shift = base_step - slot.base_step - STEPS_PER_BATCH
 
     def _is_untrained(self) -> bool:
         """A job is not new if its first start has saved, and was then refused."""
-        return self.is_new or (self._store is not None and self._store.read_last_steps(1)[0] == [0])
-
-    def _watch_for_later_stage(self) -> None:
-        if self._store is not None:
-            write_record = functools.partial(self._store.record_later_stage, self._next_base_step)
-            self._client._complete_jobs[self.name] = (set(self._record.table_names), write_record)
-
-    def _mark_resumed_tables(self) -> None:
-        """A table that has replaced a saved one may have a later stage's training, or an unfinished initialization."""
-        client, names, saved_ids = self._client, set(self._record.table_names), self._record.all_table_ids
-        self._table_ids = {table._native.get_id() for table in client.list_tables() if table.name in names}
-        client._resumed_tables.update(self._table_ids)
-        client._initialized_tables.update(self._table_ids if saved_ids is None else saved_ids)
-
-    def _list_table_ids(self) -> set[int]:
-        """Returns those of the saved record, and those of the buffers that belong to them."""
-        parameters = [p for p in self._list_parameters() if p.table._native.get_id() in self._table_ids]
-        stores = {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}
-        return self._table_ids | {table._native.get_id() for store in stores for table in store.tables.values()}
-
-    def _has_later_stage(self, is_complete: bool) -> bool:
-        """Returns whether the program has trained since it left the loop, and so has made the writes that follow it."""
-        assert self._store is not None
-        end_step = self._store.read_later_stage()
-        if not is_complete:  # Repeating the batches before a `break` adds schedules, but no job step.
-            return end_step > max(self._store.read_last_steps(len(self._record.schedules[-1].worker_ids))[0])
-        if end_step == self._next_base_step:
-            return True
-        # A stage that has its own client leaves no record in this job.
-        if not self._has_later_pushes:
-            return False
-        records = list_training_jobs(self._store.table.client, *self._record.table_names)
-        records.pop(self._store.table.name, None)
-        return any(not self._is_earlier_stage(record) for record in records.values())
-
-    def _is_earlier_stage(self, record: JobRecord) -> bool:
-        is_same_worker = record.schedules[-1].worker_ids[0] == self._record.schedules[-1].worker_ids[0]
-        return is_same_worker and record.client_step < self._record.client_step
+        return self.is_new or self.epoch == 0 or (self._ranks.rank == 0 and not self._get_store().read_steps(1)[0][0])
 
     def _discard_gradients(self) -> None:
         """The gradients of an interrupted batch would be added to those of its repetition."""
         for parameter in self._list_parameters():
             if parameter.gradient_job_name == self.name or parameter.backward_group is not None:
                 parameter.grad = parameter.skipped_gradient = parameter.backward_group = None
-        for value in self._objects.values():
+        for value in self._objects.by_key.values():
             if isinstance(value, torch.nn.Module | torch.optim.Optimizer):
                 value.zero_grad()
+            elif isinstance(value, torch.amp.GradScaler) and value.is_enabled():
+                value._per_optimizer_states.clear()
 
-    def _begin_training(self, parameters: list[ServerParameter]) -> None:
-        """A batch's write is no initialization, even before this process's backward pass, or to a frozen module."""
+    def _begin_training(self) -> None:
+        parameters = self._list_parameters()
         common_names = set.intersection(*self._ranks.gather_values({parameter.table.name for parameter in parameters}))
         for parameter in parameters:
-            parameter.enter_phase(Phase.TRAINING)
+            parameter.begin_training()
             group = parameter.process_group or find_wrapper_group()
             if group is not None and parameter.table.name in common_names:
                 parameter.share_writes(group)
 
     @contextlib.contextmanager
-    def _open_window(self, window: PushWindow) -> Iterator[None]:
-        self._client._push_window = self._client._unfinished_window = window
-        if window.applied_offset > 0 and not window.is_padding:
-            self._client._mark_repeating_thread()
+    def _open_window(self, slot: Slot, base_step: int, is_in_loop: Callable[[], bool] | None) -> Iterator[PushWindow]:
+        client, thread_id = self._client, threading.get_ident()
+        offsets = find_applied_offsets(self._earlier_schedules, slot.unit_index, slot.slot_index)
+        self.batch_index, self.is_padding, self.is_repeat = slot.batch_index, slot.is_padding, offsets.default > 0
+        window = client._push_window = client._unfinished_window = PushWindow(
+            self._recorder,
+            base_step,
+            self.name,
+            is_in_loop,
+            client._get_push_window(),
+            slot.is_padding,
+            AppliedOffsets(STEPS_PER_BATCH, {}) if slot.is_padding else offsets,
+            find_applied_offsets(self._earlier_schedules, slot.group.start, slot.slot_index),
+            functools.partial(_check_push, self._gate, self.name, thread_id),
+            slot.group.start < self._record.load_end_index,
+        )
+        if self.is_repeat and not slot.is_padding:
+            client._mark_repeating_thread()
         try:
-            with (
-                mask_gradients(self._client, self._objects.values()) if window.is_padding else contextlib.nullcontext()
-            ):
-                yield
-            self._client._unfinished_window = window.outer_window
+            with mask_gradients(client, self._objects.by_key.values()) if slot.is_padding else contextlib.nullcontext():
+                yield window
+            client._unfinished_window = window.outer_window
         finally:
-            if self._client._push_window is window:  # An abandoned iterator may be finalized during a later epoch.
-                self._client._push_window = window.outer_window
+            if client._push_window is window:  # An abandoned iterator may be finalized during a later epoch.
+                client._push_window = window.outer_window
 
     def _end_abandoned_batches(self) -> None:
         """Keeps only the batch of another job whose loop encloses this one."""
@@ -399,19 +443,10 @@ class Job:
             window = window.outer_window
         self._client._push_window = window
 
-    def _is_accumulating(self, window: PushWindow) -> bool:
-        """Returns whether a rank has kept its gradients for a later batch's push. A restart would lose them."""
-        has_gradient = bool(self._list_pending_gradients())
-        return any(self._ranks.gather_values(has_gradient and window.offset < STEPS_PER_PUSH))
-
-    def _list_pending_gradients(self) -> list[GradientRows]:
-        gradients = [parameter.get_gradient_rows() for parameter in self._list_parameters()]
-        return [rows for rows in gradients if rows and not rows.is_pushed and not rows.is_cleared]
-
-    def _plan_boundaries(self, batch_count: int) -> list[int]:
-        """If rank 0 pushes for all ranks, no iteration may mix applied batches with others."""
+    def _plan_boundaries(self, unit_count: int) -> list[int]:
+        """If rank 0 pushes for all ranks, no iteration may mix applied units with others."""
         first_index = self._record.next_batch_index
-        boundaries = {first_index, batch_count}
+        boundaries = {first_index, unit_count}
         gathered_tables = set(self._list_gathered_tables())
         for schedule in self._select_schedules(first_index) if gathered_tables else []:
             if len(schedule.worker_ids) > 1 and not gathered_tables <= set(schedule.gathered_tables):
@@ -421,83 +456,50 @@ class Job:
                 )
             group = schedule.find_group(schedule.last_steps[0])
             boundaries |= {group.start, group.stop}
-        return sorted(index for index in boundaries if first_index <= index <= batch_count)
+        return sorted(index for index in boundaries if first_index <= index <= unit_count)
 
     def _select_schedules(self, first_index: int) -> list[Schedule]:
-        """Returns the schedules of earlier processes that have pushed a batch from `first_index` on."""
+        """Returns the schedules of earlier processes that have pushed a unit from `first_index` on."""
         schedules = self._earlier_schedules
         return [schedule for schedule in schedules if schedule.find_group(max(schedule.last_steps)).stop > first_index]
 
-    def _save_snapshot(self, boundaries: list[int]) -> Schedule:
-        """Saves the state before the batch `boundaries[0]`, and returns the schedule from there on."""
+    def _save_position(self, boundaries: list[int], unit_size: int) -> Schedule:
+        """Saves the state before the unit `boundaries[0]`, and returns the schedule from there on."""
         self._client._run_deferred_writes()
         self._client._native.sync(None)  # A checkpoint that has this save then also has every rank's earlier pushes.
-        self._client._complete_jobs.pop(self.name, None)
-        self._client._record_later_stage()
-        last_steps = self._ranks.gather_values(self._next_base_step)  # Also waits for the other ranks.
-        schedule = Schedule(self._worker_ids, last_steps, last_steps[0], boundaries, self._list_gathered_tables())
+        base_step, record = self._next_base_step, self._record
+        last_steps = [base_step] * len(self._worker_ids)
+        schedule = Schedule(
+            self._worker_ids, last_steps, base_step, boundaries, self._list_gathered_tables(), unit_size
+        )
         self._next_base_step = schedule.get_end_step()
         self._earlier_schedules = self._select_schedules(boundaries[0])
-        self._record.next_batch_index = boundaries[0]
-        self._record.table_names = sorted({parameter.table.name for parameter in self._list_parameters()})
-        self._table_ids = {parameter.table._native.get_id() for parameter in self._list_parameters()}
-        self._record.all_table_ids = sorted(self._table_ids)
-        self._record.table_ids = {
-            p.table.name: p.table._native.get_id()
-            for p in self._list_parameters()
-            if p.requires_grad and p.has_optimizer
-        }
-        self._saved_rates = list_learning_rates(self._objects)
-        self._record.client_step = self._client._native.get_last_step()
-        self._record.schedules = [*self._earlier_schedules, schedule]
-        self._ranks.broadcast_result(self._write_snapshot)
-        self._watch_for_later_stage()
+        record.schedules = [*self._earlier_schedules, schedule]
+        record.next_batch_index, record.position_key = boundaries[0], None
+        self._save_objects([])
         return schedule
 
-    def _write_snapshot(self) -> None:
-        assert self._store is not None
-        self._store.write_snapshot(self._record, encode_state(self._objects))
+    def _save_objects(self, writes: list[BufferedWrite]) -> None:
+        """Commits the record, the objects' state and `writes` atomically, once all ranks have called it."""
+        record, parameters = self._record, self._list_parameters()
+        record.table_names = sorted({*record.table_names, *(parameter.table.name for parameter in parameters)})
+        record.object_tables = sorted({*record.object_tables, *self._list_object_tables()})
+        trained_tables = [p.table for p in parameters if p.requires_grad and p.has_optimizer]
+        record.table_ids = {table.name: table._native.get_id() for table in trained_tables}
+        record.save_count += 1
+        state = self._objects.encode_states(record)
+        self._ranks.broadcast_result(lambda: self._get_store().commit_snapshot(record, state, writes))
+        self._has_unsaved_batches = False
+        self._update_gate()
 
-    def _read_snapshot(self, client_steps: dict[str, int]) -> tuple[JobRecord | None, bytes]:
-        """Completes the saved record with the job steps that its ranks have reached since.
+    def _update_gate(self) -> None:
+        mark_load = functools.partial(record_load, self._table, self._record.save_count)
+        has_save = not self.is_new or self._record.save_count > 0
+        self._gate.job = JobStatus(self.name, has_save, self._is_before_position, mark_load)
 
-        Args:
-            client_steps: By worker id, the `last_step` of each current rank when it connected.
-        """
-        assert self._store is not None
-        if (record := self._store.read_record()) is None:
-            return None, b""
-        schedule, state = record.schedules[-1], self._store.read_state()
-        absent_ids = [worker_id for worker_id in schedule.worker_ids if worker_id not in client_steps]
-        with ThreadPoolExecutor() as executor:
-            client_steps |= zip(absent_ids, executor.map(self._fence_worker, absent_ids), strict=True)
-        if self._store.version == 1:
-            self._convert_record(record, client_steps)
-            if client_steps[schedule.worker_ids[0]] > record.client_step:
-                self._store.record_later_stage(schedule.get_end_step())
-            self._store.write_snapshot(record, state)  # From now on, other pushes of the workers cannot affect it.
-        stored_steps, load_steps = self._store.read_last_steps(len(schedule.worker_ids))
-        record.load_end_index = max(record.load_end_index, schedule.find_group(max(load_steps)).stop)
-        schedule.last_steps = list(map(max, schedule.last_steps, stored_steps))
-        if is_keeping_rows() or self._store.read_later_stage() > max(stored_steps):  # That stage may replace tables.
-            record.table_ids = {}
-        return record, state
-
-    def _convert_record(self, record: JobRecord, client_steps: dict[str, int]) -> None:
-        """Upgrades a record of format version 1, whose progress is the workers' `last_step`."""
-        last_schedule = record.schedules[-1]
-        record.load_end_index = last_schedule.boundaries[-1]  # That version has not recorded its loads.
-        record.client_step = last_schedule.last_steps[0]
-        for rank, worker_id in enumerate(last_schedule.worker_ids):
-            if client_steps[worker_id] < last_schedule.last_steps[rank]:
-                raise ConflictError(
-                    f"job {self.name!r} was saved after step {last_schedule.last_steps[rank]} of {worker_id!r}, but "
-                    f"this cluster has only step {client_steps[worker_id]}; drop the table {JOB_PREFIX + self.name!r} "
-                    "to start a new job"
-                )
-            last_schedule.last_steps[rank] = client_steps[worker_id]
-        for schedule in record.schedules:
-            schedule.convert_client_steps()
+    def _get_store(self) -> JobStore:
+        assert self._store is not None, "only rank 0 has it"
+        return self._store
 
     def _confirm_worker_ids(self) -> None:
         """Raises SupersededError unless each rank still holds its id after rank 0 has opened the job's session.
@@ -509,11 +511,6 @@ class Job:
         self._client._assign_without_step([])
         self._ranks.gather_values(None)
 
-    def _fence_worker(self, worker_id: str) -> int:
-        """Returns the final step of a former rank. Opening its session stops its pushes, even if it still runs."""
-        with contextlib.closing(self._client._open_session(worker_id)) as session:
-            return session.last_step
-
     def _list_parameters(self) -> list[ServerParameter]:
         return [parameter for parameter in list_live_parameters() if parameter.table.client is self._client]
 
@@ -521,84 +518,22 @@ class Job:
         parameters = self._list_parameters()
         return sorted({parameter.table.name for parameter in parameters if parameter.process_group is not None})
 
-    def _load_state(self) -> None:
-        states = decode_state(self._saved_state)
-        if states.keys() != self._objects.keys():
-            raise ConflictError(
-                f"job {self.name!r} was saved with the objects {sorted(states)}, got {sorted(self._objects)}; pass "
-                "the same keys, or another name to start a new job"
-            )
-        with keep_server_rows():
-            for key, value in self._objects.items():
-                replace_lazy_entries(value, states[key])
-                value.load_state_dict(states[key])
-        self._loaded_objects = list(_iterate_stateful_objects(self._objects))
-        for job in _live_jobs:
-            job._foreign_object_ids.update(map(id, self._loaded_objects))
-        self._foreign_object_ids.clear()
-        self._has_later_load = False
-
-    def _has_foreign_state(self) -> bool:
-        """Returns whether another job has loaded its state into any of the objects since this one did."""
-        return not self._foreign_object_ids.isdisjoint(map(id, self._loaded_objects))
+    def _list_object_tables(self) -> set[str]:
+        modules = [value for value in self._objects.by_key.values() if isinstance(value, torch.nn.Module)]
+        parameters = select_server_parameters(parameter for module in modules for parameter in module.parameters())
+        return {parameter.table.name for parameter in parameters if parameter.requires_grad}
 
 
-class _Ranks:
-    """The collectives of a process group, or of one process without torch.distributed."""
-
-    def __init__(self, group: "distributed.ProcessGroup | None") -> None:
-        is_distributed = distributed.is_available() and distributed.is_initialized()
-        self._group = group
-        self._rank_count = distributed.get_world_size(group) if is_distributed else 1
-        self.rank = distributed.get_rank(group) if is_distributed else 0
-
-    def gather_values(self, value: _Value) -> list[_Value]:
-        values = [value] * self._rank_count
-        if self._rank_count > 1:
-            distributed.all_gather_object(values, value, self._group)
-        return values
-
-    def broadcast_result(self, function: Callable[[], _Value]) -> _Value:
-        """Calls `function` on rank 0, while the other ranks wait for its result."""
-        results: list[Any] = [function() if self.rank == 0 else None]
-        if self._rank_count > 1:
-            source = 0 if self._group is None else distributed.get_global_rank(self._group, 0)
-            distributed.broadcast_object_list(results, source, self._group)
-        result: _Value = results[0]
-        return result
-
-
-def _record_load(layer: torch.nn.Module) -> None:
-    for job in list(_live_jobs):
-        if job._saved_state and not job._has_later_load:
-            job._has_later_load = id(layer) in map(id, job._loaded_objects)
-
-
-load_listeners.append(_record_load)
-
-
-def _check_objects(objects: Mapping[str, Any]) -> dict[str, Any]:
-    for key, value in check_type("objects", objects, Mapping, 'a dictionary such as {"model": model}').items():
-        if not hasattr(value, "state_dict") or not hasattr(value, "load_state_dict"):
-            raise ArgumentTypeError(f"objects[{key!r}] must have state_dict() and load_state_dict(), got {value!r:.80}")
-    return dict(objects)
+def _check_push(gate: Gate, job_name: str, thread_id: int, table_ids: set[int]) -> None:
+    """The order of other threads' pushes could differ in a restart. Those of autograd work for the iterating one."""
+    if threading.get_ident() != thread_id and torch._C._current_graph_task_id() == -1:
+        raise UnsupportedOperationError(
+            f"job {job_name!r} iterates in another thread; give this thread its own client, or use push_async"
+        )
+    for table_id in table_ids:
+        gate.check_training(table_id)
 
 
 def _has_local_parameters(value: object) -> bool:
     parameters = value.parameters() if isinstance(value, torch.nn.Module) else ()
     return any(parameter.requires_grad and not isinstance(parameter, ServerParameter) for parameter in parameters)
-
-
-def _iterate_stateful_objects(objects: Mapping[str, Any]) -> Iterator[object]:
-    """Includes layers, because one job may have a part of another's model."""
-    for value in objects.values():
-        yield from value.modules() if isinstance(value, torch.nn.Module) else [value]
-
-
-def _check_first_batch(window: PushWindow) -> None:
-    """Detects a loop that reads ahead, for which a save would count a batch that has not been trained on."""
-    if window.offset < STEPS_PER_PUSH:
-        raise UnsupportedOperationError(
-            "the second batch of iterate_batches() was taken before any push for the first; call optimizer.step() in "
-            "each iteration, accumulate gradients over parts of one batch, and pass prefetch= instead of reading ahead"
-        )

@@ -33,6 +33,18 @@ class Gate:
     final_loads: dict[int, tuple[str, str]] = dataclasses.field(default_factory=dict)
     earlier_loads: dict[int, tuple[str, str]] = dataclasses.field(default_factory=dict)
 
+    def replace_loads(self, job_name: str, earlier_tables: dict[int, str]) -> None:
+        """Call it when the job has loaded its objects, with the tables that were loaded after their save."""
+        for loads in (self.final_loads, self.earlier_loads):
+            for table_id in [table_id for table_id, names in loads.items() if names[1] == job_name]:
+                del loads[table_id]
+        self.earlier_loads |= {table_id: (name, job_name) for table_id, name in earlier_tables.items()}
+
+    def check_loads(self, job_name: str, *, include_earlier: bool) -> None:
+        for table_id, names in (self.final_loads | (self.earlier_loads if include_earlier else {})).items():
+            if names[1] == job_name:
+                self.check_training(table_id)
+
     def check_training(self, table_id: int) -> None:
         """Invariant: nothing follows a load outside `run_once`, so a restart may repeat that load."""
         self.check_read(table_id)

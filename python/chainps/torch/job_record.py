@@ -4,98 +4,137 @@ import dataclasses
 import itertools
 import json
 from collections.abc import Iterator
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
-from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH
+from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets
+
+
+class Slot(NamedTuple):
+    """One batch of one rank."""
+
+    group: range  # The units of all ranks in this iteration.
+    unit_index: int
+    slot_index: int
+    batch_index: int
+    base_step: int
+    is_padding: bool
 
 
 @dataclasses.dataclass
 class Schedule:
-    """Assigns batches to one set of ranks. In each iteration every rank trains on one batch.
+    """Assigns units of `unit_size` consecutive batches to one set of ranks, one unit per rank and iteration.
 
-    The nth push of iteration i has the job step `base_step + i * STEPS_PER_BATCH + n * STEPS_PER_PUSH`.
+    The nth push in slot s of iteration i has the job step
+    `base_step + (i * unit_size + s) * STEPS_PER_BATCH + n * STEPS_PER_PUSH`. A shorter unit has the last slots.
     """
 
     worker_ids: list[str]  # By rank.
     last_steps: list[int]  # By rank. As of the save, until a later process has fenced the workers and updated them.
     base_step: int  # Above every step of the job's earlier schedules.
-    boundaries: list[int]  # The first batch index, those that must begin an iteration, and the number of batches.
+    boundaries: list[int]  # The first unit index, those that must begin an iteration, and the number of units.
     gathered_tables: list[str]  # Those for which rank 0 pushes the gradients of all ranks.
+    unit_size: int = 1
+    loaded_tables: list[str] = dataclasses.field(default_factory=list)  # A later load has erased the pushes to them.
 
     def iterate_groups(self) -> Iterator[range]:
-        """Yields the batch indices of each iteration, by rank. A group before a boundary may lack some ranks."""
+        """Yields the unit indices of each iteration, by rank. A group before a boundary may lack some ranks."""
         for start, end in itertools.pairwise(self.boundaries):
             for first in range(start, end, len(self.worker_ids)):
                 yield range(first, min(first + len(self.worker_ids), end))
 
+    def iterate_slots(self, rank: int, batch_count: int) -> Iterator[Slot]:
+        """Yields equally many for each rank. Padding comes first, so that a shorter unit ends with the others."""
+        size = self.unit_size
+        for iteration, group in enumerate(self.iterate_groups()):
+            unit_index = group[rank % len(group)]
+            first_index = max((unit_index + 1) * size - batch_count, 0)
+            for index in range(max((group.start + 1) * size - batch_count, 0), size):
+                batch_index = unit_index * size + max(index - first_index, 0)
+                base_step = self.base_step + (iteration * size + index) * STEPS_PER_BATCH
+                yield Slot(group, unit_index, index, batch_index, base_step, rank >= len(group) or index < first_index)
+
     def get_end_step(self) -> int:
         """Returns a step above all those of this schedule."""
-        return self.base_step + (self.boundaries[-1] - self.boundaries[0] + 1) * STEPS_PER_BATCH
+        return self.base_step + (self.boundaries[-1] - self.boundaries[0] + 1) * self.unit_size * STEPS_PER_BATCH
 
     def convert_client_steps(self) -> None:
         """Format version 1 has the clients' steps, one per push. The writes after a push count as applied with it."""
         self.last_steps = [(step + 1) * STEPS_PER_PUSH - 1 if step > self.base_step else 0 for step in self.last_steps]
         self.base_step *= STEPS_PER_PUSH
 
-    def get_applied_offset(self, batch_index: int, *, is_gathered: bool = False) -> int:
+    def get_applied_offset(self, unit_index: int, slot_index: int, *, is_gathered: bool = False) -> int:
         """Returns the batch's last applied step minus its base, or STEPS_PER_BATCH if a later batch has one."""
         rank_count, first_iteration = len(self.worker_ids), 0
         for start, end in itertools.pairwise(self.boundaries):
-            if start <= batch_index < end:
-                iteration, rank = divmod(batch_index - start, rank_count)
-                base_step = self.base_step + (first_iteration + iteration) * STEPS_PER_BATCH
+            if start <= unit_index < end:
+                iteration, rank = divmod(unit_index - start, rank_count)
+                slot_count = (first_iteration + iteration) * self.unit_size + slot_index
+                base_step = self.base_step + slot_count * STEPS_PER_BATCH
                 return min(max(self.last_steps[0 if is_gathered else rank] - base_step, 0), STEPS_PER_BATCH)
             first_iteration += len(range(start, end, rank_count))
         return 0
 
     def find_group(self, step: int) -> range:
-        """Returns the batch indices of the iteration that contains `step`, or an empty range."""
+        """Returns the unit indices of the iteration that contains `step`, or an empty range."""
         if step <= self.base_step:
             return range(0)
-        iteration = (step - self.base_step) // STEPS_PER_BATCH
+        iteration = (step - self.base_step) // (self.unit_size * STEPS_PER_BATCH)
         return next(itertools.islice(self.iterate_groups(), iteration, None), range(0))
 
 
 @dataclasses.dataclass
 class JobRecord:
-    """The data position that is saved with the local state.
+    """The position that is saved with the local state. Later releases only add fields.
 
-    Invariant: the saved state has trained on exactly the batches before `next_batch_index`. The servers have applied
+    Invariant: the saved state has trained on exactly the units before `next_batch_index`. The servers have applied
     those, and of the later ones what `schedules` describe. No rank pushes under a schedule before it is saved.
     """
 
     epoch: int = 0
-    next_batch_index: int = 0
+    next_batch_index: int = 0  # Counts units, as do the other indices.
     batching: dict[str, Any] = dataclasses.field(default_factory=dict)  # The arguments that define the batches.
-    table_names: list[str] = dataclasses.field(default_factory=list)  # Of the tables that the job trains.
+    table_names: list[str] = dataclasses.field(default_factory=list)  # Of all modules that the job's client has had.
     schedules: list[Schedule] = dataclasses.field(default_factory=list)  # The last is that of the saving ranks.
-    load_end_index: int = 0  # The epoch's batches from this one on have loaded no state.
-    client_step: int = 0  # The `last_step` of rank 0 at the save.
+    load_end_index: int = 0  # The epoch's units from this one on have loaded no state.
     table_ids: dict[str, int] = dataclasses.field(default_factory=dict)  # By name, of those that an optimizer trains.
-    all_table_ids: list[int] | None = None  # Those of `table_names`. Earlier records lack them.
-    # By which the program has multiplied each learning rate between the previous epoch and this one, if it has.
-    rate_factors: list[float] = dataclasses.field(default_factory=list)
-    # The same between `resume` and the job's first epoch, and between the schedulers' last step and this epoch.
-    first_rate_factors: list[float] = dataclasses.field(default_factory=list)
-    unscheduled_rate_factors: list[float] = dataclasses.field(default_factory=list)
-    reset_optimizers: list[str] = dataclasses.field(default_factory=list)  # Those without state at the epoch's start.
+    # The other fields are those of format version 4.
+    save_count: int = 0
+    object_tables: list[str] = dataclasses.field(default_factory=list)  # Those of `table_names` that `objects` have.
+    worker_hashes: list[int] = dataclasses.field(default_factory=list)  # Of all present and former ranks.
+    rank_state_sizes: list[int] = dataclasses.field(default_factory=list)  # Of the ranks' parts, which end the state.
+    once_keys: list[str] = dataclasses.field(default_factory=list)
+    position_key: str | None = None  # Of the `run_once` call that is the position. Otherwise the epoch is.
+    is_epoch_closed: bool = False  # Whether `run_once` has followed a `break`.
+    staging_table: str = ""  # Holds the writes of the last `run_once`, until they are applied.
+    staged_writes: list[tuple[str, int, str, int]] = dataclasses.field(default_factory=list)  # See JobStore.
+    changed_entries: list[str] | None = None  # This and the following fields belong to JobObjects.
+    start_checksums: list[int] = dataclasses.field(default_factory=list)
+    first_checksums: list[int] = dataclasses.field(default_factory=list)
+    initial_hyperparameters: dict[str, str] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def decode(cls, content: bytes) -> Self:
-        fields = json.loads(content)
-        return cls(**fields | {"schedules": [Schedule(**schedule) for schedule in fields["schedules"]]})
+        """Ignores the fields that only earlier releases have."""
+        fields = {key: value for key, value in json.loads(content).items() if key in cls.__dataclass_fields__}
+        fields["schedules"] = [Schedule(**schedule) for schedule in fields["schedules"]]
+        return cls(**fields)
 
     def encode(self) -> bytes:
         return json.dumps(dataclasses.asdict(self)).encode()
 
+    def has_remaining_batches(self) -> bool:
+        return bool(self.schedules) and len(self.schedules[-1].boundaries) > 1 and not self.is_epoch_closed
 
-def find_applied_offsets(earlier_schedules: list[Schedule], batch_index: int) -> tuple[int, dict[str, int]]:
-    """Returns `PushWindow.applied_offset` and `PushWindow.applied_offsets_by_table`."""
-    applied_offset = 0
-    offsets_by_table: dict[str, int] = {}
-    for schedule in earlier_schedules:
-        applied_offset = max(applied_offset, schedule.get_applied_offset(batch_index))
-        gathered_offset = schedule.get_applied_offset(batch_index, is_gathered=True)
-        for name in schedule.gathered_tables:
-            offsets_by_table[name] = max(offsets_by_table.get(name, 0), gathered_offset)
-    return applied_offset, offsets_by_table
+
+def find_applied_offsets(schedules: list[Schedule], unit_index: int, slot_index: int) -> AppliedOffsets:
+    def find_offset(name: str | None) -> int:
+        offsets = [
+            schedule.get_applied_offset(unit_index, slot_index, is_gathered=is_gathered)
+            for schedule in schedules
+            for is_gathered in {False, name in schedule.gathered_tables}
+            if name not in schedule.loaded_tables
+        ]
+        return max(offsets, default=0)
+
+    names = {name for schedule in schedules for name in schedule.gathered_tables + schedule.loaded_tables}
+    return AppliedOffsets(find_offset(None), {name: find_offset(name) for name in names})

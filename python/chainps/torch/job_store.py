@@ -1,12 +1,17 @@
 """Keeps a job's record and local state in a table, so that each cluster checkpoint has the state that fits its rows."""
 
 import contextlib
+import io
+import os
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
 
 from chainps import _native
+from chainps._arguments import convert_timeout
+from chainps._write_buffer import BufferedWrite
 from chainps.client import Client
 from chainps.errors import ConflictError, NotFoundError
 from chainps.table import Rows, Table
@@ -16,7 +21,7 @@ from chainps.torch.sessions import pull_rows, split_requests
 # Starts the name of a job's table, which is also the worker id that writes it. src/safetensors/export.cc omits these.
 JOB_PREFIX = "chainps.job/"
 
-_FORMAT_VERSION = 3
+_FORMAT_VERSION = 4
 _DIM = 1024
 _BYTES_PER_VALUE = 3  # Rows hold only finite values, and float32 represents every 24-bit integer.
 _ROW_BYTES = _DIM * _BYTES_PER_VALUE
@@ -24,10 +29,13 @@ _ROW_BYTES = _DIM * _BYTES_PER_VALUE
 # The table holds byte strings, each in consecutive rows from the id `region << 32`. Region 0 is the header: the format
 # version, the slot of the latest save, and the sizes of its record and state. Slot s has the regions 2s+1 and 2s+2.
 # Region 5 has a row for each rank, with the job steps of its last push and of its last load. Version 1 used the
-# client's last step instead. Region 6 has the end step of the last schedule that a later stage has followed.
+# client's last step instead. Only version 3 has region 6. In region 7, the row of a table's id has 1 more than the
+# `save_count` after which that table was loaded. Region 8 has the `save_count` and the number of the last applied
+# write of a staging table, in which the nth write is region n.
 _HEADER = struct.Struct("<4Q")
 _PROGRESS_REGION = 5
-_LATER_STAGE_REGION = 6
+_LOAD_REGION = 7
+_APPLIED_WRITE_REGION = 8
 _STEP_BYTES = 24
 
 
@@ -50,6 +58,48 @@ class JobStore:
         session.sync()
         return cls(table)
 
+    def take_over(self, client_steps: dict[str, int]) -> tuple[JobRecord, bytes, dict[int, str]]:
+        """Returns the record with its ranks' final steps, the state, and the tables that were loaded after the save.
+
+        Args:
+            client_steps: By worker id, the `last_step` of each current rank when it connected.
+        """
+        record, state = self.read_record() or JobRecord(), self.read_state()
+        self._apply_staged_writes(record)
+        record.worker_hashes.append(self.table.client._native.get_worker_hash())
+        if record.has_remaining_batches() or self.version == 1:  # Otherwise no former rank can push for this job.
+            schedule = record.schedules[-1]
+            absent_ids = [worker_id for worker_id in schedule.worker_ids if worker_id not in client_steps]
+            with ThreadPoolExecutor() as executor:
+                client_steps |= zip(absent_ids, executor.map(self._fence_worker, absent_ids), strict=True)
+            if self.version == 1:
+                self._convert_record(record, client_steps)
+                self.write_snapshot(record, state)  # From now on, other pushes of the workers cannot affect it.
+            stored_steps, load_steps = self.read_steps(len(schedule.worker_ids))
+            record.load_end_index = max(record.load_end_index, schedule.find_group(max(load_steps)).stop)
+            schedule.last_steps = list(map(max, schedule.last_steps, stored_steps))
+        return record, state, self._read_loaded_tables(record.save_count)
+
+    def _fence_worker(self, worker_id: str) -> int:
+        """Returns the final step of a former rank. Opening its session stops its pushes, even if it still runs."""
+        with contextlib.closing(self.table.client._open_session(worker_id)) as session:
+            return session.last_step
+
+    def _convert_record(self, record: JobRecord, client_steps: dict[str, int]) -> None:
+        """Upgrades a record of format version 1, whose progress is the workers' `last_step`."""
+        last_schedule = record.schedules[-1]
+        record.load_end_index = last_schedule.boundaries[-1]  # That version has not recorded its loads.
+        for rank, worker_id in enumerate(last_schedule.worker_ids):
+            if client_steps[worker_id] < last_schedule.last_steps[rank]:
+                raise ConflictError(
+                    f"the job in {self.table.name!r} was saved after step {last_schedule.last_steps[rank]} of "
+                    f"{worker_id!r}, but this cluster has only step {client_steps[worker_id]}; drop that table to "
+                    "start a new job"
+                )
+            last_schedule.last_steps[rank] = client_steps[worker_id]
+        for schedule in record.schedules:
+            schedule.convert_client_steps()
+
     def read_record(self) -> JobRecord | None:
         """Returns None before the first save."""
         return JobRecord.decode(self._read_region(2 * self._slot + 1, self._record_size)) if self._record_size else None
@@ -57,7 +107,7 @@ class JobStore:
     def read_state(self) -> bytes:
         return self._read_region(2 * self._slot + 2, self._state_size)
 
-    def read_last_steps(self, rank_count: int) -> tuple[list[int], list[int]]:
+    def read_steps(self, rank_count: int) -> tuple[list[int], list[int]]:
         """Returns each rank's job step, and that of its last load, with all pushes acknowledged before the call."""
         self.table.client.sync()
         content = self._read_region(_PROGRESS_REGION, rank_count * _ROW_BYTES)
@@ -68,6 +118,14 @@ class JobStore:
 
         return decode_steps(0), decode_steps(_STEP_BYTES)
 
+    def commit_snapshot(self, record: JobRecord, state: bytes, writes: list[BufferedWrite]) -> None:
+        """Once the snapshot is written, `writes` are applied: by this call, or after a crash by `take_over`."""
+        if writes:
+            self._stage_writes(record, writes)
+        self.write_snapshot(record, state)
+        if writes:
+            self._apply_staged_writes(record)
+
     def write_snapshot(self, record: JobRecord, state: bytes) -> None:
         """Is atomic: it fills the unused slot, and then selects that with one assignment."""
         slot, content = 1 - self._slot, record.encode()
@@ -77,16 +135,50 @@ class JobStore:
         self._slot, self._record_size, self._state_size = slot, len(content), len(state)
         self.table.client.sync()  # A checkpoint that has a later push of any rank then also has this save.
 
-    def record_later_stage(self, end_step: int) -> None:
-        """Stores that the program trains on, outside this job, after the schedule with `end_step`."""
-        self.table.client.forget_timed_out_pushes()  # An earlier call has assigned the same value.
-        with contextlib.suppress(NotFoundError):  # The program may have deleted the job.
-            self._write_region(_LATER_STAGE_REGION, end_step.to_bytes(_STEP_BYTES, "little"))
-            self.table.client.sync()  # A checkpoint that has a push of that stage then also has this record.
+    def _read_loaded_tables(self, save_count: int) -> dict[int, str]:
+        """Returns the ids and names of the arguments of `record_load` since that save."""
+        ids = self.table.list_ids()
+        ids = ids[ids >> 32 == _LOAD_REGION]
+        table_ids = set(ids[(self.table.pull(ids) == _encode_number(save_count + 1)).all(1)] % (1 << 32))
+        tables = self.table.client.list_tables() if table_ids else []
+        return {table._native.get_id(): table.name for table in tables if table._native.get_id() in table_ids}
 
-    def read_later_stage(self) -> int:
-        """Returns the last argument of `record_later_stage`, or 0."""
-        return int.from_bytes(self._read_region(_LATER_STAGE_REGION, _STEP_BYTES), "little")
+    def _stage_writes(self, record: JobRecord, writes: list[BufferedWrite]) -> None:
+        """Stores `writes` in a new table, and lists them in `record`, whose save then commits them all."""
+        record.staging_table, record.staged_writes = self._get_staging_prefix() + os.urandom(8).hex(), []
+        staging = JobStore(self.table.client.create_table(record.staging_table, _DIM))
+        for table, ids, values, kind in writes:
+            for part in split_requests(len(ids), values.shape[1]):
+                np.savez(file := io.BytesIO(), ids=ids[part], values=values[part])
+                record.staged_writes.append((table.get_spec().name, table.get_id(), kind.name, file.tell()))
+                staging._write_region(len(record.staged_writes), file.getvalue())
+
+    def _apply_staged_writes(self, record: JobRecord) -> None:
+        """Applies those that a saved `record` lists, each once, and drops the job's staging tables.
+
+        Invariant: a staging table is dropped only by a session that still held the job after the table's creation.
+        """
+        session = self.table.client
+        tables = {table.name: table for table in session.list_tables()}
+        last_number = int.from_bytes(self._read_region(_APPLIED_WRITE_REGION, _STEP_BYTES), "little")
+        for region, (name, table_id, kind, size) in enumerate(record.staged_writes, 1):
+            number = record.save_count << 32 | region
+            if number > last_number and name in tables and tables[name]._native.get_id() == table_id:
+                arrays = np.load(
+                    io.BytesIO(JobStore(session.get_table(record.staging_table))._read_region(region, size))
+                )
+                write = (tables[name]._native, arrays["ids"], arrays["values"], getattr(_native.WriteKind, kind))
+                progress = _make_assignment(self.table._native, _APPLIED_WRITE_REGION, 0, number)
+                session._native.assign([write, progress], None, convert_timeout(None), _native.PushReceipt())
+        record.staged_writes = []
+        session._assign_without_step([])
+        session.sync()  # A checkpoint that has a later push of any rank then also has the writes.
+        for name in tables:
+            if name.startswith(self._get_staging_prefix()):
+                session.drop_table(name)
+
+    def _get_staging_prefix(self) -> str:
+        return f"{JOB_PREFIX}.staging/{self.table._native.get_id()}/"
 
     def _read_region(self, region: int, byte_count: int) -> bytes:
         words = pull_rows(self.table, _make_ids(region, byte_count)).astype("<u4")
@@ -98,11 +190,17 @@ class JobStore:
             self.table.assign(ids[part], _encode_rows(content[part.start * _ROW_BYTES : part.stop * _ROW_BYTES]))
 
 
-def make_progress_assignment(table: Table, rank: int, job_step: int, load_job_step: int) -> "_native.Push":
+def make_progress_assignment(table: _native.Table, rank: int, job_step: int, load_job_step: int) -> "_native.Push":
     """Returns the part of a push that stores its `job_step` in the job's `table`."""
-    ids = np.array([(_PROGRESS_REGION << 32) + rank], np.uint64)
-    content = b"".join(step.to_bytes(_STEP_BYTES, "little") for step in (job_step, load_job_step))
-    return table._native, ids, _encode_rows(content), _native.WriteKind.ASSIGN
+    return _make_assignment(table, _PROGRESS_REGION, rank, job_step | load_job_step << 8 * _STEP_BYTES)
+
+
+def record_load(job_table: _native.Table, save_count: int, table: Table) -> None:
+    """Any rank may call it, before it loads `table` outside the job's batches."""
+    with contextlib.suppress(NotFoundError):  # The program may have deleted the job.
+        mark = _make_assignment(job_table, _LOAD_REGION, table._native.get_id(), save_count + 1)
+        table.client._assign_without_step([mark])
+        table.client._native.sync(convert_timeout(None))  # A checkpoint that has the load then also has the mark.
 
 
 def list_training_jobs(client: Client, *table_names: str) -> dict[str, JobRecord]:
@@ -110,6 +208,14 @@ def list_training_jobs(client: Client, *table_names: str) -> dict[str, JobRecord
     tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == _DIM]
     records = {table.name: JobStore(table).read_record() for table in tables}
     return {name: record for name, record in records.items() if record and set(table_names) & set(record.table_names)}
+
+
+def _make_assignment(table: _native.Table, region: int, index: int, number: int) -> "_native.Push":
+    return table, np.array([(region << 32) + index], np.uint64), _encode_number(number), _native.WriteKind.ASSIGN
+
+
+def _encode_number(number: int) -> Rows:
+    return _encode_rows(number.to_bytes(2 * _STEP_BYTES, "little"))
 
 
 def _encode_rows(content: bytes) -> Rows:

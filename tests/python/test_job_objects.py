@@ -1,36 +1,37 @@
-"""A restart runs the code between `resume` and the saved epoch's first batch again."""
+"""At the saved position, a job undoes the changes to `objects` that a restart has repeated, and refuses new ones."""
 
 import contextlib
 
 import pytest
 import torch
-
-pytest.importorskip("torch", minversion="2.3")
+from job_support import Holder, SimulatedCrashError, crash_if, open_attempt
 
 import chainps
-from chainps.torch import Embedding, Optimizer, resume
+from chainps.torch import Dense, Embedding, Optimizer, resume
+from chainps.torch.job_store import JobStore
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
-
-
-class SimulatedCrashError(Exception):
-    pass
 
 
 @pytest.fixture
 def run_program(cluster, name):
     """Each of six batches adds the learning rate to a row and to a local weight. Returns both."""
 
-    def run_attempt(prologue, has_crash, epilogue=None):
+    def run_attempt(
+        prologue=None, epilogue=None, *, has_crash=False, starts_at_zero=False, lr=1, setup=None, **options
+    ):
         with contextlib.suppress(SimulatedCrashError), cluster.connect(name) as client:
             embedding = Embedding(1, 1, client=client, name=name, initializer=chainps.Zeros())
             model = torch.nn.ModuleList([embedding, torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), False)])
-            rows, tower = Optimizer(model, lr=1), torch.optim.SGD(model[1].parameters(), lr=1)
+            rows, tower = Optimizer(model, lr=lr), torch.optim.SGD(model[1].parameters(), lr=lr)
             scheduler = torch.optim.lr_scheduler.LambdaLR(tower, lambda index: index + 1)
             objects = {"model": model, "rows": rows, "tower": tower, "scheduler": scheduler}
-            job = resume(client, objects)
-            for index, epoch in enumerate(range(job.epoch, 3)):
-                prologue(objects, is_first_epoch=index == 0)
+            job = resume(client, objects, **options)
+            if setup is not None:
+                setup(job, objects)
+            for epoch in range(0 if starts_at_zero else job.epoch, 3):
+                if prologue is not None:
+                    prologue(objects, epoch)
                 for _ in job.iterate_batches(range(2), epoch=epoch):
                     model.zero_grad()
                     sum(layer(torch.tensor(0)) for layer in model).neg().backward()
@@ -39,7 +40,7 @@ def run_program(cluster, name):
                     if has_crash and epoch == 1:
                         raise SimulatedCrashError
                 if epilogue is not None:
-                    epilogue(objects, is_first_epoch=index == 0)
+                    epilogue(objects, epoch)
             return [layer.weight.item() for layer in model]
 
     return run_attempt
@@ -49,62 +50,141 @@ def list_groups(objects):
     return objects["rows"].param_groups + objects["tower"].param_groups
 
 
-def halve_rates(objects, is_first_epoch):
+def halve_rates(objects, epoch):
     for group in list_groups(objects):
         group["lr"] *= 0.5
 
 
-def halve_parameters(objects, is_first_epoch):
-    for parameter in objects["model"].parameters():
-        parameter.data.mul_(0.5)
-
-
-def initialize_parameters(objects, is_first_epoch):
-    for parameter in objects["model"].parameters() if is_first_epoch else ():
-        torch.nn.init.ones_(parameter)
-
-
-def step_scheduler(objects, is_first_epoch):
+def step_scheduler(objects, epoch):
     objects["scheduler"].step()
 
 
+def halve_local_weight(objects, epoch):
+    objects["model"][1].weight.data.mul_(0.5)
+
+
+def set_scheduled_rates(objects, epoch):
+    set_rates(objects, epoch + 1)
+
+
+def set_rates(objects, lr):
+    for group in list_groups(objects):
+        group["lr"] = lr
+
+
+def halve_rates_and_load(objects, epoch):
+    halve_rates(objects, epoch)
+    objects["model"][1].load_state_dict(objects["model"][1].state_dict())
+
+
 @pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.parametrize("starts_at_zero", [False, True])
 @pytest.mark.parametrize(
-    ("prologue", "expected"),
+    ("prologue", "epilogue", "expected"),
     [
-        (halve_rates, [1.75] * 2),
-        (halve_parameters, [3.5] * 2),
-        (initialize_parameters, [7] * 2),
-        (step_scheduler, [6, 18]),
+        (halve_local_weight, None, [6, 3.5]),
+        (None, halve_local_weight, [6, 1.75]),
+        (step_scheduler, None, [6, 18]),
+        (None, step_scheduler, [6, 12]),
+        (set_scheduled_rates, None, [12, 12]),
+        (None, halve_rates, [3.5, 3.5]),
     ],
 )
-def test_code_before_the_saved_epoch_changes_the_local_state_once(run_program, prologue, expected):
-    run_program(prologue, has_crash=True)
-    assert run_program(prologue, has_crash=False) == expected
+def test_code_around_the_epochs_changes_the_objects_once(run_program, prologue, epilogue, expected, starts_at_zero):
+    run_program(prologue, epilogue, has_crash=True, starts_at_zero=starts_at_zero)
+    assert run_program(prologue, epilogue, starts_at_zero=starts_at_zero) == expected
 
 
-def test_new_learning_rate_after_resume_is_kept(run_program):
-    def set_rates(objects, is_first_epoch):
-        for group in list_groups(objects) if is_first_epoch else ():
-            group["lr"] = 10
-
-    run_program(halve_rates, has_crash=True)
-    assert run_program(set_rates, has_crash=False) == [31.25, 41]  # The row keeps the repeated batch's push.
-
-
-def test_load_after_resume_reaches_the_rows_and_the_local_layers(run_program):
-    def load_model(objects, is_first_epoch):
-        with chainps.torch.overwrite_server_rows():
-            if is_first_epoch:
-                objects["model"].load_state_dict(dict.fromkeys(["0.weight", "1.weight"], torch.full((1, 1), 10.0)))
-
-    run_program(initialize_parameters, has_crash=True)
-    assert run_program(load_model, has_crash=False) == [13, 14]  # The push of the repeated batch is skipped.
+@pytest.mark.parametrize(
+    ("prologue", "epilogue", "expected"),
+    [(halve_rates, None, 1.75), (halve_rates, halve_rates, 1.3125), (halve_rates_and_load, None, 1.75)],
+)
+def test_scaling_of_rates_before_an_epoch_needs_restore_hyperparameters(run_program, prologue, epilogue, expected):
+    run_program(prologue, epilogue, has_crash=True)
+    with pytest.raises(chainps.ConflictError, match="restore_hyperparameters=True"):
+        run_program(prologue, epilogue)
+    assert run_program(prologue, epilogue, restore_hyperparameters=True) == [expected] * 2
 
 
-def test_rates_that_are_scaled_before_and_after_an_epoch_are_scaled_once(run_program):
-    run_program(halve_rates, has_crash=True, epilogue=halve_rates)
-    assert run_program(halve_rates, has_crash=False, epilogue=halve_rates) == [1.3125] * 2
+@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.parametrize("starts_at_zero", [False, True])
+@pytest.mark.parametrize("epilogue", [None, step_scheduler, halve_rates])
+@pytest.mark.parametrize("source", ["assignment", "constructor"])
+def test_new_learning_rate_is_refused(run_program, source, epilogue, starts_at_zero):
+    run_program(None, epilogue, has_crash=True)
+    options = {"lr": 10} if source == "constructor" else {"setup": lambda _, objects: set_rates(objects, 10)}
+    with pytest.raises(chainps.ConflictError, match=r"objects\['\w+'\] has lr=10.0, but [\d.]+ was saved.*run_once"):
+        run_program(None, epilogue, starts_at_zero=starts_at_zero, **options)
+
+
+@pytest.mark.parametrize("lr", [1, 10])
+def test_new_learning_rate_in_run_once_is_kept(run_program, lr):
+    def set_new_rates(job, objects):
+        job.run_once("new rates", lambda: set_rates(objects, 10))
+
+    run_program(has_crash=True)
+    run_program(setup=set_new_rates, lr=lr, has_crash=True)
+    assert run_program(setup=set_new_rates, lr=lr) == [33, 42]  # The row keeps the repeated batch's push.
+
+
+def test_restore_hyperparameters_ignores_a_new_argument(run_program):
+    run_program(has_crash=True)
+    assert run_program(lr=10, restore_hyperparameters=True) == [6, 6]
+
+
+@pytest.mark.parametrize("follows_break", [False, True])
+@pytest.mark.parametrize("key", ["model", "optimizer", "holder"])
+def test_new_change_after_resume_is_refused(cluster, name, key, follows_break):
+    changes = {
+        "model": lambda: model.weight.data.mul_(2),
+        "optimizer": lambda: optimizer.state.clear(),
+        "holder": lambda: holder.load_state_dict({"value": 7}),
+    }
+    for attempt in ("first", "changed", "in run_once", "repeated"):
+        with cluster.connect(name) as client:
+            optimizer, holder = torch.optim.Adam((model := torch.nn.Linear(1, 1)).parameters()), Holder(0)
+            job = resume(client, {"model": model, "optimizer": optimizer, "holder": holder})
+            if attempt == "changed":
+                changes[key]()
+                with pytest.raises(chainps.ConflictError, match=rf"objects\['{key}'\] was changed.*run_once"):
+                    next(job.iterate_batches(range(2), epoch=1))
+                continue
+            assert attempt == "first" or job.run_once("change", changes[key]) == (attempt == "in run_once")
+            for epoch in range(job.epoch, 2):
+                for _ in job.iterate_batches(range(2), epoch=epoch):
+                    client.push({})
+                    model(torch.ones(1)).backward()
+                    optimizer.step()
+                    if follows_break and epoch == 0:
+                        break
+    assert (bool(optimizer.state), holder.value) == (key != "optimizer", 7 if key == "holder" else 0)
+
+
+def test_reset_of_metrics_before_the_first_epoch_is_undone(cluster, name):
+    for crash_index in (6, None):
+        with open_attempt(cluster, name) as client:
+            job = resume(client, {"metrics": (metrics := Holder(0))}, save_interval=2)
+            metrics.value = 0
+            for index in job.iterate_batches(range(10)):
+                client.push({})
+                metrics.value += 1
+                crash_if(index == crash_index)
+    assert metrics.value == 10
+
+
+def test_state_omits_the_values_of_a_dense(cluster, name):
+    for _ in range(2):
+        with cluster.connect(name) as client:
+            model = Dense(torch.nn.Linear(360, 360), client=client, name=name)
+            next(resume(client, {"model": model}).iterate_batches(range(2)))
+            assert len(JobStore(client.get_table(f"chainps.job/{name}")).read_state()) < 10_000
+
+
+def test_object_that_does_not_fit_the_saved_state_is_named(cluster, name):
+    with cluster.connect(name) as client:
+        next(resume(client, {"tower": torch.nn.Linear(1, 1)}).iterate_batches(range(2)))
+        with pytest.raises(chainps.ConflictError, match=r"objects\['tower'\] does not fit"):
+            resume(client, {"tower": torch.nn.Linear(1, 2)})
 
 
 class History:
@@ -141,7 +221,6 @@ def test_job_resumes_with_a_buffer_that_was_computed_in_inference_mode(cluster, 
             assert model.running_mean.item() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change may be new, or specific to the rank")
 def test_code_before_the_saved_epoch_changes_a_custom_object_once(cluster, name):
     for _ in range(2):
         with cluster.connect(name) as client:
@@ -187,25 +266,7 @@ def test_chained_scheduler_steps_once_before_the_saved_epoch(cluster, name, step
     assert inner_scheduler.last_epoch == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load of any module disables undo_prologue")
-def test_rates_are_scaled_once_if_a_module_is_loaded_before_the_saved_epoch(run_program):
-    def halve_rates_and_load(objects, is_first_epoch):
-        halve_rates(objects, is_first_epoch)
-        objects["model"][1].load_state_dict(objects["model"][1].state_dict())
-
-    run_program(halve_rates_and_load, has_crash=True)
-    assert run_program(halve_rates_and_load, has_crash=False) == [1.75] * 2
-
-
-@pytest.mark.parametrize(
-    "epoch",
-    [
-        1,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new optimizer is empty too")
-        ),
-    ],
-)
+@pytest.mark.parametrize("epoch", [0, 1])
 def test_reset_of_a_local_optimizer_before_the_saved_epoch_is_undone(cluster, name, epoch):
     for is_restart in (False, True):
         with cluster.connect(name) as client:
@@ -225,38 +286,14 @@ def test_reset_of_a_local_optimizer_before_the_saved_epoch_is_undone(cluster, na
     assert model.weight.item() == 2.5
 
 
-@pytest.mark.parametrize("epoch_count", [1, 2])
-def test_new_reset_of_a_local_optimizer_after_resume_is_kept(cluster, name, epoch_count):
-    for is_restart in (False, True):
-        with cluster.connect(name) as client:
-            optimizer = torch.optim.Adam((model := torch.nn.Linear(1, 1)).parameters())
-            job = resume(client, {"model": model, "optimizer": optimizer})
-            if is_restart:
-                optimizer.state.clear()
-            for epoch in range(job.epoch, epoch_count):
-                for _ in job.iterate_batches(range(1), epoch=epoch):
-                    client.push({})
-                    model(torch.ones(1)).backward()
-                    optimizer.step()
-    assert not optimizer.state
-
-
 @pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
-@pytest.mark.parametrize(
-    "has_scheduler",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the product is known")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_scheduler", [False, True])
 def test_rate_that_is_scaled_before_one_epoch_and_after_each_is_scaled_once(cluster, name, has_scheduler):
     for _ in range(2):
         with cluster.connect(name) as client:
             optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 1)
             schedulers = {"scheduler": torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)} if has_scheduler else {}
-            job = resume(client, {"optimizer": optimizer} | schedulers)
+            job = resume(client, {"optimizer": optimizer} | schedulers, restore_hyperparameters=True)
             for epoch in range(job.epoch, 2):
                 optimizer.param_groups[0]["lr"] *= 3 if epoch == 1 else 1
                 for _ in job.iterate_batches(range(1), epoch=epoch):
@@ -275,17 +312,16 @@ def test_job_resumes_with_lazy_layers(cluster, name, has_evaluation):
         with contextlib.suppress(SimulatedCrashError), cluster.connect(name) as client:
             model = torch.nn.Sequential(torch.nn.LazyLinear(1), torch.nn.LazyBatchNorm1d())
             job = resume(client, {"model": model, "unused": torch.nn.LazyBatchNorm1d()}, save_interval=2)
-            if has_evaluation and not job.is_new:
+            if has_evaluation:
                 model(torch.ones(2, 3))
             for index in job.iterate_batches(range(4)):
                 model(torch.ones(2, 3))
                 client.push({})
                 if index == crash_index:
                     raise SimulatedCrashError
-    assert model[1].num_batches_tracked == 4
+    assert model[1].num_batches_tracked == 4 + has_evaluation
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a scaler's state omits its progress within a step")
 def test_job_resumes_in_its_process_after_an_error_that_follows_unscale(cluster, name):
     with cluster.connect(name) as client:
         model = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())

@@ -1,0 +1,131 @@
+"""Holds back a client's writes, and shows them to its reads, for `chainps.torch.Job.run_once`."""
+
+import contextlib
+import math
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple, NoReturn, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainps import _native
+from chainps._native import WriteKind
+from chainps.client import Client
+from chainps.errors import InvalidArgumentError, UnsupportedOperationError
+from chainps.table import Rows
+
+
+class BufferedWrite(NamedTuple):
+    table: _native.Table
+    ids: NDArray[np.uint64]  # Distinct and ascending.
+    values: Rows  # A row for each id.
+    kind: WriteKind  # ASSIGN, ASSIGN_STATE or TRANSFORM.
+
+
+@contextlib.contextmanager
+def buffer_writes(client: Client) -> Iterator[list[BufferedWrite]]:
+    """Yields the list that receives the writes of this block, in their order. None is sent."""
+    writes: list[BufferedWrite] = []
+    reader = client._get_auxiliary_client()
+    sessions = client._native, reader._native
+    try:
+        client._native = cast(_native.Client, _BufferingSession(client._native, writes))
+        reader._native = cast(_native.Client, _OverlaySession(reader._native, writes))
+        yield writes
+    finally:
+        client._native, reader._native = sessions
+
+
+class _OverlaySession:
+    """A native client whose reads return what the servers would hold after `writes`."""
+
+    def __init__(self, native: _native.Client, writes: list[BufferedWrite]) -> None:
+        self._native, self._writes = native, writes
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._native, name)
+
+    def pull(self, pulls: Sequence["_native.Pull"], timeout: float | None) -> None:
+        self._native.pull(pulls, timeout)
+        for table, ids, output in pulls:
+            ids, rows = _split_rows(table, ids, output)
+            for indices, values, kind in self._find_writes(table, ids):
+                if kind == WriteKind.TRANSFORM:
+                    scales, offsets = np.split(values, 2, axis=1)
+                    rows[indices] = scales.astype(np.float64) * rows[indices] + offsets
+                elif kind == WriteKind.ASSIGN:
+                    rows[indices] = values
+            output.flat[:] = rows.ravel()[: output.size]
+
+    def pull_async(self, pulls: Sequence["_native.Pull"]) -> _native.Future:
+        self.pull(pulls, None)
+        return self._native.pull_async([])
+
+    def pull_optimizer_state(self, pulls: Sequence["_native.Pull"], timeout: float | None) -> None:
+        self._native.pull_optimizer_state(pulls, timeout)
+        for table, ids, output in pulls:
+            states = output.reshape(ids.size, output.shape[-1])
+            for indices, values, kind in self._find_writes(table, ids.ravel()):
+                if kind != WriteKind.TRANSFORM:
+                    states[indices] = table.get_spec().compute_initial_state() if kind == WriteKind.ASSIGN else values
+
+    def list_ids(self, table: _native.Table, timeout: float | None) -> NDArray[np.uint64]:
+        written_ids = [write.ids for write in self._writes if write.table.get_id() == table.get_id()]
+        return np.unique(np.concatenate([self._native.list_ids(table, timeout), *written_ids]))
+
+    def count_rows(self, table: _native.Table, timeout: float | None) -> int:
+        return len(self.list_ids(table, timeout))
+
+    def _find_writes(
+        self, table: _native.Table, ids: NDArray[np.uint64]
+    ) -> Iterator[tuple[NDArray[np.intp], Rows, WriteKind]]:
+        """Yields the indices in `ids` that each write covers, and its values for them."""
+        for write in self._writes:
+            if write.table.get_id() == table.get_id():
+                positions = np.searchsorted(write.ids, ids).clip(max=len(write.ids) - 1)
+                indices = np.flatnonzero(write.ids[positions] == ids)
+                yield indices, write.values[positions[indices]], write.kind
+
+
+class _BufferingSession(_OverlaySession):
+    def assign(self, pushes: Sequence["_native.Push"], *_: object) -> None:
+        for push in pushes:
+            self._add_write(push, WriteKind.ASSIGN)
+
+    assign_without_step = assign
+
+    def assign_optimizer_state(self, pushes: Sequence["_native.Push"], *_: object) -> None:
+        for push in pushes:
+            self._add_write(push, WriteKind.ASSIGN_STATE)
+
+    def push(self, *_: object) -> NoReturn:
+        raise UnsupportedOperationError("run_once() cannot push gradients; step in a batch of iterate_batches()")
+
+    push_async = push_pull = push
+
+    def _add_write(self, push: "_native.Push", default_kind: WriteKind) -> None:
+        """Invariant: the servers accept each buffered write, because the job commits it before they see it."""
+        table, ids, values, setting = push
+        spec, kind = table.get_spec(), setting if isinstance(setting, WriteKind) else default_kind
+        if values.size == 0:
+            return
+        ids, values = _split_rows(table, ids, values)
+        if not np.isfinite(values).all():
+            raise InvalidArgumentError(f"values of {spec.name!r} must be finite, got {values[~np.isfinite(values)][0]}")
+        if spec.tensor_shape and int(ids.max()) * spec.dim >= math.prod(spec.tensor_shape):
+            raise InvalidArgumentError(f"ids of the tensor {spec.name!r} must select its blocks, got {ids.max()}")
+        if kind == WriteKind.REPLACE:  # The expected values may be those of the overlay, which rounds differently.
+            kind, values = WriteKind.TRANSFORM, np.pad(values[:, spec.dim :], ((0, 0), (spec.dim, 0)))
+        elif kind == WriteKind.REPLACE_STATE:
+            kind, values = WriteKind.ASSIGN_STATE, values[:, spec.get_state_dim() :]
+        ids, indices = np.unique(ids[::-1], return_index=True)  # Of duplicate ids, the last is used.
+        self._writes.append(BufferedWrite(table, ids, values[::-1][indices], kind))
+
+
+def _split_rows(table: _native.Table, ids: NDArray[np.uint64], values: Rows) -> tuple[NDArray[np.uint64], Rows]:
+    """Empty `ids` select a whole tensor, whose last block may end with padding."""
+    if ids.size > 0:
+        return ids.ravel(), values.reshape(ids.size, -1)
+    dim = table.get_spec().dim
+    rows = np.pad(values.ravel(), (0, -values.size % dim)).reshape(-1, dim)
+    return np.arange(len(rows), dtype=np.uint64), rows

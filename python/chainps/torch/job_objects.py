@@ -1,0 +1,218 @@
+"""Saves and restores the `objects` of a job, and tells the changes that a restart repeats from new ones.
+
+An entry is the state of an object, except that an optimizer's hyperparameters are an entry of their own.
+"""
+
+import logging
+import weakref
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import torch
+
+from chainps._arguments import check_type
+from chainps.errors import ArgumentTypeError, ConflictError
+from chainps.torch.job_ranks import Ranks
+from chainps.torch.job_record import JobRecord
+from chainps.torch.job_state import (
+    check_replicated_state,
+    compute_checksum,
+    decode_state,
+    encode_state,
+    get_state,
+    load_state,
+)
+
+_GROUPS_SUFFIX = ".param_groups"
+
+_live_objects: "weakref.WeakSet[JobObjects]" = weakref.WeakSet()
+
+
+class JobObjects:
+    def __init__(self, objects: Mapping[str, Any], ranks: Ranks, restore_hyperparameters: bool) -> None:
+        for key, value in check_type("objects", objects, Mapping, 'a dictionary such as {"model": model}').items():
+            if not hasattr(value, "state_dict") or not hasattr(value, "load_state_dict"):
+                raise ArgumentTypeError(
+                    f"objects[{key!r}] must have state_dict() and load_state_dict(), got {value!r:.80}"
+                )
+            check_replicated_state(key, get_state(value))
+        self.by_key = dict(objects)
+        self._ranks = ranks
+        self._restores_hyperparameters = check_type("restore_hyperparameters", restore_hyperparameters, bool, "a bool")
+        self._ignored_hyperparameters: dict[str, str] = {}  # New values that the saved ones have replaced.
+        self._shared_keys: set[str] = set()  # Of the objects into which another job has loaded its state.
+        _live_objects.add(self)
+
+    def take_snapshot(self) -> None:
+        """Sets the state to which `restore_snapshot` returns, and with which changes are compared."""
+        self._snapshot = encode_state(states := self._get_states())
+        self._set_baseline(states)
+
+    def restore_snapshot(self) -> None:
+        changed_keys = {key for key, _ in self._find_changes()}
+        self._load_states({key: state for key, state in decode_state(self._snapshot).items() if key in changed_keys})
+
+    def encode_states(self, record: JobRecord) -> bytes:
+        """Collective. Returns the states of rank 0, followed by each other rank's part if that differs."""
+        self._set_baseline(states := self._get_states())
+        own_states = {key: _select_rank_state(value, states[key]) for key, value in self.by_key.items()}
+        checksums = self._ranks.gather_values(compute_checksum(own_states))
+        is_different = checksums[self._ranks.rank] != checksums[0]
+        parts = self._ranks.gather_results(lambda: encode_state(own_states) if is_different else b"")
+        record.rank_state_sizes, self._snapshot = list(map(len, parts)), b""
+        return b"".join([encode_state(states), *parts]) if self._ranks.rank == 0 else b""
+
+    def resume_states(self, record: JobRecord, content: bytes, job_name: str) -> None:
+        """Loads the result of `encode_states`, if there is one."""
+        arguments = self._list_hyperparameters(self.by_key)
+        has_stepped = any(_is_scheduler(v) and getattr(v, "last_epoch", 0) > 0 for v in self.by_key.values())
+        if content:
+            sizes, rank = record.rank_state_sizes, self._ranks.rank
+            states = decode_state(content[: len(content) - sum(sizes)])
+            if states.keys() != self.by_key.keys():
+                raise ConflictError(
+                    f"job {job_name!r} was saved with the objects {sorted(states)}, got {sorted(self.by_key)}; pass "
+                    "the same keys, or another name to start a new job"
+                )
+            if own_part := content[len(content) - sum(sizes[rank:]) : len(content) - sum(sizes[rank + 1 :])]:
+                for key, state in decode_state(own_part).items():
+                    states[key] = _merge_rank_state(self.by_key[key], states[key], state)
+            self._load_states(states)
+        self.take_snapshot()  # A state that cannot be loaded is reported before any training.
+        if not has_stepped and not self._restores_hyperparameters:
+            self._ignored_hyperparameters = {
+                label: value
+                for label, value in arguments.items()
+                if value not in (record.initial_hyperparameters.get(label, value), self._hyperparameters.get(label))
+            }
+        record.initial_hyperparameters = arguments | record.initial_hyperparameters
+
+    def record_changes(self, record: JobRecord, *, is_epoch_start: bool, has_unsaved_batches: bool) -> None:
+        """Collective. Call it before a save that ends a sequence of code outside the batches."""
+        changes = [
+            name
+            for key, name in self._find_changes()
+            # After `break`, the changes of a module or an optimizer's state may be those of the batches.
+            if not (has_unsaved_batches and _is_replicated(self.by_key[key]) and not name.endswith(_GROUPS_SUFFIX))
+        ]
+        reports = self._ranks.gather_values((changes, list(self._compute_checksums().values())))
+        record.changed_entries = sorted(set(record.changed_entries or ()).union(*(names for names, _ in reports)))
+        if is_epoch_start or record.save_count == 0:
+            record.start_checksums = sorted({checksum for _, checksums in reports for checksum in checksums})
+
+    def check_first_call(self, record: JobRecord, *, is_at_position: bool) -> None:
+        """Refuses a change of hyperparameters since `resume`. A new rate looks like a repeated scaling."""
+        checksums = [value for (_, name), value in self._compute_checksums().items() if name.endswith(_GROUPS_SUFFIX)]
+        record.first_checksums = record.first_checksums or checksums
+        repeats = {
+            *record.start_checksums,
+            *self._checksums.values(),
+            *([] if is_at_position else record.first_checksums),
+        }
+        changed_keys = {key for key, _ in self._find_changes()}
+        if not self._is_schedule_repeated(changed_keys) and not repeats.issuperset(checksums):
+            self._check_hyperparameters(self._list_hyperparameters(changed_keys - self._shared_keys))
+
+    def check_arguments(self) -> None:
+        """Refuses new hyperparameters that `resume` has replaced."""
+        self._check_hyperparameters(self._ignored_hyperparameters)
+
+    def accept_arguments(self, record: JobRecord) -> None:
+        """Call it after the function of `run_once`. If that has set hyperparameters, no argument is ignored."""
+        if self._list_hyperparameters(self.by_key) != self._hyperparameters:
+            record.initial_hyperparameters |= self._ignored_hyperparameters
+            self._ignored_hyperparameters = {}
+
+    def undo_repeats(self, record: JobRecord, job_name: str) -> None:
+        """Returns to the snapshot, and raises if that would undo a change that no earlier run has made."""
+        changes = self._find_changes()
+        is_schedule_repeated = self._is_schedule_repeated({key for key, _ in changes})
+        for (key, name), checksum in changes.items():
+            is_repeat = name in (record.changed_entries or ()) or key in self._shared_keys
+            if not (
+                is_repeat or checksum in record.start_checksums or (is_schedule_repeated and _GROUPS_SUFFIX in name)
+            ):
+                raise ConflictError(
+                    f"{name} was changed after resume(), but job {job_name!r} returns it to its saved state here; make "
+                    "a new change in job.run_once(key, function), and an initial one only if job.is_new"
+                )
+        if names := [name for _, name in changes]:
+            logging.getLogger("chainps").warning("job %r undoes the repeated changes of %s", job_name, ", ".join(names))
+            self.restore_snapshot()
+
+    def _is_schedule_repeated(self, changed_keys: set[str]) -> bool:
+        return self._restores_hyperparameters or any(_is_scheduler(self.by_key[key]) for key in changed_keys)
+
+    def _check_hyperparameters(self, values: Mapping[str, str]) -> None:
+        for label, value in values.items():
+            if (saved_value := self._hyperparameters.get(label, value)) != value:
+                raise ConflictError(
+                    f"{label}={value}, but {saved_value} was saved; set a new value in job.run_once(), or pass "
+                    "restore_hyperparameters=True"
+                )
+
+    def _list_hyperparameters(self, keys: Mapping[str, Any] | set[str]) -> dict[str, str]:
+        values = {}
+        for key in keys:
+            for index, group in enumerate(groups := getattr(self.by_key[key], "param_groups", [])):
+                prefix = f"objects[{key!r}]" + (f".param_groups[{index}]" if len(groups) > 1 else "")
+                for name, value in group.items():
+                    value = value.tolist() if hasattr(value, "tolist") else value
+                    if name not in ("params", "param_names", "initial_lr") and isinstance(value, int | float | tuple):
+                        values[f"{prefix} has {name}"] = repr(float(value) if type(value) is int else value)
+        return values
+
+    def _set_baseline(self, states: Mapping[str, Any]) -> None:
+        self._checksums = self._compute_checksums(states)
+        self._hyperparameters = self._list_hyperparameters(self.by_key)
+
+    def _find_changes(self) -> dict[tuple[str, str], int]:
+        return {entry: value for entry, value in self._compute_checksums().items() if value != self._checksums[entry]}
+
+    def _compute_checksums(self, states: Mapping[str, Any] | None = None) -> dict[tuple[str, str], int]:
+        """Returns them by the key of an object and the name of its entry."""
+        entries = {}
+        for key, state in (states or self._get_states()).items():
+            if hasattr(self.by_key[key], "param_groups") and "param_groups" in state:
+                entries[key, f"objects[{key!r}]{_GROUPS_SUFFIX}"] = state["param_groups"]
+                state = {**state, "param_groups": None}
+            entries[key, f"objects[{key!r}]"] = state
+        return {entry: compute_checksum([entry, state]) for entry, state in entries.items()}
+
+    def _get_states(self) -> dict[str, Any]:
+        return {key: get_state(value) for key, value in self.by_key.items()}
+
+    def _load_states(self, states: Mapping[str, Any]) -> None:
+        for key, state in states.items():
+            load_state(key, self.by_key[key], state)
+        loaded_ids = {part for key in states for part in _iterate_part_ids(self.by_key[key])}
+        for other in _live_objects - {self}:
+            other._shared_keys |= {key for key, v in other.by_key.items() if loaded_ids & set(_iterate_part_ids(v))}
+
+
+def _iterate_part_ids(value: object) -> Iterator[int]:
+    """Includes layers, because one job may have a part of another's model."""
+    return map(id, value.modules() if isinstance(value, torch.nn.Module) else [value])
+
+
+def _is_scheduler(value: object) -> bool:
+    return hasattr(value, "optimizer") and hasattr(value, "step") and not hasattr(value, "param_groups")
+
+
+def _is_replicated(value: object) -> bool:
+    return isinstance(value, torch.nn.Module) or hasattr(value, "param_groups")
+
+
+def _select_rank_state(value: object, state: Any) -> Any:
+    """Returns the part that may differ between ranks: a module's buffers and extra state, or all of a custom object."""
+    if not isinstance(value, torch.nn.Module):
+        return {} if _is_replicated(value) else state
+    parameter_keys = {key for key, _ in value.named_parameters(remove_duplicate=False)}
+    return {key: entry for key, entry in state.items() if key not in parameter_keys}
+
+
+def _merge_rank_state(value: object, state: Any, rank_state: Any) -> Any:
+    if not _is_replicated(value):
+        return rank_state
+    state.update(rank_state)
+    return state
