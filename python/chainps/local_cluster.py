@@ -25,7 +25,8 @@ class LocalCluster:
     Args:
         data_dir: Receives the cluster file, the logs and the checkpoints; a later cluster there continues with the
             model. By default it is temporary, and `stop` deletes it.
-        options: Other options of `chainps up`, such as `memory_limit="1GiB"`.
+        options: Other options of `chainps up`, such as `memory_limit="1GiB"`. Like `servers`, `spares` and
+            `ranges`, an omitted one keeps its previous value in `data_dir`, or has the command's default.
 
     Nodes are named `server-N`, `manager-N` and `etcd-N`, from 0.
     """
@@ -34,20 +35,23 @@ class LocalCluster:
         self,
         data_dir: str | os.PathLike[str] | None = None,
         *,
-        servers: int = 3,
-        spares: int = 0,
-        ranges: int = 64,
+        servers: int | None = None,
+        spares: int | None = None,
+        ranges: int | None = None,
         **options: object,
     ) -> None:
         self.data_dir = Path(tempfile.mkdtemp(prefix="chainps-") if data_dir is None else data_dir).absolute()
         self.cluster_file = self.data_dir / "cluster.toml"
-        options |= {"data_dir": self.data_dir, "servers": servers, "spares": spares, "ranges": ranges}
+        # The command gets the path as it was given, so that it can refuse a URL.
+        options |= {"data_dir": data_dir or self.data_dir, "servers": servers, "spares": spares, "ranges": ranges}
         options.setdefault("temporary", data_dir is None)
-        process = _start_process(make_command("up", stop_with_parent=True, **options))
+        process = _start_process(make_command("up", stop_with_parent=True, json=True, **options))
         self._launcher = _Launcher(process, self.data_dir if data_dir is None else None)
         self._finalizer = weakref.finalize(process, self._launcher.stop_process)
         try:
-            _wait_until_serving(process)
+            event, log = _read_event(process, "serving")
+            if event is None:
+                check_exit_code(process.wait() or 1, log)
         except BaseException:
             self._finalizer()
             raise
@@ -126,14 +130,16 @@ def _start_process(command: list[str]) -> subprocess.Popen[str]:
     return started.result()
 
 
-def _wait_until_serving(process: subprocess.Popen[str]) -> None:
+def _read_event(process: subprocess.Popen[str], name: str) -> tuple[dict[str, Any] | None, str]:
+    """Returns the next event of that name from `up --json`, or None after its exit, and the log lines before it."""
     assert process.stdout is not None
-    output = ""
+    log = ""
     for line in process.stdout:
-        if line.startswith("The cluster is serving"):
-            return
-        output += line
-    check_exit_code(process.wait() or 1, output)
+        if not line.startswith("{"):
+            log += line
+        elif (event := json.loads(line))["event"] == name:
+            return event, log
+    return None, log
 
 
 class _Launcher:
@@ -154,15 +160,13 @@ class _Launcher:
             if self.has_ended:
                 return None
             self._process.terminate()
+            event, log = _read_event(self._process, "stop_failed")
+            if event is not None:
+                return 1, event["error"]
             assert self._process.stdout is not None
-            output = ""
-            for line in self._process.stdout:
-                if "the cluster keeps running" in line:
-                    return 1, line
-                output += line
             exit_code = self._process.wait()
             self.has_ended = True
             self._process.stdout.close()
             if self._temporary_directory:
                 shutil.rmtree(self._temporary_directory)
-            return exit_code, output
+            return exit_code, log

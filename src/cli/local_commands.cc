@@ -3,7 +3,6 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "launcher/etcd_supervision.h"
 #include "launcher/local_cluster.h"
 
 namespace chainps {
@@ -34,10 +33,6 @@ void add_node_action(CLI::App& group, const std::string& name, const std::string
   });
 }
 
-void keep_node_stopped(const LocalCluster& cluster, std::string_view name) {
-  disable_etcd_restart(cluster.get_cluster_file_path().parent_path(), cluster.get_node(name));
-}
-
 void wait_for_node_exit(const LocalCluster& cluster, std::string_view name) {
   wait_for_exit(cluster.get_node(name).process);
 }
@@ -47,8 +42,7 @@ void wait_for_node_exit(const LocalCluster& cluster, std::string_view name) {
 void add_local_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("local", "Control the nodes of a cluster that 'up' started");
   group.require_subcommand(1);
-  add_node_action(group, "kill", "Crash nodes with SIGKILL",
-                  {keep_node_stopped, &LocalCluster::kill_node, wait_for_node_exit});
+  add_node_action(group, "kill", "Crash nodes with SIGKILL", {&LocalCluster::kill_node, wait_for_node_exit});
   add_node_action(group, "pause", "Pause nodes with SIGSTOP", {&LocalCluster::pause_node});
   add_node_action(group, "resume", "Resume paused nodes", {&LocalCluster::resume_node});
   add_node_action(group, "restart", "Crash nodes and start them again at the same address",

@@ -15,7 +15,6 @@
 #include "etcd/configuration.h"
 #include "etcd/member.h"
 #include "etcd/member_monitor.h"
-#include "launcher/external_server.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
 #include "os/supervisor.h"
@@ -33,19 +32,14 @@ std::optional<ServerOptions> wait_for_replacement(const ServerProcess& process, 
   return std::nullopt;
 }
 
-void run_server(ServerOptions options, const TerminationSignals& signals, Duration grace_period) try {
+void run_server(ServerOptions options, const TerminationSignals& signals, Duration grace_period) {
   while (true) {
-    ExternalServer external(options.cluster, [&] { return signals.has_pending_signal(); });
-    options.prepare_directory = std::bind_front(&ExternalServer::prepare_directory, &external);
     ServerProcess process(options);
-    if (!external.wait_for_recovery()) continue;
     std::optional<ServerOptions> successor_options = wait_for_replacement(process, signals);
     if (!successor_options) return stop_server_on_signal(process, options.cluster, signals, grace_period);
     write_log("a restore has replaced the cluster, so this server starts again");
     options = *std::move(successor_options);
   }
-} catch (const Error& error) {
-  if (error.get_code() != StatusCode::kCancelled || !signals.has_pending_signal()) throw;
 }
 
 /// Makes `command` run a server until a termination signal. Returns the options for the caller to bind.
@@ -67,6 +61,7 @@ ServerOptions& configure_server_command(CLI::App& command) {
                    fmt::format("The same as a --grace-period that is {} s longer", kStopReserve / 1s));
   command.callback([cluster_file, options, grace_period] {
     options->cluster = ClusterFile::read(*cluster_file);
+    options->cluster.check_checkpoint_directory();
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.

@@ -6,14 +6,13 @@
 
 #include <array>
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/termination.h"
-#include "launcher/cluster_directory.h"
-#include "launcher/etcd_supervision.h"
 #include "launcher/local_cluster.h"
 #include "os/file.h"
 
@@ -23,6 +22,7 @@ namespace {
 struct UpArguments {
   std::string data_directory;
   LocalClusterOptions options{.is_temporary = false, .is_launcher_dedicated = true};
+  bool prints_json = false;
 };
 
 struct DownArguments {
@@ -36,27 +36,38 @@ void print_text(std::FILE* stream, const std::string& text) {
   std::fflush(stream);
 }
 
+void print_json_line(const nlohmann::json& json) {
+  print_text(stdout, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+}
+
 LocalCluster start_cluster(const UpArguments& arguments) {
-  // From then on, a signal must lead to the final checkpoint.
-  const auto block_signals = [] { std::ignore = TerminationSignals(); };
-  LocalCluster cluster = LocalCluster::start(arguments.data_directory, arguments.options, block_signals);
+  // The first call blocks the signals, because from then on they must lead to an orderly stop.
+  const auto has_signal = [] { return TerminationSignals().has_pending_signal(); };
+  LocalCluster cluster = LocalCluster::start(arguments.data_directory, arguments.options, has_signal);
+  const std::string cluster_file = cluster.get_cluster_file_path();
   const std::string down_command = "chainps down --data-dir " + quote_shell_word(arguments.data_directory);
-  print_text(stdout, fmt::format("The cluster is serving. Cluster file: {}\nStop it with{}\n",
-                                 cluster.get_cluster_file_path().string(),
-                                 arguments.options.is_detached ? ": " + down_command : " Ctrl-C."));
+  if (arguments.prints_json) {
+    print_json_line({{"event", "serving"}, {"cluster_file", cluster_file}});
+  } else {
+    print_text(stdout, fmt::format("The cluster is serving. Cluster file: {}\nStop it with{}\n", cluster_file,
+                                   arguments.options.is_detached ? ": " + down_command : " Ctrl-C."));
+  }
   return cluster;
 }
 
-void report_stop(const StopOutcome& outcome) {
-  if (outcome.checkpoint) print_text(stdout, fmt::format("Saved {}\n", outcome.checkpoint->native()));
+void report_stop(const StopOutcome& outcome, bool prints_json = false) {
+  if (prints_json) {
+    const nlohmann::json checkpoint = outcome.checkpoint ? nlohmann::json(*outcome.checkpoint) : nlohmann::json();
+    print_json_line({{"event", "stopped"}, {"checkpoint", checkpoint}});
+  } else if (outcome.checkpoint) {
+    print_text(stdout, fmt::format("Saved {}\n", outcome.checkpoint->native()));
+  }
   if (!outcome.warning.empty()) print_text(stderr, fmt::format("chainps: {}\n", outcome.warning));
   throw_if_error(outcome.status);
 }
 
 /// The nodes may end with this process, so it does not exit before the model is saved or discarded.
-void stop_on_signal(LocalCluster& cluster, bool is_detached) {
-  const std::jthread etcd_supervision =
-      supervise_etcd_members(cluster.get_cluster_file_path().parent_path(), is_detached);
+void stop_on_signal(LocalCluster& cluster, bool prints_json) {
   std::optional<StopOutcome> outcome;
   while (!outcome) {
     TerminationSignals().wait_for_signal();
@@ -64,13 +75,11 @@ void stop_on_signal(LocalCluster& cluster, bool is_detached) {
       outcome = cluster.stop();
     } catch (const std::exception& error) {
       if (!std::filesystem::exists(cluster.get_cluster_file_path())) throw;
-      // The Python package waits for this text.
-      const bool has_marker =
-          std::string_view(error.what()).find("the cluster keeps running") != std::string_view::npos;
-      write_error("{}{}", has_marker ? "" : "the stop failed, so the cluster keeps running: ", error.what());
+      write_error("{}", error.what());
+      if (prints_json) print_json_line({{"event", "stop_failed"}, {"error", error.what()}});
     }
   }
-  report_stop(*outcome);
+  report_stop(*outcome, prints_json);
 }
 
 /// Releases the caller's terminal, pipes and working directory.
@@ -106,15 +115,13 @@ void run_detached(const UpArguments& arguments) {
   if (child > 0) {
     close(writer);
     if (wait_for_launcher(child, reader, TerminationSignals())) return;
-    LocalCluster::stop_interrupted_start(arguments.data_directory);
-    LocalCluster::stop_interrupted_recovery(arguments.data_directory, child);
     throw CLI::RuntimeError(EXIT_FAILURE);
   }
   LocalCluster cluster = start_cluster(arguments);
   detach_process();
   const char ready = 0;
   if (write(writer, &ready, 1) != 1) throw_errno("cannot report that the cluster serves");
-  stop_on_signal(cluster, /*is_detached=*/true);
+  stop_on_signal(cluster, arguments.prints_json);
 }
 
 void run_up(const UpArguments& arguments) {
@@ -122,29 +129,28 @@ void run_up(const UpArguments& arguments) {
     run_detached(arguments);
   } else {
     LocalCluster cluster = start_cluster(arguments);
-    stop_on_signal(cluster, /*is_detached=*/false);
+    stop_on_signal(cluster, arguments.prints_json);
   }
 }
 
-/// A recovery keeps the earlier options, which must not silently replace a safeguard that this command asks for.
-void check_recovery_options(const CLI::App& command, const UpArguments& arguments) {
-  const LocalClusterOptions& options = arguments.options;
+/// Gives each option that `command` omits the value that it had at the previous start.
+void inherit_options(const CLI::App& command, UpArguments& arguments) {
   const std::optional<ClusterRecord> record = ClusterRecord::read(arguments.data_directory);
-  if (options.is_temporary || !options.restore_directory.empty() || !record ||
-      std::ranges::any_of(record->nodes, is_running, &LocalNode::process) ||
-      !is_resumable(arguments.data_directory, *record)) {
-    return;
-  }
-  for (const auto& [name, is_equal] :
-       {std::pair("--durability", options.durability == record->options.durability),
-        std::pair("--encryption", options.encryption == record->options.encryption),
-        std::pair("--replicas", options.replica_count == record->options.replica_count)}) {
-    if (is_equal || command.count(name) == 0) continue;
-    throw_error(StatusCode::kConflict,
-                "the model must first be recovered from the servers' files, with the earlier value of {0}; run 'up' "
-                "without {0}, then 'down', and then this command",
-                name);
-  }
+  if (!record || record->options.is_temporary || arguments.options.is_temporary) return;
+  const auto inherit_option = [&](const char* name, auto LocalClusterOptions::* member) {
+    if (command.count(name) == 0) arguments.options.*member = record->options.*member;
+  };
+  inherit_option("--servers", &LocalClusterOptions::server_count);
+  inherit_option("--spares", &LocalClusterOptions::spare_count);
+  inherit_option("--ranges", &LocalClusterOptions::range_count);
+  inherit_option("--replicas", &LocalClusterOptions::replica_count);
+  inherit_option("--shuffle-tokens", &LocalClusterOptions::shuffles_tokens);
+  inherit_option("--durability", &LocalClusterOptions::durability);
+  inherit_option("--encryption", &LocalClusterOptions::encryption);
+  inherit_option("--threads", &LocalClusterOptions::thread_count);
+  inherit_option("--memory-limit", &LocalClusterOptions::memory_limit_bytes);
+  inherit_option("--disk-limit", &LocalClusterOptions::disk_limit_bytes);
+  inherit_option("--checkpoint-interval", &LocalClusterOptions::checkpoint_interval_s);
 }
 
 void add_down_command(CLI::App& app) {
@@ -152,9 +158,9 @@ void add_down_command(CLI::App& app) {
   CLI::App& down = *app.add_subcommand("down", "Save the model of a cluster that 'up' started, and stop it");
   add_data_directory_option(down, arguments->data_directory);
   down.add_option("--output", arguments->options.output_directory,
-                  "For the final checkpoint (default: in the data directory)")
+                  "For the checkpoint that precedes the stop (default: among the periodic ones)")
       ->type_name("DIR");
-  down.add_flag("--discard", arguments->options.discards_model, "Take no final checkpoint; the next 'up' starts empty")
+  down.add_flag("--discard", arguments->options.discards_model, "Delete the model; the next 'up' starts empty")
       ->excludes("--output");
   down.callback([arguments] { report_stop(LocalCluster::attach(arguments->data_directory).stop(arguments->options)); });
 }
@@ -170,25 +176,25 @@ void add_up_commands(CLI::App& app) {
   add_ring_options(up, options.server_count, options.range_count, options.replica_count);
   add_count_option(up, "--spares", options.spare_count, 0, kMaxSpareCount, "Idle servers that replace failed ones");
   add_server_resource_options(up, options.thread_count, options.memory_limit_bytes);
+  add_disk_limit_option(up, options.disk_limit_bytes);
   up.add_flag("--shuffle-tokens", options.shuffles_tokens, "Spread repairs over all servers, at a cost in balance");
   add_encryption_option(up, options.encryption);
   add_durability_option(up, options.durability);
-  up.add_option("--restore", options.restore_directory, "Start from this checkpoint")->type_name("DIR");
+  up.add_option("--restore", options.restore_directory, "Replace the model by this checkpoint")->type_name("DIR");
   add_count_option(up, "--checkpoint-interval", options.checkpoint_interval_s, 0, UINT32_MAX,
                    "Seconds between periodic checkpoints; 0 disables them");
-  up.add_flag("--temporary", options.is_temporary, "Take no periodic or final checkpoint, and continue from none");
+  up.add_flag("--temporary", options.is_temporary, "Take no periodic checkpoint, and delete the model at the stop");
   up.add_flag("--allow-unsaved-model", options.allows_unsaved_model,
               "Serve a model from the servers' files even if no checkpoint of it can be written");
+  up.footer("An omitted option keeps the value that it had at the previous start in the data directory.");
+  up.add_flag("--json", arguments->prints_json, "Print each event as a line of JSON");
   up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");
   up.add_flag_callback(
         "--stop-with-parent", [] { prctl(PR_SET_PDEATHSIG, SIGTERM); },
         "Stop the cluster when the thread that started this command exits")
       ->excludes("--detach");
   up.callback([arguments, &up] {
-    LocalCluster::stop_interrupted_recovery(arguments->data_directory);
-    check_recovery_options(up, *arguments);
-    if (up.count("--durability") == 0)
-      arguments->options.durability = LocalModel(arguments->data_directory).get_durability();
+    inherit_options(up, *arguments);
     run_up(*arguments);
   });
   add_down_command(app);

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -23,21 +22,20 @@ struct LocalClusterOptions {
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
   bool shuffles_tokens = false;
-  uint32_t min_failure_timeout_ms = kDefaultMinFailureTimeoutMs;
-  uint32_t thread_count = 0;        // Per server. 0: by the machine's cores.
-  uint64_t memory_limit_bytes = 0;  // Per server. 0: the servers share one server's default equally.
+  std::optional<uint32_t> min_failure_timeout_ms;  // Empty: that of the cluster file.
+  uint32_t thread_count = 0;                       // Per server. 0: by the machine's cores.
+  uint64_t memory_limit_bytes = 0;                 // Per server. 0: the servers share one server's default equally.
+  uint64_t disk_limit_bytes = 0;                   // Per server. 0: the server's default.
   Encryption encryption = Encryption::kRemote;
   Durability durability = Durability::kMemory;
   /// If not empty, servers and spares are pinned to `thread_count` of these CPUs each, taken in turn.
   std::vector<int> server_cpus;
   std::vector<std::string> server_arguments;  // Appended to each `chainps server` command.
   std::filesystem::path executable;           // The chainps binary. Empty: the running program.
-  /// A temporary cluster takes no periodic or final checkpoint, and does not continue from an earlier cluster's.
-  bool is_temporary = true;
+  bool is_temporary = true;                   // The cluster takes no periodic checkpoint, and a stop discards it.
   uint32_t checkpoint_interval_s = ClusterFile{}.checkpoint_interval_s;
-  std::filesystem::path restore_directory;  // Of the checkpoint to start from.
-  /// A recovery with memory durability serves even if it cannot take its checkpoint. Not stored.
-  bool allows_unsaved_model = false;
+  std::filesystem::path restore_directory;  // Of the checkpoint that replaces the model.
+  bool allows_unsaved_model = false;        // Passed to the managers.
   bool is_detached = false;
   /// The launcher exists only for this cluster, so stop() in another process sends it SIGTERM too.
   bool is_launcher_dedicated = false;
@@ -48,45 +46,45 @@ enum class NodeRole { kEtcd, kManager, kServer };
 struct LocalNode {
   std::string name;  // etcd-N, manager-N or server-N (spares too). A server has this name in the cluster map.
   NodeRole role{};
+  bool is_spare = false;
   std::string address;          // The host:port that its clients connect to.
-  std::string metrics_address;  // Only of a manager.
-  ProcessSpec spec;
-  ProcessId process;  // The latest incarnation.
+  std::string metrics_address;  // Empty for an etcd member.
+  ProcessId process;            // The latest incarnation.
 };
 
+/// What the last command did. No phase says where the model is: only the managers know that.
 enum class ClusterPhase {
-  kStopped,   // The nodes have no processes and no files.
-  kStarting,  // The nodes hold no push yet. Unless the cluster is temporary, they refuse workers.
-  kOpening,   // The nodes have the whole model, but may still refuse workers.
-  kStarted,
+  kEmpty,     // The nodes have no model. The next start loads `pending_checkpoint`, if there is one.
+  kStarting,  // Like kStarted, but the launcher has not reported yet that the cluster serves.
+  kStarted,   // The nodes may have acknowledged pushes, and no stop has succeeded since.
+  kStopped,
+  kLost,  // Only from a migration: an earlier release has deleted the nodes of a crashed cluster.
 };
 
 /// The processes of a local cluster, as stored in its data directory.
 struct ClusterRecord {
+  uint32_t format_version = 0;  // Of the release that has started the processes.
   LocalClusterOptions options;
-  ClusterPhase phase = ClusterPhase::kStarting;
-  std::string boot_id;              // The process ids are valid only until the machine restarts.
-  ProcessId launcher;               // The process that started the cluster, and holds its port reservations.
-  std::vector<LocalNode> nodes;     // Empty once the cluster has been stopped.
-  uint32_t added_server_count = 0;  // Beyond those of `options`, without spares.
-  std::set<uint16_t> ports;         // Every port that the nodes listen on.
-  /// A stop has found a lost range, or a recovery from the servers' files has lacked one or stalled.
-  bool may_lack_ranges = false;
-  bool is_recovering = false;            // A recovery from the servers' files has begun, and has not succeeded.
-  std::set<std::string> unused_servers;  // The names of those that no range needed when the cluster stopped.
-  /// The servers from `chainps server` that the ranges needed then, and how many of them had saved their replicas.
-  uint32_t external_server_count = 0;
-  uint32_t stopped_external_count = 0;
-  /// The managers have listed such a server whose directory is not linked from servers/, and may hold the model.
-  bool has_unlinked_server = false;
-  /// The entries of servers/ that such servers still used when the cluster ended. They may write there again.
-  std::set<std::string> abandoned_directories;
+  ClusterPhase phase = ClusterPhase::kEmpty;
+  std::filesystem::path pending_checkpoint;  // In kEmpty and kLost. Absolute, or relative to the data directory.
+  std::string boot_id;                       // The process ids are valid only until the machine restarts.
+  std::string directory_id;                  // Of the data directory that the processes were started in.
+  ProcessId launcher;                        // The process that started the cluster, and holds its port reservations.
+  std::vector<LocalNode> nodes;              // Empty until their addresses have been chosen.
+  bool has_recovery_backup = false;          // See migration.h.
 
   /// Returns nothing if no cluster was ever started in `data_directory`.
   static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);
   /// Blocks other writers, in any process, until the result is closed.
   [[nodiscard]] static FileDescriptor lock(const std::filesystem::path& data_directory);
   void write(const std::filesystem::path& data_directory) const;
+
+  /// Whether the nodes may have pushes that must be kept.
+  [[nodiscard]] bool has_model() const { return phase != ClusterPhase::kEmpty && !options.is_temporary; }
 };
+
+/// The result survives a rename of the directory, but differs for a copy of it.
+[[nodiscard]] std::string get_directory_id(const std::filesystem::path& data_directory);
+[[nodiscard]] std::string read_boot_id();
 
 }  // namespace chainps

@@ -7,13 +7,9 @@
 
 namespace chainps {
 
-/// Restarts the ended etcd members of the local cluster that this process has launched, while any of its servers runs.
+/// Does for the local cluster that this process has launched what `chainps manager` does: restarts an etcd member that
+/// has ended, while any server runs, or whose EtcdMemberMonitor says so.
 std::jthread supervise_etcd_members(const std::filesystem::path& data_directory, bool is_detached);
-
-/// Restarts a running etcd member of that cluster when its EtcdMemberMonitor says so, as `chainps manager` does.
-/// `cluster` must outlive the result.
-std::jthread monitor_etcd_members(const std::filesystem::path& data_directory, const ClusterFile& cluster,
-                                  bool is_detached);
 
 /// Keeps the supervision from restarting the current process of `node`. Does nothing unless it is an etcd member.
 void disable_etcd_restart(const std::filesystem::path& data_directory, const LocalNode& node);

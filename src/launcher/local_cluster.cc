@@ -5,44 +5,68 @@
 #include <csignal>
 
 #include "base/containers.h"
-#include "base/error.h"
 #include "base/log.h"
 #include "base/text.h"
-#include "client/blocking_calls.h"
 #include "etcd/configuration.h"
-#include "launcher/cluster_directory.h"
 #include "launcher/etcd_supervision.h"
-#include "launcher/final_checkpoint.h"
+#include "launcher/migration.h"
 #include "launcher/node_processes.h"
 #include "launcher/readiness.h"
-#include "launcher/recovery_backup.h"
-#include "manager/checkpoint_scheduler.h"
-#include "manager/etcd_records.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"
-#include "os/polling.h"
+#include "wire/codec.h"
 
 namespace chainps {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// The result names only processes of this data directory, so they may be signalled.
-std::optional<ClusterRecord> try_read_own_record(const fs::path& data_directory) {
-  std::optional<ClusterRecord> record = ClusterRecord::read(data_directory);
-  if (record) clear_foreign_processes(data_directory, *record);
-  return record;
-}
+enum class ForeignProcesses : uint8_t { kIgnore, kRefuse };
 
-ClusterRecord read_own_record(const fs::path& data_directory) {
-  std::optional<ClusterRecord> record = try_read_own_record(data_directory);
+/// The result names only processes of this data directory, so they may be signalled.
+ClusterRecord read_own_record(const fs::path& data_directory, ForeignProcesses foreign = ForeignProcesses::kIgnore) {
+  std::optional<ClusterRecord> record = ClusterRecord::read(data_directory);
   if (!record)
     throw_error(StatusCode::kNotFound, "data directory '{}' holds no local cluster", data_directory.string());
+  const std::optional<ProcessId> launcher = clear_foreign_processes(data_directory, *record);
+  if (launcher && foreign == ForeignProcesses::kRefuse) {
+    throw_error(StatusCode::kConflict,
+                "data directory {0} is a copy, and its cluster is already running in the original. If that is gone, "
+                "save the model with 'chainps checkpoint --cluster {0}/cluster.toml', end the launcher with 'kill "
+                "{1}', and run 'up' with --restore",
+                quote_shell_word(data_directory), launcher->pid);
+  }
   return std::move(*record);
 }
 
-fs::path find_executable(const LocalClusterOptions& options) {
-  return fs::canonical(options.executable.empty() ? "/proc/self/exe" : options.executable);
+/// Returns the record of the previous start, whose processes have all exited, or nothing in an unused directory.
+std::optional<ClusterRecord> take_over_directory(const fs::path& data_directory) {
+  if (ClusterRecord::read(data_directory)) {
+    ClusterRecord record = read_own_record(data_directory, ForeignProcesses::kRefuse);
+    kill_leftover_processes(data_directory, record);
+    return record;
+  }
+  for (const char* name : {kClusterFileName, kEtcdDirectoryName, kServersDirectoryName}) {
+    if (!exists(data_directory / name)) continue;
+    throw_error(StatusCode::kConflict,
+                "data directory '{}' contains '{}', which no local cluster created; move it away",
+                data_directory.string(), name);
+  }
+  return std::nullopt;
+}
+
+/// The values that are fixed when a cluster's map is created.
+auto get_layout(const LocalClusterOptions& options) {
+  return std::tie(options.server_count, options.spare_count, options.range_count, options.replica_count,
+                  options.shuffles_tokens, options.durability);
+}
+
+std::string format_restore_advice(const fs::path& data_directory, const fs::path& checkpoint) {
+  return fmt::format(
+      "To continue from {1}, without any later pushes: chainps up --data-dir {0} --restore {2}\n"
+      "To start with an empty model, first run: chainps down --data-dir {0} --discard",
+      quote_shell_word(data_directory), checkpoint.empty() ? "a checkpoint" : "the latest checkpoint",
+      checkpoint.empty() ? "DIR" : quote_shell_word(data_directory / checkpoint));
 }
 
 LocalNode& get_recorded_node(ClusterRecord& record, std::string_view name) {
@@ -59,406 +83,192 @@ ProcessId ask_launcher_to_stop(const ClusterRecord& record) {
   return record.launcher;
 }
 
-/// Returns the new value of `record.has_unlinked_server`. Only a current map can clear it.
-bool may_have_unlinked_server(const fs::path& data_directory, const ClusterRecord& record, const StatusResponse& status,
-                              const std::set<ServerId>& previously_linked_servers = {}) {
-  const bool is_current = status.store_status.is_ok() && !status.map.ranges.empty();
-  return (record.has_unlinked_server && !is_current) ||
-         has_unlinked_server(data_directory, record, status.map, previously_linked_servers);
-}
-
-/// Keeps `has_unlinked_server` current, because the managers may be dead when a command needs it.
-std::jthread monitor_unlinked_servers(const fs::path& data_directory, const ClusterFile& cluster) {
-  const auto linked_servers = std::make_shared<std::set<ServerId>>();
-  return start_polling_thread("record the external servers", [=](const std::stop_token&) {
-    StatusResponse status;
-    try {
-      status = fetch_status(cluster, 500ms);
-    } catch (const Error&) {
-      return;
-    }
-    std::optional<ClusterRecord> record;
-    const auto is_record_outdated = [&] {
-      record = ClusterRecord::read(data_directory);
-      if (!record || record->launcher != get_current_process() || record->phase == ClusterPhase::kStopped) return false;
-      linked_servers->merge(list_linked_servers(data_directory, *record));
-      return may_have_unlinked_server(data_directory, *record, status, *linked_servers) != record->has_unlinked_server;
-    };
-    if (!is_record_outdated()) return;
-    const FileDescriptor lock = ClusterRecord::lock(data_directory);
-    if (!is_record_outdated()) return;
-    record->has_unlinked_server = !record->has_unlinked_server;
-    record->write(data_directory);
-  });
-}
-
-/// Returns the status once no server is saving its replicas, or the last one before a timeout.
-StatusResponse wait_for_saves(const ClusterFile& cluster) {
-  constexpr Duration kSilenceTimeout = 5s;
-  const auto is_saving = [&](const ServerStatus& server) {
-    return server.stop_phase == StopPhase::kSaving && server.stop_error.empty() && server.silence < kSilenceTimeout;
-  };
-  StatusResponse status = fetch_status(cluster, kSilenceTimeout);
-  const auto have_saves_ended = [&] {
-    if (std::ranges::none_of(status.servers, is_saving)) return true;
-    // A manager that has just started has no map.
-    if (StatusResponse next = fetch_status(cluster, kSilenceTimeout); !next.map.ranges.empty())
-      status = std::move(next);
-    return false;
-  };
-  try {
-    if (!status.map.ranges.empty()) poll_until(have_saves_ended, kCheckpointTimeout, 50ms);
-  } catch (const Error& error) {
-    write_warning("cannot wait for the servers that are saving their replicas: {}", error.what());
-  }
-  return status;
-}
-
-/// Asks the managers which servers the ranges need. Returns how many external ones have saved their replicas.
-uint32_t record_needed_servers(const fs::path& data_directory, ClusterRecord& record) try {
-  std::set<std::string> names;
-  bool has_manager = false;
-  for (const LocalNode& node : record.nodes) {
-    if (node.role == NodeRole::kServer) names.insert(node.name);
-    has_manager = has_manager || (node.role == NodeRole::kManager && is_running(node.process));
-  }
-  if (!has_manager) return 0;
-  const size_t saved_count = count_stop_markers(data_directory, record);
-  const bool lacks_saves = saved_count > 0 && names.size() - saved_count >= record.options.replica_count;
-  const StatusResponse status = wait_for_saves(ClusterFile::read(data_directory / kClusterFileName));
-  const ClusterMap& map = status.map;
-  if (map.ranges.empty()) return 0;
-  std::set<std::string> external_servers;
-  for (const RangeConfig& range : map.ranges) {
-    for (const ServerId server : range.list_referenced_servers()) {
-      const std::string& name = map.find_server(server)->info.name;
-      names.erase(name);
-      if (find_element(record.nodes, name, &LocalNode::name) == nullptr) external_servers.insert(name);
-    }
-  }
-  record.has_unlinked_server = may_have_unlinked_server(data_directory, record, status);
-  record.external_server_count = external_servers.size();
-  if (!lacks_saves && external_servers.empty()) return 0;
-  record.unused_servers = std::move(names);
-  record.write(data_directory);
-  // Only the newest process of each name counts. The map would also call one stopped that has ended unheard.
-  std::map<std::string, ServerId> newest_processes;
-  for (const ServerRecord& server : map.servers) newest_processes[server.info.name] = server.info.id;
-  return std::ranges::count_if(status.servers, [&](const ServerStatus& server) {
-    return external_servers.contains(server.info.name) && newest_processes[server.info.name] == server.info.id &&
-           server.stop_phase == StopPhase::kStopped;
-  });
-} catch (const Error& error) {
-  write_warning("cannot record which servers the ranges need: {}", error.what());
-  return 0;
-}
-
-/// Says what became of the model of a stopped cluster that has taken no final checkpoint in this stop.
-StopOutcome describe_unsaved_model(const fs::path& data_directory, ClusterRecord record,
-                                   const fs::path& output_directory) {
-  const LocalModel model(data_directory);
-  std::string location = "the cluster had no model to save";
-  StopOutcome outcome;
-  if (is_resumable(data_directory, record)) {
-    const bool is_moved = !is_at_original_path(data_directory, record);
-    std::erase_if(record.nodes, [&](const LocalNode& node) { return record.unused_servers.contains(node.name); });
-    const size_t server_count =
-        std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role) + record.external_server_count;
-    const size_t saved_count = record.options.durability == Durability::kDisk
-                                   ? server_count
-                                   : count_stop_markers(data_directory, record) + record.stopped_external_count;
-    if (record.may_lack_ranges || saved_count == 0 || server_count - saved_count >= record.options.replica_count) {
-      return {.status = {StatusCode::kDataLoss,
-                         "a range may be lost; the next 'chainps up' recovers the model if the "
-                         "servers' files hold all of it. Otherwise " +
-                             model.describe_loss()}};
-    }
-    location = outcome.warning =
-        saved_count == server_count
-            ? "there is no final checkpoint; the next 'chainps up' recovers the model from the servers' files"
-            : "there is no final checkpoint, and only some servers saved their replicas; the next 'chainps "
-              "up' recovers the model from their files, or says what is lost";
-    if (is_moved) location = outcome.warning += ". First move the data directory back to its original path";
-  } else if (model.get_state() == ModelState::kSaved) {
-    std::error_code error;
-    if (!record.options.is_temporary && fs::equivalent(output_directory, model.get_final_checkpoint(), error))
-      return {};
-    location = fmt::format("the last final checkpoint is {:?}", model.get_final_checkpoint().native());
-  } else if (model.get_state() != ModelState::kNone && !record.options.is_temporary) {
-    return {.status = {StatusCode::kDataLoss, model.describe_loss()}};
-  }
-  if (output_directory.empty()) return outcome;
-  return {.status = make_status(StatusCode::kUnavailable, "the cluster has stopped, but wrote nothing to {:?}: {}",
-                                output_directory.native(), location)};
-}
-
-/// Takes the checkpoint that replaces the recovery backup. Throws if that fails and `is_required`, or if the cluster no
-/// longer has the model.
-void save_recovered_model(const fs::path& data_directory, const ClusterFile& cluster,
-                          const std::vector<LocalNode>& nodes, bool is_required) try {
-  const fs::path checkpoint = make_automatic_checkpoint_path(cluster);
-  const auto set_listed = [&](bool is_listed) {
-    const FileDescriptor lock = ClusterRecord::lock(data_directory);
-    LocalModel(data_directory).set_checkpoint_listed(checkpoint, is_listed);
-  };
-  set_listed(true);  // A rollback of the recovery removes the checkpoint from etcd's history.
-  std::stop_source cancellation;
-  const std::jthread node_monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
-    if (!std::ranges::all_of(nodes, is_running, &LocalNode::process)) cancellation.request_stop();
-  });
-  take_periodic_checkpoint(cluster, checkpoint, cancellation.get_token());
-  set_listed(false);  // If this cluster crashes, no later one may expire it.
-} catch (const Error& error) {
-  wait_until_serving(cluster, nodes);
-  if (is_required) {
-    throw_error(
-        error.get_code(),
-        "cannot take a checkpoint of the recovered model: {}\nThe servers' files are kept. Fix the cause, or "
-        "make {} a symbolic link to another disk, and repeat 'up'.\nTo serve without a checkpoint, so that a crash of "
-        "all servers loses the model: chainps up --data-dir {} --allow-unsaved-model",
-        error.what(), quote_shell_word(cluster.checkpoint_directory), quote_shell_word(data_directory));
-  }
-  // The backup may have taken the space. The model is now as safe as before its servers stopped.
-  write_warning("the recovered model is in no checkpoint, so a crash of all servers would lose it: {}", error.what());
-}
-
-void check_no_interrupted_restore(const fs::path& data_directory, const ClusterFile& cluster) {
-  if (const std::optional<std::string> restored_directory = find_interrupted_restore(cluster)) {
-    throw_error(StatusCode::kConflict, "an interrupted restore has replaced the cluster; repeat it with: {}",
-                format_local_restore_command(data_directory, *restored_directory));
-  }
-}
-
-void record_failed_recovery(const fs::path& data_directory) {
-  const FileDescriptor lock = ClusterRecord::lock(data_directory);
-  ClusterRecord record = read_own_record(data_directory);
-  if (record.launcher == get_current_process() && !std::exchange(record.may_lack_ranges, true))
-    record.write(data_directory);
-}
-
 }  // namespace
 
 LocalCluster::LocalCluster(const fs::path& data_directory)
-    : data_directory_(fs::weakly_canonical(fs::absolute(data_directory))),
-      planner_(std::make_unique<NodePlanner>(data_directory_)) {}
+    : data_directory_(fs::weakly_canonical(fs::absolute(data_directory))), planner_(std::make_unique<NodePlanner>()) {}
 
 LocalCluster::~LocalCluster() {
   if (planner_ == nullptr || !stops_on_destruction_) return;
   try {
+    if (launched_record_.launcher != get_current_process()) return;  // This is a forked child.
     follow_renamed_directory();
+    if (!ClusterRecord::read(data_directory_)) {  // It was deleted, or moved to another file system.
+      if (launched_record_.has_model()) stop_own_servers(launched_record_);
+      kill_nodes(launched_record_.nodes);
+      return;
+    }
     const FileDescriptor lock = ClusterRecord::lock(data_directory_);
     ClusterRecord record = read_own_record(data_directory_);
-    if (record.launcher != get_current_process()) return;  // A forked child, or the directory has been reused.
-    roll_back_recovery(data_directory_, record);
-    if (has_unsaved_model(data_directory_, record)) stop_servers(record.nodes);
-    end_nodes(record, /*discards_model=*/false);
+    if (record.launcher == launched_record_.launcher) end_nodes(record, record.phase);
   } catch (const std::exception& error) {
     write_error("cannot stop the local cluster: {}", error.what());
   }
 }
 
 LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClusterOptions& options,
-                                 const std::function<void()>& before_serving) {
+                                 const std::function<bool()>& is_interrupted) {
   throw_if_error(validate_manager_settings({.server_count = options.server_count,
                                             .range_count = options.range_count,
                                             .replica_count = options.replica_count}));
   std::ignore = find_etcd_executable();  // Fails before any file is written.
   LocalCluster cluster(data_directory);
   const fs::path& directory = cluster.data_directory_;
-  check_path_encoding(directory, "--data-dir");
   fs::create_directories(directory);
   cluster.launched_directory_ = open_file(directory, O_PATH);
-  FileDescriptor lock = ClusterRecord::lock(directory);
-  std::optional<ClusterRecord> previous = try_read_own_record(directory);
-  if (previous && has_unsaved_model(directory, *previous) && !has_recovery_backup(directory, *previous) &&
-      std::ranges::all_of(previous->nodes, is_running, &LocalNode::process))
-    cluster.admit_workers(*previous);
-  if (previous) {
-    if (options.restore_directory.empty()) check_no_save_at_original_path(directory, *previous);
-    kill_leftover_processes(directory, *previous);
-    roll_back_recovery(directory, *previous);
-  }
-  check_directory_unused(directory, previous);
-  const bool can_resume = previous && is_resumable(directory, *previous);
-  if (can_resume && options.is_temporary) {
+  const FileDescriptor lock = ClusterRecord::lock(directory);
+  const std::optional<ClusterRecord> previous = take_over_directory(directory);
+  ClusterRecord& record = cluster.launched_record_ = previous.value_or(ClusterRecord{});
+  clear_foreign_processes(directory, record);
+  if (options.is_temporary && (record.has_model() || !record.pending_checkpoint.empty())) {
     throw_error(StatusCode::kConflict,
-                "a temporary cluster would overwrite the model in the servers' files of data directory {0}; choose "
-                "another --data-dir, or first recover the model with: chainps up --data-dir {0}",
+                "a temporary cluster would overwrite the model in data directory {0}; choose another --data-dir, or "
+                "first delete the model with: chainps down --data-dir {0} --discard",
                 quote_shell_word(directory));
   }
-  const bool is_resumed = can_resume && options.restore_directory.empty();
-  std::optional<CheckpointDirectory> checkpoint;
-  if (is_resumed) {
-    cluster.resume_nodes(*previous, options, before_serving);
-  } else {
-    LocalModel model(directory);
-    if (previous && has_unsaved_model(directory, *previous)) model.mark_lost(previous->options.durability);
-    checkpoint = model.select_checkpoint(options);
-    if (can_resume) checkpoint->verify_ranges();  // Before the servers' files are deleted.
-    cluster.start_nodes(options, checkpoint);
+  if (record.phase == ClusterPhase::kLost && options.restore_directory.empty()) {
+    throw_error(StatusCode::kDataLoss, "the cluster in data directory {} has crashed, and its model is lost.\n{}",
+                quote_shell_word(directory), format_restore_advice(directory, record.pending_checkpoint));
   }
-  const ModelOrigin origin = is_resumed ? LocalModel(directory).get_origin() : ModelOrigin{};
-  lock = {};
+  if (!options.restore_directory.empty()) CheckpointDirectory(options.restore_directory).verify_ranges();
+  if (!record.has_model() && record.pending_checkpoint.empty()) remove_node_data(directory, record, NodeRole::kEtcd);
+  if (!options.restore_directory.empty()) record.pending_checkpoint = absolute(options.restore_directory);
+  if (!options.restore_directory.empty() || !record.has_model()) record.phase = ClusterPhase::kEmpty;
+  record.format_version = kStoredFormatVersion;
+  record.launcher = get_current_process();
+  record.options.is_launcher_dedicated = options.is_launcher_dedicated;
+  record.options.executable = fs::canonical(options.executable.empty() ? "/proc/self/exe" : options.executable);
+  record.write(directory);
+  if (previous) migrate_files(directory, record);
 
-  cluster.cluster_file_ = std::make_unique<const ClusterFile>(ClusterFile::read(cluster.get_cluster_file_path()));
-  const ClusterFile& cluster_file = *cluster.cluster_file_;
+  const ClusterPhase initial_phase = record.phase;
   try {
-    wait_until_serving(cluster_file, cluster.list_nodes());
-  } catch (const Error& error) {
-    if (!is_resumed || (error.get_code() != StatusCode::kTimeout && error.get_code() != StatusCode::kDataLoss)) throw;
-    record_failed_recovery(directory);
-    if (error.get_code() == StatusCode::kTimeout) {
-      throw_error(StatusCode::kTimeout,
-                  "{}\nThe servers' files are kept. Repeat 'up', and while it waits, follow the advice of: chainps "
-                  "status --cluster {}\nIf the files cannot be recovered: {}",
-                  error.what(), quote_shell_word(cluster.get_cluster_file_path()),
-                  LocalModel(directory).describe_loss());
-    }
-    throw Error(StatusCode::kDataLoss, LocalModel(directory).describe_loss());
+    if (is_interrupted()) throw_error(StatusCode::kCancelled, "the start was interrupted");
+    if (record.has_model() && get_layout(options) != get_layout(record.options))
+      cluster.convert_to_checkpoint(is_interrupted);
+    if (!record.has_model()) remove_node_data(directory, record, NodeRole::kServer);
+    const fs::path executable = std::exchange(record.options, options).executable;
+    record.options.executable = executable;
+    const ClusterFile cluster_file = cluster.planner_->plan_cluster(directory, record);
+    StartMonitor monitor{directory, cluster_file, record.nodes, is_interrupted};
+    // Servers from `chainps server` may have outlived an earlier model, and only a restore makes them give it up.
+    const bool replaces_model = !record.has_model() && (previous || !record.pending_checkpoint.empty());
+    cluster.start_nodes(cluster.get_cluster_file_path(), monitor, replaces_model);
+    record.phase = ClusterPhase::kStarted;
+    record.write(directory);
+    cluster.etcd_supervision_ = supervise_etcd_members(directory, options.is_detached);
+    wait_for_all_managers(cluster_file);
+  } catch (const std::exception&) {
+    const ClusterPhase phase = initial_phase == ClusterPhase::kEmpty ? ClusterPhase::kStopped : initial_phase;
+    cluster.end_nodes(record, record.phase == ClusterPhase::kEmpty ? record.phase : phase);
+    throw;
   }
-  if (is_resumed && previous->phase == ClusterPhase::kStarted) check_no_interrupted_restore(directory, cluster_file);
-  if (checkpoint) load_new_cluster(cluster_file, *checkpoint, kCheckpointTimeout);
-  if (is_resumed && previous->options.durability == Durability::kMemory) {
-    if (previous->phase == ClusterPhase::kOpening) finish_restore(cluster_file, kCheckpointTimeout);
-    // Without a backup, the servers have already outdated their files and admitted workers.
-    const ClusterRecord record = read_own_record(directory);
-    const bool is_required = !options.allows_unsaved_model && has_recovery_backup(directory, record);
-    // If `chainps restore` has loaded the servers meanwhile, its checkpoint has the model, and no failure may undo it.
-    if (LocalModel(directory).get_origin() == origin)
-      save_recovered_model(directory, cluster_file, record.nodes, is_required);
-  }
-  before_serving();
-  // After `before_serving`, so that the thread inherits the signal mask.
-  cluster.etcd_monitor_ = monitor_etcd_members(directory, cluster_file, options.is_detached);
-  if (!options.is_temporary && cluster_file.durability == Durability::kMemory)
-    cluster.server_monitor_ = monitor_unlinked_servers(directory, cluster_file);
-  cluster.complete_start(checkpoint);
-  wait_for_all_managers(cluster_file);
   cluster.stops_on_destruction_ = !options.is_detached;
   return cluster;
 }
 
-void LocalCluster::resume_nodes(ClusterRecord record, const LocalClusterOptions& options,
-                                const std::function<void()>& before_serving) {
-  check_original_path(data_directory_, record);
-  const bool needs_backup =
-      record.options.durability == Durability::kMemory && can_back_up_external_servers(data_directory_, record);
-  if (needs_backup) check_no_external_server_runs(data_directory_, record);
-  record.launcher = get_current_process();
-  record.options.is_launcher_dedicated = options.is_launcher_dedicated;
-  record.options.executable = find_executable(options);
-  if (options.memory_limit_bytes != 0) set_memory_limit(record, options.memory_limit_bytes);
-  for (const uint16_t port : record.ports) planner_->reserve_port(port);
-  LocalModel(data_directory_).remove_incomplete_checkpoints();
-  record.is_recovering = true;
-  for (LocalNode& node : record.nodes) node.process = {};  // See stop_interrupted_recovery().
+// Invariant: the checkpoint has every acknowledged push. Workers may still be waiting at the cluster's addresses, so
+// these nodes have a secret of their own.
+void LocalCluster::convert_to_checkpoint(const std::function<bool()>& is_interrupted) {
+  ClusterRecord& record = launched_record_;
+  record.options.is_detached = false;
+  const fs::path path = data_directory_ / "conversion.toml";
+  ClusterFile cluster = planner_->plan_cluster(data_directory_, record);
+  cluster.secret_file = data_directory_ / "conversion.secret";
+  cluster.checkpoint_interval_s = 0;
+  cluster.write(path);
+  StartMonitor monitor{data_directory_, cluster, record.nodes, is_interrupted};
+  start_nodes(path, monitor, /*replaces_model=*/false);
+  const auto is_cancelled = [&] {
+    return is_interrupted() || !std::ranges::all_of(record.nodes, is_running, &LocalNode::process);
+  };
+  record.pending_checkpoint =
+      take_checkpoint(cluster, {}, kCheckpointTimeout, is_cancelled).lexically_proximate(data_directory_);
+  record.phase = ClusterPhase::kEmpty;
   record.write(data_directory_);
-  stops_on_destruction_ = true;
-  bool is_detached = options.is_detached;
-  if (needs_backup) {
-    create_recovery_backup(data_directory_, record);
-  } else if (record.options.durability == Durability::kMemory) {
-    // No rollback could include every external server, so the nodes will have the only copy, and must outlive a killed
-    // launcher.
-    before_serving();
-    is_detached = true;
-  }
-  for (LocalNode& node : record.nodes) spawn_node(data_directory_, record, node, is_detached);
+  kill_all_nodes(data_directory_, record);
+  remove(path);
+  remove(cluster.secret_file);
 }
 
-void LocalCluster::start_nodes(const LocalClusterOptions& options,
-                               const std::optional<CheckpointDirectory>& checkpoint) {
-  ClusterRecord record{.options = options, .boot_id = read_boot_id(), .launcher = get_current_process()};
-  record.options.executable = find_executable(options);
-  record.write(data_directory_);
-  remove_node_data(data_directory_);
-  record.nodes = planner_->plan_cluster(record.options);
-  planner_->record_ports(record);
-  stops_on_destruction_ = true;
-  for (LocalNode& node : record.nodes) {
-    if (node.role == NodeRole::kEtcd) spawn_node(data_directory_, record, node, options.is_detached);
+void LocalCluster::start_nodes(const fs::path& cluster_file, StartMonitor& monitor, bool replaces_model) {
+  ClusterRecord& record = launched_record_;
+  const auto spawn_nodes = [&](NodeRole role) {
+    for (LocalNode& node : record.nodes) {
+      if (node.role != role) continue;
+      const auto exit = std::make_shared<std::promise<int>>();
+      spawn_node(cluster_file, record, node, record.options.is_detached,
+                 [exit](int status) { exit->set_value(status); });
+      if (role == NodeRole::kServer) server_exits_.push_back({node.process, exit->get_future()});
+    }
+  };
+  if (record.has_model()) record.phase = ClusterPhase::kStarting;
+  spawn_nodes(NodeRole::kEtcd);
+  if (replaces_model) {
+    monitor.wait_for_etcd();
+    const fs::path& checkpoint = record.pending_checkpoint;
+    request_restore(monitor.cluster, {.location = checkpoint.empty() ? fs::path() : data_directory_ / checkpoint,
+                                      .assumes_stopped = true,
+                                      .is_offline = true});
   }
-  const ClusterFile cluster = ClusterFile::read(get_cluster_file_path());
-  if (checkpoint || !options.is_temporary) wait_for_etcd(cluster, record.nodes);
-  if (!options.is_temporary) LocalModel(data_directory_).write_checkpoint_history(cluster);
-  // Invariant: no worker is admitted in ClusterPhase::kStarting, because any command may kill such a cluster.
-  if (checkpoint) {
-    prepare_restore(cluster, *checkpoint, kCheckpointTimeout, /*assumes_stopped=*/true);
-  } else if (!options.is_temporary) {
-    EtcdClient etcd(cluster, kCheckpointTimeout);
-    write_record(etcd, kOwnersKey, kOwnerDuringRestore);
-  }
-  for (LocalNode& node : record.nodes) {
-    if (node.role != NodeRole::kEtcd) spawn_node(data_directory_, record, node, options.is_detached);
-  }
-}
-
-void LocalCluster::complete_start(const std::optional<CheckpointDirectory>& checkpoint) const {
-  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_own_record(data_directory_);
-  if (record.launcher != get_current_process() || std::ranges::none_of(record.nodes, is_running_server))
-    throw_error(StatusCode::kCancelled, "the cluster in data directory '{}' was stopped", data_directory_.string());
+  // Invariant: no server runs in ClusterPhase::kEmpty, in which any command may delete the nodes' files.
+  record.phase = ClusterPhase::kStarting;
+  record.pending_checkpoint.clear();
+  spawn_nodes(NodeRole::kManager);
+  spawn_nodes(NodeRole::kServer);
   try {
-    // Once the backup is gone, no rollback restores the files of the external servers.
-    if (std::exchange(record.stopped_external_count, 0) > 0) record.write(data_directory_);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the write is repeated below, with more free space.
+    if (replaces_model) wait_for_restore(monitor.cluster, kCheckpointTimeout);
+    monitor.wait_until_serving();
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kTimeout && error.get_code() != StatusCode::kDataLoss) throw;
+    throw_error(error.get_code(), "{}\nThe servers' files are kept, so 'up' can be repeated.\n{}", error.what(),
+                format_restore_advice(data_directory_, monitor.latest_checkpoint));
   }
-  if (std::exchange(record.is_recovering, false)) {
-    remove_recovery_backup(data_directory_, record);  // First, because that frees space.
-    record.may_lack_ranges = false;
-    record.unused_servers.clear();
-    record.external_server_count = 0;
+}
+
+void LocalCluster::end_nodes(ClusterRecord& record, ClusterPhase phase) const {
+  if (record.options.is_temporary) phase = ClusterPhase::kEmpty;
+  if (phase != ClusterPhase::kEmpty) stop_own_servers(record);
+  kill_all_nodes(data_directory_, record);
+  if (phase == ClusterPhase::kEmpty && record.pending_checkpoint.empty()) {
+    remove_node_data(data_directory_, record, NodeRole::kServer);
+    remove_node_data(data_directory_, record, NodeRole::kEtcd);
+  }
+  record.phase = phase;
+  record.launcher = {};
+  try {
     record.write(data_directory_);
+  } catch (const Error&) {
+    if (phase == ClusterPhase::kEmpty) throw;  // A start acts alike in the other phases.
   }
-  if (!record.options.is_temporary) reserve_space(data_directory_);
-  if (record.phase == ClusterPhase::kStarting) {
-    record.phase = ClusterPhase::kOpening;
-    record.write(data_directory_);
-    if (!record.options.is_temporary) LocalModel(data_directory_).mark_serving(checkpoint, record.options.durability);
+}
+
+StopOutcome LocalCluster::stop(const StopOptions& options) {
+  follow_renamed_directory();
+  const auto foreign = options.discards_model ? ForeignProcesses::kIgnore : ForeignProcesses::kRefuse;
+  ClusterRecord record = read_own_record(data_directory_, foreign);
+  ProcessId launcher;
+  if (record.phase != ClusterPhase::kStarted) launcher = ask_launcher_to_stop(record);  // A start holds the lock.
+  FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  record = read_own_record(data_directory_, foreign);
+  StopOutcome outcome;
+  if (!launched_directory_ || record.launcher == get_current_process()) {  // Otherwise another process has stopped it.
+    check_nodes_controllable(data_directory_, record);
+    if (!options.discards_model) outcome = save_model(data_directory_, record, options.output_directory, server_exits_);
+    if (options.discards_model) {
+      record.pending_checkpoint.clear();
+      record.has_recovery_backup = false;
+    }
+    if (record.launcher != ProcessId{}) launcher = ask_launcher_to_stop(record);
+    // The record of an earlier release stays as it is, so that this release can still open the directory.
+    if (options.discards_model || record.format_version == kStoredFormatVersion)
+      end_nodes(record, options.discards_model ? ClusterPhase::kEmpty : record.phase);
+    if (options.discards_model) migrate_files(data_directory_, record);
   }
-  admit_workers(record);
-}
-
-void LocalCluster::admit_workers(ClusterRecord& record) const {
-  if (record.phase != ClusterPhase::kOpening) return;
-  finish_restore(ClusterFile::read(get_cluster_file_path()), kCheckpointTimeout);
-  record.phase = ClusterPhase::kStarted;
-  record.write(data_directory_);
-}
-
-void LocalCluster::stop_interrupted_start(const fs::path& data_directory) {
-  if (!fs::exists(data_directory)) return;
-  const FileDescriptor lock = ClusterRecord::lock(data_directory);
-  std::optional<ClusterRecord> record = try_read_own_record(data_directory);
-  if (!record || record->phase != ClusterPhase::kStarting || is_running(record->launcher)) return;
-  check_nodes_visible(data_directory, *record);
-  LocalCluster(data_directory).end_nodes(*record, /*discards_model=*/false);
-}
-
-void LocalCluster::stop_interrupted_recovery(const fs::path& data_directory, pid_t own_launcher) {
-  if (!fs::exists(data_directory)) return;
-  const FileDescriptor lock = ClusterRecord::lock(data_directory);
-  const std::optional<ClusterRecord> record = try_read_own_record(data_directory);
-  if (!record || is_running(record->launcher)) return;
-  if (record->is_recovering) roll_back_recovery(data_directory, *record);
-  // Nodes that end with their launcher exit shortly after it.
-  constexpr Duration kNodeExitTimeout = 2s;
-  const auto have_nodes_exited = [&] { return std::ranges::none_of(record->nodes, is_running, &LocalNode::process); };
-  if (poll_until(have_nodes_exited, kNodeExitTimeout, 10ms) || !record->is_recovering) return;
-  // Without a backup, a cluster that has all its nodes may already serve workers.
-  const bool has_all_nodes = find_element(record->nodes, ProcessId{}, &LocalNode::process) == nullptr;
-  if (has_all_nodes && record->launcher.pid != own_launcher) return;
-  stop_servers(record->nodes);
-  kill_all_nodes(data_directory, *record);
-}
-
-void LocalCluster::record_restore(const fs::path& cluster_file, const CheckpointDirectory& checkpoint) {
-  const fs::path data_directory = fs::canonical(cluster_file).parent_path();
-  if (!exists(data_directory)) return;
-  const FileDescriptor lock = ClusterRecord::lock(data_directory);
-  const ClusterRecord record = read_own_record(data_directory);
-  if (has_unsaved_model(data_directory, record))
-    LocalModel(data_directory).mark_serving(checkpoint, record.options.durability);
+  stops_on_destruction_ = false;
+  lock = {};
+  wait_for_exit(launcher);
+  return outcome;
 }
 
 LocalCluster LocalCluster::attach(const fs::path& data_directory) {
@@ -468,7 +278,7 @@ LocalCluster LocalCluster::attach(const fs::path& data_directory) {
 
 bool LocalCluster::exists(const fs::path& data_directory) {
   const auto record = ClusterRecord::read(data_directory);
-  return record && !record->nodes.empty();
+  return record && (record->phase == ClusterPhase::kStarting || record->phase == ClusterPhase::kStarted);
 }
 
 fs::path LocalCluster::get_cluster_file_path() const { return data_directory_ / kClusterFileName; }
@@ -496,106 +306,42 @@ void LocalCluster::follow_renamed_directory() {
 
 void LocalCluster::signal_node(std::string_view name, int signal_number) const {
   ClusterRecord record = read_own_record(data_directory_);
-  check_nodes_visible(data_directory_, record);
+  check_nodes_controllable(data_directory_, record);
   send_signal(get_recorded_node(record, name).process, signal_number);
 }
 
-void LocalCluster::kill_node(std::string_view name) const { signal_node(name, SIGKILL); }
+void LocalCluster::kill_node(std::string_view name) const {
+  disable_etcd_restart(data_directory_, get_node(name));
+  signal_node(name, SIGKILL);
+}
+
 void LocalCluster::pause_node(std::string_view name) const { signal_node(name, SIGSTOP); }
 void LocalCluster::resume_node(std::string_view name) const { signal_node(name, SIGCONT); }
 
+ClusterRecord LocalCluster::read_started_record() const {
+  ClusterRecord record = read_own_record(data_directory_, ForeignProcesses::kRefuse);
+  check_nodes_controllable(data_directory_, record);
+  if (!exists(data_directory_) || record.format_version < kStoredFormatVersion)
+    throw_error(StatusCode::kNotFound, "the cluster in data directory '{}' is stopped", data_directory_.string());
+  return record;
+}
+
 LocalNode LocalCluster::restart_node(std::string_view name) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_own_record(data_directory_);
+  ClusterRecord record = read_started_record();
   LocalNode& node = get_recorded_node(record, name);
-  check_nodes_visible(data_directory_, record);
-  check_original_path(data_directory_, record);
   kill_nodes({&node, 1});
-  spawn_node(data_directory_, record, node, !stops_on_destruction_);
+  spawn_node(get_cluster_file_path(), record, node, !stops_on_destruction_);
   return node;
 }
 
 LocalNode LocalCluster::add_server(bool is_spare) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_own_record(data_directory_);
-  const auto server_count = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
-  if (server_count == 0) {
-    throw_error(StatusCode::kNotFound, "the cluster in data directory '{}' is stopped", data_directory_.string());
-  }
-  check_nodes_visible(data_directory_, record);
-  if (has_recovery_backup(data_directory_, record)) {
-    throw_error(StatusCode::kConflict, "the cluster in data directory '{}' is recovering; add a server once it serves",
-                data_directory_.string());
-  }
-  if (!is_spare) ++record.added_server_count;
-  LocalNode& node = record.nodes.emplace_back(planner_->plan_server(record.options, server_count, is_spare));
-  planner_->record_ports(record);
-  spawn_node(data_directory_, record, node, !stops_on_destruction_);
+  ClusterRecord record = read_started_record();
+  ++(is_spare ? record.options.spare_count : record.options.server_count);
+  LocalNode& node = planner_->add_server(record, is_spare);
+  spawn_node(get_cluster_file_path(), record, node, !stops_on_destruction_);
   return node;
-}
-
-StopOutcome LocalCluster::stop(const StopOptions& options) {
-  follow_renamed_directory();
-  // One lock covers the save and the end of the nodes, so that no other cluster can start in between.
-  FileDescriptor lock = ClusterRecord::lock(data_directory_);
-  ClusterRecord record = read_own_record(data_directory_);
-  if (launched_directory_ && record.launcher != get_current_process()) {  // Another process has stopped this cluster.
-    stops_on_destruction_ = false;
-    return {};
-  }
-  check_nodes_visible(data_directory_, record);
-  if (!options.discards_model) check_no_save_at_original_path(data_directory_, record);
-  roll_back_recovery(data_directory_, record);
-  const bool needs_checkpoint = record.options.is_temporary
-                                    ? record.phase == ClusterPhase::kStarted && !options.output_directory.empty()
-                                    : has_unsaved_model(data_directory_, record);
-  FinalCheckpoint checkpoint;
-  uint32_t stopped_external_count = 0;
-  if (needs_checkpoint && !options.discards_model) {
-    // The launcher waits for `lock`, and then completes the stop if this process has been killed. One that would not
-    // save the model must not be asked yet.
-    const auto delegate_stop = [&] {
-      if (!record.options.is_temporary && is_at_original_path(data_directory_, record)) ask_launcher_to_stop(record);
-    };
-    checkpoint =
-        take_final_checkpoint(data_directory_, record, options.output_directory, !stops_on_destruction_, delegate_stop);
-    if (!checkpoint.directory) stopped_external_count = record_needed_servers(data_directory_, record);
-  }
-  const ProcessId launcher = ask_launcher_to_stop(record);
-  end_nodes(record, options.discards_model);
-  stops_on_destruction_ = false;
-  if (checkpoint.has_lost_range && !std::exchange(record.may_lack_ranges, true)) record.write(data_directory_);
-  if (stopped_external_count > 0) {  // Only now can no manager let their next processes serve.
-    record.stopped_external_count = stopped_external_count;
-    record.write(data_directory_);
-  }
-  StopOutcome outcome{.checkpoint = checkpoint.directory};
-  if (!outcome.checkpoint) outcome = describe_unsaved_model(data_directory_, record, options.output_directory);
-  lock = {};
-  wait_for_exit(launcher);
-  return outcome;
-}
-
-void LocalCluster::end_nodes(ClusterRecord& record, bool discards_model) const {
-  kill_all_nodes(data_directory_, record);
-  if (!discards_model && is_resumable(data_directory_, record)) return;
-  if (record.phase != ClusterPhase::kStopped) {
-    for (const fs::path& path : list_external_directories(data_directory_, record)) {
-      // Its server may still run, or a supervisor may restart it.
-      if (!is_symlink(path)) record.abandoned_directories.insert(path.filename());
-    }
-    remove_node_data(data_directory_);
-  }
-  LocalModel model(data_directory_);
-  if (discards_model) {
-    model.discard_model();
-  } else if (has_unsaved_model(data_directory_, record)) {
-    model.mark_lost(record.options.durability);
-  }
-  record.phase = ClusterPhase::kStopped;
-  record.nodes.clear();
-  record.write(data_directory_);
-  if (!discards_model) model.remove_old_checkpoints();
 }
 
 }  // namespace chainps

@@ -2,47 +2,33 @@
 
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <memory>
-#include <string>
 #include <string_view>
 #include <thread>
 #include <vector>
 
-#include "launcher/cluster_record.h"
-#include "launcher/local_model.h"
+#include "launcher/cluster_stop.h"
 #include "launcher/node_planner.h"
 
 namespace chainps {
 
-struct StopOptions {
-  std::filesystem::path output_directory;  // Of the final checkpoint. Empty: an automatic one.
-  bool discards_model = false;             // Takes no final checkpoint, and makes the next start begin empty.
-};
-
-struct StopOutcome {
-  std::optional<std::filesystem::path> checkpoint;  // The final one, if this stop has taken it.
-  std::string warning;
-  Status status;  // An error if the model is lost, or if the requested `output_directory` does not hold it.
-};
+struct StartMonitor;
 
 /// A cluster on this machine's loopback interface: three etcd members, three managers, servers and spares, each its
 /// own process. Its data directory holds cluster.toml, the credentials, logs/NAME.log and a record of the processes,
 /// so any process of the same user can control it. Methods are thread-safe and throw Error.
+///
+/// Invariant: this class only supervises. It reads no server's files and never decides where the model is, so a local
+/// cluster stops, recovers and restores by the same code as one on many machines.
 class LocalCluster {
  public:
   /// Starts a cluster, and returns when it serves. A failure leaves nothing running. Unless `options.is_detached`,
   /// the cluster stops when the returned object is destroyed or this process dies.
-  /// After `before_serving`, the servers' memory may have the only current copy of the model.
+  /// `is_interrupted` is first called before any node starts, and ends the start by returning true.
   static LocalCluster start(
       const std::filesystem::path& data_directory, const LocalClusterOptions& options,
-      const std::function<void()>& before_serving = [] {});
-  /// Stops the nodes of a start whose launcher was killed before they could serve a worker, if there are any.
-  static void stop_interrupted_start(const std::filesystem::path& data_directory);
-  /// Ends a recovery whose launcher was killed before the nodes could serve a worker, so that it can be repeated.
-  /// That of `own_launcher`, which the caller has started, is ended in any case.
-  static void stop_interrupted_recovery(const std::filesystem::path& data_directory, pid_t own_launcher = -1);
-  /// Records that `chainps restore` has replaced the model, if `cluster_file` is that of a local cluster.
-  static void record_restore(const std::filesystem::path& cluster_file, const CheckpointDirectory& checkpoint);
+      const std::function<bool()>& is_interrupted = [] { return false; });
   /// Controls a cluster that was started elsewhere. Nodes started through the result outlive this process.
   static LocalCluster attach(const std::filesystem::path& data_directory);
   /// True if `data_directory` holds the record of a cluster that was started and has not been stopped.
@@ -74,30 +60,28 @@ class LocalCluster {
  private:
   explicit LocalCluster(const std::filesystem::path& data_directory);
 
-  // These need the lock of the record.
+  // These need the lock of the data directory.
 
-  /// Restarts the nodes of a resumable cluster, with the options that they had, and the current executable.
-  void resume_nodes(ClusterRecord record, const LocalClusterOptions& options,
-                    const std::function<void()>& before_serving);
-  void start_nodes(const LocalClusterOptions& options, const std::optional<CheckpointDirectory>& checkpoint);
-  /// Also completes the start of a launcher that died in ClusterPhase::kOpening.
-  void admit_workers(ClusterRecord& record) const;
-  /// Removes the nodes' files too, unless the next start needs them.
-  void end_nodes(ClusterRecord& record, bool discards_model) const;
+  /// Replaces the model by a pending checkpoint of it, which a cluster of any size can load.
+  void convert_to_checkpoint(const std::function<bool()>& is_interrupted);
+  /// Starts the nodes of `launched_record_`, and returns when they serve.
+  void start_nodes(const std::filesystem::path& cluster_file, StartMonitor& monitor, bool replaces_model);
+  /// Ends the nodes without a checkpoint.
+  void end_nodes(ClusterRecord& record, ClusterPhase phase) const;
+  [[nodiscard]] ClusterRecord read_started_record() const;
 
   /// Makes the launcher use the current path of its directory, because another may have taken the original one.
   void follow_renamed_directory();
   void signal_node(std::string_view name, int signal_number) const;
-  /// Records that the cluster has the model, and only then lets it admit workers.
-  void complete_start(const std::optional<CheckpointDirectory>& checkpoint) const;
 
   std::filesystem::path data_directory_;
   std::unique_ptr<NodePlanner> planner_;  // Null once moved from.
-  FileDescriptor launched_directory_;     // Open only in the launcher.
   bool stops_on_destruction_ = false;
-  std::unique_ptr<const ClusterFile> cluster_file_;  // This and the next members are set only in the launcher.
-  std::jthread etcd_monitor_;
-  std::jthread server_monitor_;
+  // These are set only in the launcher.
+  FileDescriptor launched_directory_;
+  ClusterRecord launched_record_;  // As of the start.
+  std::vector<ServerExit> server_exits_;
+  std::jthread etcd_supervision_;
 };
 
 }  // namespace chainps

@@ -1,106 +1,135 @@
 #include "launcher/node_planner.h"
 
+#include "base/containers.h"
+#include "base/log.h"
 #include "etcd/configuration.h"
+#include "etcd/directory.h"
 #include "net/address.h"
 #include "os/resources.h"
 
 namespace chainps {
-namespace {
 
-constexpr std::string_view kMemoryLimitPrefix = "--memory-limit=";
+namespace fs = std::filesystem;
 
-uint64_t choose_memory_limit(const LocalClusterOptions& options) {
-  if (options.memory_limit_bytes != 0) return options.memory_limit_bytes;
-  return get_default_memory_limit() / options.server_count;
-}
+ClusterFile NodePlanner::plan_cluster(const fs::path& data_directory, ClusterRecord& record) {
+  const fs::path path = data_directory / kClusterFileName;
+  ClusterFile cluster{.checkpoint_storage = CheckpointStorage::kShared};
+  if (exists(path)) cluster = ClusterFile::read(path);
+  const LocalClusterOptions& options = record.options;
+  cluster.encryption = options.encryption;
+  cluster.durability = options.durability;
+  cluster.server_count = options.server_count;
+  cluster.range_count = options.range_count;
+  cluster.replica_count = options.replica_count;
+  cluster.shuffles_tokens = options.shuffles_tokens;
+  cluster.min_failure_timeout_ms = options.min_failure_timeout_ms.value_or(cluster.min_failure_timeout_ms);
+  cluster.checkpoint_interval_s = options.is_temporary ? 0 : options.checkpoint_interval_s;
 
-std::string make_memory_limit_argument(const LocalClusterOptions& options) {
-  return fmt::format("{}{}", kMemoryLimitPrefix, choose_memory_limit(options));
-}
-
-std::string make_metrics_argument(const std::string& address) {
-  return fmt::format("--metrics-port={}", HostPort::parse(address).port);
-}
-
-}  // namespace
-
-void set_memory_limit(ClusterRecord& record, uint64_t limit_bytes) {
-  record.options.memory_limit_bytes = limit_bytes;
-  for (LocalNode& node : record.nodes) {
-    for (std::string& argument : node.spec.arguments) {
-      if (argument.starts_with(kMemoryLimitPrefix)) argument = make_memory_limit_argument(record.options);
-    }
+  reservations_.clear();
+  const auto try_reserve = std::bind_front(&NodePlanner::try_reserve_address, this);
+  if (cluster.managers.empty() || !exists(cluster.etcd_key_file) ||
+      !std::ranges::all_of(cluster.managers, try_reserve) || !std::ranges::all_of(cluster.etcd_peers, try_reserve) ||
+      !std::ranges::all_of(cluster.etcd_endpoints, try_reserve)) {
+    choose_control_addresses(data_directory, cluster);
   }
-}
+  cluster.write(path);
 
-std::vector<LocalNode> NodePlanner::plan_cluster(const LocalClusterOptions& options) {
-  std::vector<EtcdAddresses> members(kLocalManagerCount);
-  for (EtcdAddresses& member : members) member = {reserve_address(), reserve_address()};
-  create_directory(data_directory_ / kLogDirectoryName);
-  ClusterFile cluster{.encryption = options.encryption,
-                      .durability = options.durability,
-                      .server_count = options.server_count,
-                      .range_count = options.range_count,
-                      .replica_count = options.replica_count,
-                      .shuffles_tokens = options.shuffles_tokens,
-                      .min_failure_timeout_ms = options.min_failure_timeout_ms};
-  configure_etcd(members, data_directory_ / kEtcdDirectoryName, cluster);
-
-  std::vector<LocalNode> nodes;
-  nodes.reserve(members.size() + kLocalManagerCount + options.server_count + options.spare_count);
-  for (size_t index = 0; index < members.size(); ++index) {
-    nodes.push_back(make_node(NodeRole::kEtcd, get_etcd_member_name(index), members[index].client_address,
-                              {options.executable, "etcd", "--cluster", data_directory_ / kClusterFileName,
-                               fmt::format("--index={}", index)}));
+  const std::vector<LocalNode> previous_nodes = std::exchange(record.nodes, {});
+  const auto get_previous_node = [&](const std::string& name) {
+    const LocalNode* node = find_element(previous_nodes, name, &LocalNode::name);
+    return node != nullptr ? *node : LocalNode{.name = name};
+  };
+  for (size_t index = 0; index < kLocalManagerCount; ++index) {
+    const std::string address = cluster.etcd_endpoints.at(index).substr(make_etcd_url("").size());
+    record.nodes.push_back({.name = get_etcd_member_name(index), .role = NodeRole::kEtcd, .address = address});
   }
   for (size_t index = 0; index < kLocalManagerCount; ++index) {
-    nodes.push_back(plan_manager(options, index));
-    cluster.managers.push_back(nodes.back().address);
+    const LocalNode node = get_previous_node(fmt::format("manager-{}", index));
+    record.nodes.push_back({.name = node.name,
+                            .role = NodeRole::kManager,
+                            .address = cluster.managers.at(index),
+                            .metrics_address = reserve_address(node.metrics_address)});
   }
   for (size_t index = 0; index < options.server_count + options.spare_count; ++index) {
-    nodes.push_back(plan_server(options, index, index >= options.server_count));
+    const LocalNode node = get_previous_node(fmt::format("server-{}", index));
+    add_server(record, record.has_model() ? node.is_spare : index >= options.server_count, node);
   }
-  cluster.checkpoint_storage = CheckpointStorage::kShared;
-  cluster.checkpoint_interval_s = options.is_temporary ? 0 : options.checkpoint_interval_s;
-  cluster.write(data_directory_ / kClusterFileName);
-  return nodes;
+  create_directory(data_directory / kLogDirectoryName);
+  record.write(data_directory);
+  return ClusterFile::read(path);
 }
 
-LocalNode NodePlanner::plan_manager(const LocalClusterOptions& options, size_t manager_index) {
-  LocalNode node = make_node(NodeRole::kManager, fmt::format("manager-{}", manager_index), reserve_address(),
-                             {options.executable, "manager", "--cluster", data_directory_ / kClusterFileName,
-                              fmt::format("--index={}", manager_index), "--no-etcd"});
-  node.metrics_address = reserve_address();
-  node.spec.arguments.push_back(make_metrics_argument(node.metrics_address));
-  return node;
+LocalNode& NodePlanner::add_server(ClusterRecord& record, bool is_spare, const LocalNode& previous_node) {
+  const auto index = std::ranges::count(record.nodes, NodeRole::kServer, &LocalNode::role);
+  return record.nodes.emplace_back(LocalNode{.name = fmt::format("server-{}", index),
+                                             .role = NodeRole::kServer,
+                                             .is_spare = is_spare,
+                                             .address = reserve_address(previous_node.address),
+                                             .metrics_address = reserve_address(previous_node.metrics_address)});
 }
 
-LocalNode NodePlanner::plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare) {
+// etcd stores its members' addresses. A member that alone has data copies its records into a new etcd cluster.
+void NodePlanner::choose_control_addresses(const fs::path& data_directory, ClusterFile& cluster) {
+  std::multimap<EtcdLogPosition, EtcdDirectory, std::greater<>> directories;
+  std::vector<EtcdAddresses> members(kLocalManagerCount);
+  cluster.managers = cluster.etcd_endpoints = cluster.etcd_peers = {};
+  for (size_t index = 0; index < kLocalManagerCount; ++index) {
+    const EtcdDirectory directory(data_directory / kEtcdDirectoryName / get_etcd_member_name(index));
+    if (const EtcdDirectoryState state = directory.read_state(); state.has_data())
+      directories.emplace(state.log.last_position, directory);
+    members[index] = {reserve_address(), reserve_address()};
+    cluster.managers.push_back(reserve_address());
+  }
+  if (!directories.empty()) {
+    write_warning("a port of the cluster is in use, so it moves to new addresses; renew any copy of its cluster file");
+    directories.erase(directories.begin());
+  }
+  for (const auto& [position, directory] : directories) directory.set_data_aside();
+  configure_etcd(members, data_directory / kEtcdDirectoryName, cluster);
+}
+
+bool NodePlanner::try_reserve_address(const std::string& address) try {
+  reservations_.emplace_back(HostPort::parse(address.substr(address.rfind('/') + 1)).port);  // Also of a URL.
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+std::string NodePlanner::reserve_address(const std::string& preferred_address) {
+  return try_reserve_address(preferred_address) ? preferred_address : reservations_.emplace_back().get_address();
+}
+
+fs::path get_log_path(const fs::path& data_directory, const LocalNode& node) {
+  return data_directory / kLogDirectoryName / (node.name + ".log");
+}
+
+ProcessSpec make_process_spec(const fs::path& cluster_file, const LocalClusterOptions& options, const LocalNode& node) {
+  const size_t separator = node.name.find('-');
+  const size_t index = std::stoul(node.name.substr(separator + 1));
+  ProcessSpec spec{.arguments = {options.executable, node.name.substr(0, separator), "--cluster", cluster_file},
+                   .log_file = get_log_path(cluster_file.parent_path(), node)};
+  std::vector<std::string>& command = spec.arguments;
+  if (!node.metrics_address.empty())
+    command.push_back(fmt::format("--metrics-port={}", HostPort::parse(node.metrics_address).port));
+  if (node.role != NodeRole::kServer) {
+    command.push_back(fmt::format("--index={}", index));
+    if (node.role == NodeRole::kManager) command.emplace_back("--no-etcd");
+    return spec;
+  }
   const uint32_t thread_count =
       options.thread_count > 0 ? options.thread_count : get_default_thread_count(options.server_count);
-  const std::string name = fmt::format("server-{}", server_index);
-  const std::string address = reserve_address();
-  std::vector<std::string> command = {options.executable, "server", "--cluster", data_directory_ / kClusterFileName};
-  command.insert(command.end(), {"--name=" + name, "--listen=" + address, fmt::format("--threads={}", thread_count)});
-  command.push_back(make_memory_limit_argument(options));
-  command.push_back(make_metrics_argument(reserve_address()));
-  if (is_spare) command.emplace_back("--spare");
+  const uint64_t memory_limit_bytes =
+      options.memory_limit_bytes > 0 ? options.memory_limit_bytes : get_default_memory_limit() / options.server_count;
+  command.insert(command.end(),
+                 {"--name=" + node.name, "--listen=" + node.address, fmt::format("--threads={}", thread_count),
+                  fmt::format("--memory-limit={}", memory_limit_bytes)});
+  if (options.disk_limit_bytes > 0) command.push_back(fmt::format("--disk-limit={}", options.disk_limit_bytes));
+  if (node.is_spare) command.emplace_back("--spare");
   command.insert(command.end(), options.server_arguments.begin(), options.server_arguments.end());
-
-  LocalNode node = make_node(NodeRole::kServer, name, address, std::move(command));
   const std::vector<int>& cpus = options.server_cpus;
-  for (size_t thread_index = 0; !cpus.empty() && thread_index < thread_count; ++thread_index) {
-    node.spec.cpus.push_back(cpus[(server_index * thread_count + thread_index) % cpus.size()]);
-  }
-  return node;
-}
-
-LocalNode NodePlanner::make_node(NodeRole role, const std::string& name, const std::string& address,
-                                 std::vector<std::string> command) const {
-  return {.name = name,
-          .role = role,
-          .address = address,
-          .spec = {.arguments = std::move(command), .log_file = data_directory_ / kLogDirectoryName / (name + ".log")}};
+  for (size_t thread_index = 0; !cpus.empty() && thread_index < thread_count; ++thread_index)
+    spec.cpus.push_back(cpus[(index * thread_count + thread_index) % cpus.size()]);
+  return spec;
 }
 
 }  // namespace chainps

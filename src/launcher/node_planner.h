@@ -12,32 +12,26 @@ namespace chainps {
 /// In a local cluster's data directory.
 inline constexpr const char* kLogDirectoryName = "logs";
 
-/// Changes the limit of all servers of `record`, from their next start.
-void set_memory_limit(ClusterRecord& record, uint64_t limit_bytes);
-
-/// Chooses the names, addresses and commands of a local cluster's nodes. Their ports stay reserved while it exists.
+/// Chooses the names and addresses of a local cluster's nodes. Their ports stay reserved while it exists.
 class NodePlanner {
  public:
-  explicit NodePlanner(std::filesystem::path data_directory) : data_directory_(std::move(data_directory)) {}
-
-  /// Writes the cluster file and the credentials of a new cluster, and returns its nodes.
-  std::vector<LocalNode> plan_cluster(const LocalClusterOptions& options);
-  LocalNode plan_server(const LocalClusterOptions& options, size_t server_index, bool is_spare);
-  /// Reserves a port that an earlier planner chose.
-  void reserve_port(uint16_t port) { reservations_.emplace_back(port); }
-  /// Adds every port that this planner has reserved to `record`.
-  void record_ports(ClusterRecord& record) const {
-    for (const PortReservation& reservation : reservations_) record.ports.insert(reservation.get_port());
-  }
+  /// Gives `record` the nodes that its options ask for, and writes it and the cluster file. The managers and etcd keep
+  /// their addresses, unless another program has taken one of their ports. Call it while no node runs.
+  ClusterFile plan_cluster(const std::filesystem::path& data_directory, ClusterRecord& record);
+  LocalNode& add_server(ClusterRecord& record, bool is_spare, const LocalNode& previous_node = {});
 
  private:
-  LocalNode plan_manager(const LocalClusterOptions& options, size_t manager_index);
-  [[nodiscard]] LocalNode make_node(NodeRole role, const std::string& name, const std::string& address,
-                                    std::vector<std::string> command) const;
-  std::string reserve_address() { return reservations_.emplace_back().get_address(); }
+  void choose_control_addresses(const std::filesystem::path& data_directory, ClusterFile& cluster);
+  bool try_reserve_address(const std::string& address);
+  /// Returns `preferred_address` if it is free, and otherwise a new one.
+  std::string reserve_address(const std::string& preferred_address = "");
 
-  std::filesystem::path data_directory_;
   std::vector<PortReservation> reservations_;
 };
+
+[[nodiscard]] std::filesystem::path get_log_path(const std::filesystem::path& data_directory, const LocalNode& node);
+/// Derives the command of `node`. The record holds no path of the data directory, which can therefore be moved.
+[[nodiscard]] ProcessSpec make_process_spec(const std::filesystem::path& cluster_file,
+                                            const LocalClusterOptions& options, const LocalNode& node);
 
 }  // namespace chainps

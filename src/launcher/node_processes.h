@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <span>
-#include <vector>
 
 #include "launcher/cluster_record.h"
 
@@ -13,32 +12,28 @@
 // The lock shows in all these cases whether a node uses the directory.
 namespace chainps {
 
-[[nodiscard]] std::string read_boot_id();
-/// Whether the commands of the nodes, which hold absolute paths, name `data_directory`. `record` must have nodes.
-bool is_at_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record);
-/// Throws kConflict unless is_at_original_path().
-void check_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record);
-/// Throws kConflict if the servers have saved the model at the original path, which holds no local cluster. They cannot
-/// follow a move to another file system.
-void check_no_save_at_original_path(const std::filesystem::path& data_directory, const ClusterRecord& record);
-/// Clears the process ids unless they were started for `data_directory`, and since the machine's last restart.
-void clear_foreign_processes(const std::filesystem::path& data_directory, ClusterRecord& record);
-/// Throws kConflict if nodes that this process cannot signal use `data_directory`.
-void check_nodes_visible(const std::filesystem::path& data_directory, const ClusterRecord& record);
+/// Clears the process ids unless they were started for `data_directory`, and since the machine's last restart. Returns
+/// the launcher's if any of the cleared nodes runs.
+std::optional<ProcessId> clear_foreign_processes(const std::filesystem::path& data_directory, ClusterRecord& record);
+/// Throws kConflict if `data_directory` has nodes that this process cannot signal, or that are of an earlier release.
+void check_nodes_controllable(const std::filesystem::path& data_directory, const ClusterRecord& record);
+[[nodiscard]] bool has_running_node(const ClusterRecord& record, std::optional<NodeRole> role = {});
 
-bool is_running_server(const LocalNode& node);
 /// Starts `node`, which is an element of `record`, and writes the record. After an error, the node does not run.
-void spawn_node(const std::filesystem::path& data_directory, ClusterRecord& record, LocalNode& node, bool is_detached);
-/// Returns when the servers among `nodes` have saved their replicas and exited.
-void stop_servers(std::vector<LocalNode> nodes);
+/// `cluster_file` is in the data directory.
+void spawn_node(const std::filesystem::path& cluster_file, ClusterRecord& record, LocalNode& node, bool is_detached,
+                const std::function<void(int wait_status)>& on_exit = {});
+/// Returns when the servers have saved their replicas and exited.
+void stop_own_servers(const ClusterRecord& record);
 /// Returns when they have exited.
 void kill_nodes(std::span<const LocalNode> nodes);
 /// Also kills the nodes that were never recorded.
 void kill_all_nodes(const std::filesystem::path& data_directory, const ClusterRecord& record);
-/// Throws kConflict if the recorded cluster runs. Otherwise kills what remains of it: a launcher without nodes, which
-/// still holds their ports, or the nodes of an interrupted start or of a model that has its final checkpoint.
+/// Throws kConflict if the recorded cluster runs. Otherwise ends what remains of it: a launcher without nodes, which
+/// still holds their ports, the managers and etcd of a killed launcher, or all nodes of one that was killed in its
+/// start.
 void kill_leftover_processes(const std::filesystem::path& data_directory, const ClusterRecord& record);
-/// Whether spawn_node() has started this process.
-bool is_current_process_a_node(const std::filesystem::path& data_directory);
+/// Deletes the data directories of the nodes of `role`. It leaves mount points, and does not follow symbolic links.
+void remove_node_data(const std::filesystem::path& data_directory, const ClusterRecord& record, NodeRole role);
 
 }  // namespace chainps

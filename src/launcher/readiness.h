@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/time.h"
@@ -8,21 +9,27 @@
 
 namespace chainps {
 
-inline constexpr Duration kStartTimeout = 120s;
+/// Waits for the nodes of a local cluster. The waits throw when a node exits, quoting its log, when `is_interrupted`
+/// returns true, or after `stall_timeout` in which the servers have neither read files nor gained rows.
+struct StartMonitor {
+  std::filesystem::path data_directory;
+  const ClusterFile& cluster;
+  const std::vector<LocalNode>& nodes;
+  std::function<bool()> is_interrupted;
+  Duration stall_timeout = 120s;
+  std::string latest_checkpoint;  // Its directory, as the managers last reported it.
 
-/// Returns when every etcd member votes. Fails like wait_until_serving().
-void wait_for_etcd(const ClusterFile& cluster, const std::vector<LocalNode>& nodes);
+  /// Returns when every etcd member votes.
+  void wait_for_etcd() const;
+  /// Returns when the cluster is healthy and every server among `nodes` has adopted its map. Throws kDataLoss if the
+  /// managers report a lost range although those servers have returned.
+  void wait_until_serving();
+  /// Throws if a node has exited or the start is interrupted.
+  void check_nodes() const;
+};
 
 /// Gives every manager time to report the cluster as healthy, since any may answer the next command. It does not fail,
 /// because the cluster already serves workers.
 void wait_for_all_managers(const ClusterFile& cluster);
-
-/// Returns when the cluster is healthy and every server among `nodes` has adopted its map. Throws, quoting its log,
-/// when a node exits, or after `stall_timeout` in which the servers have neither read files nor gained rows.
-void wait_until_serving(const ClusterFile& cluster, const std::vector<LocalNode>& nodes,
-                        Duration stall_timeout = kStartTimeout);
-
-/// Waits while a restore loads rows. Returns the directory of its checkpoint if it stays unfinished.
-std::optional<std::string> find_interrupted_restore(const ClusterFile& cluster);
 
 }  // namespace chainps

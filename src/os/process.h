@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct ProcessSpec {
   std::vector<std::string> arguments;  // The first is the executable's path. No shell interprets them.
   std::filesystem::path log_file;      // Standard output and standard error are appended to it. Empty: inherited.
   std::vector<int> cpus;               // The CPU affinity. Empty: that of the calling thread.
+  /// Called on another thread, with the status from waitpid(2), if the process exits before the caller does.
+  std::function<void(int wait_status)> on_exit;
 };
 
 enum class ProcessLifetime { kEndsWithCaller, kDetached };

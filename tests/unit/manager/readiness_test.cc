@@ -20,14 +20,15 @@ StatusCode wait_for_fake_server(const std::vector<std::string>& command, Duratio
   const std::array<PortReservation, 2> ports;
   ClusterFile cluster;
   configure_etcd({{ports[0].get_address(), ports[1].get_address()}}, directory.get_path(), cluster);
-  LocalNode server{.role = NodeRole::kServer, .spec = {command, directory.get_path() / "server.log"}};
-  server.process = spawn_process(server.spec, ProcessLifetime::kEndsWithCaller);
+  const LocalNode server{.role = NodeRole::kServer,
+                         .process = spawn_process({command, "/dev/null"}, ProcessLifetime::kEndsWithCaller)};
   const std::jthread killer([&](const std::stop_token& stop_token) {
     sleep_unless_stopped(stop_token, duration);
     send_signal(server.process, SIGKILL);
   });
   try {
-    wait_until_serving(cluster, {server}, /*stall_timeout=*/3s);
+    StartMonitor{directory.get_path(), cluster, {server}, [] { return false; }, /*stall_timeout=*/3s}
+        .wait_until_serving();
   } catch (const Error& error) {
     return error.get_code();
   }

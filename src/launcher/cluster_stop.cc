@@ -1,0 +1,152 @@
+#include "launcher/cluster_stop.h"
+
+#include <csignal>
+
+#include "base/containers.h"
+#include "base/log.h"
+#include "checkpoint_tools/save.h"
+#include "client/blocking_calls.h"
+#include "launcher/node_processes.h"
+#include "manager/checkpoint_scheduler.h"
+#include "manager/server_stop.h"
+#include "os/polling.h"
+
+namespace chainps {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Without progress. The launcher stops because of a signal, and a scheduler sends SIGKILL about 30 s after SIGTERM.
+constexpr Duration kSignalledTimeout = 8s;
+constexpr Duration kDownTimeout = 30s;
+constexpr Duration kStatusTimeout = 1s;
+
+/// It restarts no server, which would only load its files and save them again.
+void restart_control_nodes(const fs::path& cluster_file, ClusterRecord& record) try {
+  for (LocalNode& node : record.nodes) {
+    if (node.role != NodeRole::kServer && !is_running(node.process))
+      spawn_node(cluster_file, record, node, /*is_detached=*/true);
+  }
+} catch (const Error& error) {
+  write_warning("cannot restart the managers and etcd members that have ended: {}", error.what());
+}
+
+/// Whether a checkpoint must wait for processes that have ended or are stopping. They may end at any time, as a
+/// scheduler signals all processes of a job.
+bool lacks_nodes_for_checkpoint(const ClusterFile& cluster, const ClusterRecord& record) try {
+  if (!has_running_node(record, NodeRole::kManager) || !has_running_node(record, NodeRole::kEtcd)) return true;
+  const StatusResponse status = fetch_status(cluster, kStatusTimeout);
+  const auto is_running_server = [&](const ServerStatus& server) {
+    const LocalNode* node = find_element(record.nodes, server.info.name, &LocalNode::name);
+    return server.stop_phase == StopPhase::kRunning &&
+           (node != nullptr ? is_running(node->process)
+                            : server.is_reachable || status.map.is_available(server.info.id));
+  };
+  if (status.map.ranges.empty()) return !has_running_node(record, NodeRole::kServer);
+  return std::ranges::any_of(status.map.ranges, [&](const RangeConfig& range) {
+    return std::ranges::none_of(status.servers, [&, ids = range.list_referenced_servers()](const ServerStatus& server) {
+      return contains_value(ids, server.info.id) && is_running_server(server);
+    });
+  });
+} catch (const Error&) {
+  return false;
+}
+
+/// Returns an error if it is not known that the servers have saved the model.
+Status stop_servers(const ClusterFile& cluster, const ClusterRecord& record, Duration timeout,
+                    std::span<const ServerExit> server_exits) {
+  Status status{StatusCode::kUnavailable, has_running_node(record) ? "no manager runs" : "its nodes had crashed"};
+  try {
+    if (has_running_node(record, NodeRole::kManager)) {
+      stop_all_servers(cluster, has_running_node(record, NodeRole::kServer) ? timeout : kSignalledTimeout);
+      return {};
+    }
+  } catch (const Error& error) {
+    if (error.get_code() == StatusCode::kIoError) throw;  // A server retries its save, and needs the managers.
+    status = error.get_status();
+  }
+  stop_own_servers(record);
+  if (status.code == StatusCode::kDataLoss) return status;
+  // Without an answer of the managers, the guarantees apply: a crash loses nothing with disk durability, and otherwise
+  // a range tolerates replica_count - 1 crashes. A server that exits with 0 has saved its replicas.
+  const auto may_have_crashed = [&](const LocalNode& node) {
+    const ServerExit* exit = find_element(server_exits, node.process, &ServerExit::process);
+    return node.role == NodeRole::kServer && (exit == nullptr || exit->wait_status.get() != 0);
+  };
+  const size_t crash_count = std::ranges::count_if(record.nodes, may_have_crashed);
+  const bool is_saved = record.options.durability == Durability::kDisk ||
+                        crash_count < std::min(record.options.replica_count, record.options.server_count);
+  return is_saved ? Status{} : status;
+}
+
+}  // namespace
+
+fs::path take_checkpoint(const ClusterFile& cluster, const fs::path& directory, Duration timeout,
+                         const std::function<bool()>& is_cancelled) {
+  if (is_cancelled()) throw_error(StatusCode::kCancelled, "the nodes that it needs have stopped");
+  std::stop_source cancellation;
+  const std::jthread monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
+    if (is_cancelled()) cancellation.request_stop();
+  });
+  if (!directory.empty()) {
+    save_checkpoint(cluster, directory, CheckpointKind::kLive, timeout, cancellation.get_token());
+    return absolute(directory);
+  }
+  const fs::path path = make_automatic_checkpoint_path(cluster);
+  take_periodic_checkpoint(cluster, path, cancellation.get_token());
+  return path;
+}
+
+StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, const fs::path& output_directory,
+                       std::span<const ServerExit> server_exits) {
+  const bool is_started = record.phase == ClusterPhase::kStarting || record.phase == ClusterPhase::kStarted;
+  StopOutcome outcome;
+  std::string checkpoint_error = "it was not running";
+  if (is_started && (record.has_model() || !output_directory.empty())) {
+    const ClusterFile cluster = ClusterFile::read(data_directory / kClusterFileName);
+    // A signalled launcher starts no process, which the scheduler would kill without a signal of its own.
+    const bool is_launcher = record.launcher == get_current_process();
+    const Duration timeout = is_launcher ? kSignalledTimeout : kDownTimeout;
+    for (const LocalNode& node : record.nodes) send_signal(node.process, SIGCONT);
+    if (!is_launcher && has_running_node(record, NodeRole::kServer))
+      restart_control_nodes(data_directory / kClusterFileName, record);
+    try {
+      outcome.checkpoint = take_checkpoint(cluster, output_directory, timeout,
+                                           [&] { return lacks_nodes_for_checkpoint(cluster, record); });
+    } catch (const Error& error) {
+      // A disk that refuses a checkpoint may refuse the saves too, and a stopping server takes no other checkpoint.
+      const StatusCode code = error.get_code();
+      const bool is_stalled =
+          code == StatusCode::kTimeout || code == StatusCode::kUnavailable || code == StatusCode::kDataLoss;
+      if (code != StatusCode::kCancelled && !(is_stalled && output_directory.empty())) {
+        throw_error(code,
+                    "the checkpoint failed, so the cluster keeps running: {}. Fix the cause and try again. 'chainps "
+                    "down' can also write to another directory with --output, or delete the model with --discard",
+                    error.what());
+      }
+      checkpoint_error = error.what();
+    }
+    try {
+      if (record.has_model()) outcome.status = stop_servers(cluster, record, timeout, server_exits);
+    } catch (const Error& error) {
+      throw_error(error.get_code(), "the stop is incomplete, so the cluster keeps running: {}{}", error.what(),
+                  outcome.checkpoint ? fmt::format(". Its checkpoint is {:?}", outcome.checkpoint->native()) : "");
+    }
+    if (outcome.status.is_ok()) record.phase = ClusterPhase::kStopped;
+    if (outcome.status.is_ok() && !outcome.checkpoint && output_directory.empty())
+      outcome.warning = "the model is saved in the servers' files, but in no new checkpoint: " + checkpoint_error;
+  }
+  if (record.phase == ClusterPhase::kLost) outcome.status = {StatusCode::kDataLoss, "its nodes had crashed"};
+  if (!outcome.status.is_ok()) {
+    outcome.status.message = fmt::format(
+        "the cluster has stopped, but the model may be lost: {}. The next 'chainps up' recovers it from the servers' "
+        "files, or says which checkpoint to restore",
+        outcome.status.message);
+  } else if (!outcome.checkpoint && !output_directory.empty()) {
+    outcome.status = make_status(StatusCode::kUnavailable, "the cluster has stopped, but wrote nothing to {:?}: {}",
+                                 output_directory.native(), checkpoint_error);
+  }
+  return outcome;
+}
+
+}  // namespace chainps
