@@ -1,4 +1,4 @@
-# One truncated snapshot of a synced epoch makes a recoverable range lost (open)
+# One truncated snapshot of a synced epoch made a recoverable range lost
 
 - **Found by** an independent, model-run check of replication. With memory durability, one server paused and the other two
   synced and crashed. One had finished its snapshots, which were then truncated; the other had only its complete logs. 26 to 28 of
@@ -13,5 +13,8 @@
   takes two faulty directories, but nothing proves that the other log is complete. An index in the first log's last record would be
   only a lower bound, because later entries are in the truncated snapshot.
 - **Rejected.** The survey could report the directory as unusable. It would read every log twice, and discard the complete logs of its other epochs.
-- **Tests.** `SyncedEpoch.TheCompleteLogOfOneMemberReplacesTheTruncatedSnapshotOfTheOther` is an expected failure.
+- **Fix.** The target skips the log as in that attempt, but then holds the result back. The range waits instead of being reported lost, and `status`
+  prints the `chainps remove --accept-data-loss` command for the process that wrote the damaged files. The rebuild ends once the map lists that
+  process as removed. So old rows are served only with two faulty directories and an operator's consent. It adds one field to the replica report.
+- **Tests.** `SyncedEpoch.TheCompleteLogOfOneMemberReplacesTheTruncatedSnapshotOfTheOther` checks the wait, and every push after the removal.
   `TheRangeIsReportedLostIfBothSnapshotsAreTruncated` must keep passing.

@@ -83,7 +83,14 @@ void RebuildTarget::plan_steps() {
       };
       if (std::ranges::none_of(joiners, has_log) && std::ranges::none_of(synced_members, has_log)) continue;
       auto link = source == server_.id ? nullptr : server_.acquire_link(config_, source, LinkDirection::kDownstream);
-      steps_.push_back({first_epoch, epoch, source, std::move(link)});
+      const auto crashed_member = std::ranges::find_if(synced_members, [&](ServerId member) {
+        return has_log(member) &&
+               !server_.map.find_server(source)->info.has_data_of(server_.map.find_server(member)->info);
+      });
+      Step& step = steps_.emplace_back(Step{first_epoch, epoch, source, std::move(link)});
+      if (crashed_member != synced_members.end()) step.crashed_member = *crashed_member;
+      step.has_all_log_files = step.crashed_member != ServerId{} || std::ranges::any_of(joiners, has_log);
+      if (step.has_all_log_files) ++intact_log_counts_[epoch];
     }
     first_epoch = epoch + 1;
   }
@@ -129,6 +136,24 @@ void RebuildTarget::finish_step() {
   steps_.pop_front();
 }
 
+bool RebuildTarget::try_skip_step() {
+  const Step& step = steps_.front();
+  if (step.crashed_member == ServerId{} || --intact_log_counts_[step.last_epoch] == 0) return false;
+  record_probe("incomplete_log_skipped");
+  write_warning("range {}: the log of {} continues in a snapshot that is missing, so another log is used",
+                to_underlying(config_.id), server_.map.format_names({step.source}));
+  skipped_writers_.push_back(step.crashed_member);
+  finish_step();
+  start_step();
+  return true;
+}
+
+ServerId RebuildTarget::find_awaited_removal() const {
+  const auto writer =
+      std::ranges::find_if_not(skipped_writers_, std::bind_front(&ClusterMap::is_removed, &server_.map));
+  return steps_.empty() && writer != skipped_writers_.end() ? *writer : ServerId{};
+}
+
 void RebuildTarget::request_batch(bool is_first) {
   if (Link* link = steps_.front().link.get()) {
     link->send_frame(ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kJoinerLogRequest,
@@ -154,10 +179,12 @@ void RebuildTarget::handle_link_frame(Link& link, Buffer frame) {
 
 void RebuildTarget::handle_batch(const Status& status, const std::vector<Buffer>& frames) {
   const Step& step = steps_.front();
-  const bool is_contiguous = std::ranges::all_of(frames, [&](const Buffer& frame) {
+  const auto refused_frame = std::ranges::find_if_not(frames, [&](const Buffer& frame) {
     const Epoch epoch = get_header<ChainHeader>(frame).epoch;
     return epoch < std::max(step.first_epoch, first_epoch_) || epoch > step.last_epoch || replay_frame(frame);
   });
+  const bool is_contiguous = refused_frame == frames.end();
+  if (!is_contiguous && get_frame_type(*refused_frame) == FrameType::kStreamEnd && try_skip_step()) return;
   if (!is_contiguous && is_loss_accepted(server_.map, config_)) {
     write_warning("range {} loses the entries after index {}, as an operator has accepted", to_underlying(config_.id),
                   former_log_->get_last_index());
@@ -195,8 +222,8 @@ ReplicaPhase RebuildTarget::get_phase() const {
   if (phase_ != ReplicaPhase::kCopying) return phase_;
   const auto has_crashed = [this](const Step& step) { return server_.map.has_crashed(step.source); };
   if (std::ranges::any_of(steps_, has_crashed)) return ReplicaPhase::kSourceCrashed;
-  const bool is_complete =
-      former_log_ && steps_.empty() && former_log_->get_durable_index() == former_log_->get_last_index();
+  const bool is_complete = former_log_ && steps_.empty() && find_awaited_removal() == ServerId{} &&
+                           former_log_->get_durable_index() == former_log_->get_last_index();
   return is_complete ? ReplicaPhase::kCaughtUp : ReplicaPhase::kCopying;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -47,6 +48,7 @@ class RebuildTarget final : public Role {
   void handle_link_frame(Link& link, Buffer frame) override;
   [[nodiscard]] ReplicaPhase get_phase() const override;
   [[nodiscard]] RangeLog* get_log() const override { return former_log_.get(); }
+  [[nodiscard]] ServerId find_awaited_removal() const override;
   std::unique_ptr<RangeLog> release_log() override;
 
  private:
@@ -55,7 +57,9 @@ class RebuildTarget final : public Role {
     Epoch first_epoch{};
     Epoch last_epoch{};
     ServerId source{};
-    std::shared_ptr<Link> link;  // Null if this server is the source.
+    std::shared_ptr<Link> link;      // Null if this server is the source.
+    bool has_all_log_files = false;  // Those of a member are not read while it lives, or after its stop.
+    ServerId crashed_member{};       // The synced member whose files the source has, if any.
   };
 
   void plan_steps();
@@ -65,6 +69,12 @@ class RebuildTarget final : public Role {
   void finish_step();
   void request_batch(bool is_first);
   void handle_batch(const Status& status, const std::vector<Buffer>& frames);
+  /// Call it if the log of the current step continues in a missing snapshot. Returns false unless another source has a
+  /// log of the same epochs.
+  ///
+  /// Invariant: a rebuild that has skipped a log ends only once an operator has removed its writer, which needs
+  /// --accept-data-loss. The other log has every push unless its directory is faulty too, but nothing can prove that.
+  bool try_skip_step();
   /// Returns false if entries before `frame` are missing, or if it ends a log whose snapshot is missing.
   bool replay_frame(const Buffer& frame);
 
@@ -78,6 +88,8 @@ class RebuildTarget final : public Role {
   std::optional<ReplicaLoader> loader_;
   std::vector<std::shared_ptr<Link>> finished_links_;  // A source would report a released link as broken.
   std::deque<Step> steps_;                             // The unfinished ones.
+  std::map<Epoch, size_t> intact_log_counts_;  // By Step::last_epoch: those with all log files that were not skipped.
+  std::vector<ServerId> skipped_writers_;
   std::optional<JoinerLogReader> local_reader_;
   ReplicaPhase phase_ = ReplicaPhase::kCopying;
 };

@@ -20,6 +20,8 @@ class Role : public LinkObserver {
   virtual void relay_request(Buffer /*request*/) {}  // NOLINT(performance-unnecessary-value-param): Member keeps it.
 
   [[nodiscard]] virtual ReplicaPhase get_phase() const = 0;
+  /// See ReplicaReport::awaited_removal.
+  [[nodiscard]] virtual ServerId find_awaited_removal() const { return {}; }
   /// The replica that the role serves or builds, if it has one yet.
   [[nodiscard]] virtual RangeLog* get_log() const = 0;
   /// Ends the role and returns its replica, or null if that is incomplete.

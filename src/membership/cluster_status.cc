@@ -44,7 +44,7 @@ std::string describe_connection_fault(const ClusterMap& map, const ServerViews& 
   return peers.empty() ? "" : "it cannot connect with " + map.format_names(peers);
 }
 
-std::string describe_rebuild(const RangeConfig& range, const ServerView& target) {
+std::string describe_rebuild(const ClusterMap& map, const RangeConfig& range, const ServerView& target) {
   const ReplicaReport* report = target.find_report(range);
   const ReplicaPhase phase = report != nullptr && report->epoch == range.epoch ? report->phase : ReplicaPhase::kCopying;
   if (phase == ReplicaPhase::kCaughtUp) {
@@ -53,6 +53,12 @@ std::string describe_rebuild(const RangeConfig& range, const ServerView& target)
   }
   if (phase == ReplicaPhase::kRebuildFailed) {
     return fmt::format("the rebuild on {} failed; waiting for a former member", target.info.name);
+  }
+  if (report != nullptr && report->epoch == range.epoch && report->awaited_removal != ServerId{}) {
+    return fmt::format(
+        "a snapshot of {} is damaged. The other log has every push, unless it is old or damaged too. To continue from "
+        "it: {}",
+        map.format_names({report->awaited_removal}), format_removal_command({report->awaited_removal}));
   }
   return fmt::format("rebuilding on the former member {}", target.info.name);
 }
@@ -124,7 +130,7 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
   if (has_files && std::ranges::none_of(range.members, is_available) && !is_rebuild_running(map, range)) {
     return describe_wait_for_files(map, range, stored_replicas);
   }
-  if (range.rebuild) return describe_rebuild(range, servers.at(range.rebuild->target));
+  if (range.rebuild) return describe_rebuild(map, range, servers.at(range.rebuild->target));
   std::vector<ServerId> failed = range.list_participants();
   std::erase_if(failed, [&](ServerId server) {
     // If all servers crash at once, closed connections are the only evidence until the failure timeout.

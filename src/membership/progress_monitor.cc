@@ -188,6 +188,13 @@ std::string ProgressMonitor::describe_stall(const RangeConfig& range) const {
       progress->second.participants != range.list_participants()) {
     return {};
   }
+  for (const ServerId participant : range.list_participants()) {
+    for (const ThreadView& thread : servers_.at(participant).threads) {
+      if (thread.heartbeat.write_error.empty()) continue;
+      return fmt::format("no progress for {} s: {} cannot write: {}", progress->second.stall / 1s,
+                         map_.format_names({participant}), thread.heartbeat.write_error);
+    }
+  }
   const StallDiagnosis diagnosis = diagnose_stall(range, servers_);
   return fmt::format("no progress for {} s: {} {}", progress->second.stall / 1s,
                      map_.format_names({diagnosis.receiver}), diagnosis.symptom);

@@ -157,9 +157,9 @@ class RebuildPlanner {
     if (is_loss_accepted(map_, range_)) return false;
     std::optional<LogIndex> applied_index;
     for (const Copy& copy : copies) {
-      const auto report = stored_replicas_.find({range_.id, copy.writer, copy.writer});
-      if (report == stored_replicas_.end() || !report->second) continue;
-      applied_index = std::max(applied_index.value_or(kNoLogIndex), report->second->last_index);
+      const auto report = stored_replicas_.applied_indexes.find({range_.id, copy.writer});
+      if (report == stored_replicas_.applied_indexes.end()) continue;
+      applied_index = std::max(applied_index.value_or(kNoLogIndex), report->second);
     }
     const bool is_behind =
         base.position.last_index < applied_index || base.position.last_index < range_.min_rebuilt_index;
@@ -214,8 +214,9 @@ class RebuildPlanner {
         find_copy(former_member.server, former_member.server, range_.has_synced_participant(former_member.server));
     replica.position = {former_member.eviction_epoch - 1, kMaxLogIndex};
     if (replica.state != CopyState::kInFiles) return replica;
-    const auto report = stored_replicas_.find({range_.id, replica.writer, replica.holder});
-    if (report == stored_replicas_.end()) return {replica.writer, CopyState::kUnread, {}, replica.position};
+    const auto report = stored_replicas_.file_positions.find({range_.id, replica.writer, replica.holder});
+    if (report == stored_replicas_.file_positions.end())
+      return {replica.writer, CopyState::kUnread, {}, replica.position};
     const std::optional<LogPosition>& position = report->second;
     if (!position) return {replica.writer, CopyState::kGone};
     replica.position = {position->epoch != kNoEpoch ? position->epoch : replica.position.epoch, position->last_index};
@@ -227,8 +228,9 @@ class RebuildPlanner {
     return range_.min_rebuilt_index != kNoLogIndex &&
            std::ranges::any_of(range_.former_members, [&](const FormerMember& former_member) {
              return std::ranges::any_of(map_.servers, [&](const ServerRecord& holder) {
-               const auto report = stored_replicas_.find({range_.id, former_member.server, holder.info.id});
-               return holder.is_available() && report != stored_replicas_.end() &&
+               const auto report =
+                   stored_replicas_.file_positions.find({range_.id, former_member.server, holder.info.id});
+               return holder.is_available() && report != stored_replicas_.file_positions.end() &&
                       report->second.value_or(LogPosition{}).last_index >= range_.min_rebuilt_index &&
                       !contains_value(range_.failed_inputs, RebuildInput{holder.info.id, former_member.server});
              });
@@ -269,7 +271,7 @@ class RebuildPlanner {
       if (returns_ >= needed) return {writer, CopyState::kCurrent, writer};
       // The remaining directory may be old. Only a manager that heard the server until its stop can check that, in
       // lacks_applied_entries().
-      if (!map_.is_stopped(writer) || !stored_replicas_.contains({range_.id, writer, writer}))
+      if (!map_.is_stopped(writer) || !stored_replicas_.applied_indexes.contains({range_.id, writer}))
         return {writer, CopyState::kAbsent};
     } else if (map_.is_removed(writer) || !has_left_files) {
       return {writer, CopyState::kGone};
@@ -292,17 +294,17 @@ class RebuildPlanner {
 
 /// The only readable directory of a synced epoch may be old. Disk durability checks this before a rebuild.
 bool lacks_applied_entries(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas) {
-  const auto find_position = [&](ServerId writer, ServerId holder) {
-    const auto report = stored_replicas.find({range.id, writer, holder});
-    return report != stored_replicas.end() ? report->second.value_or(LogPosition{}) : LogPosition{};
+  const auto rebuilt = stored_replicas.rebuilt_positions.find({range.id, range.rebuild->target});
+  if (map.durability != Durability::kMemory || range.snapshot_epoch == kNoEpoch ||
+      is_bug_seeded("short_rebuild_is_promoted") || rebuilt == stored_replicas.rebuilt_positions.end() ||
+      rebuilt->second.epoch != range.epoch)
+    return false;
+  const auto has_applied_more = [&](ServerId server) {
+    const auto index = stored_replicas.applied_indexes.find({range.id, server});
+    return index != stored_replicas.applied_indexes.end() && index->second > rebuilt->second.last_index;
   };
-  const LogPosition rebuilt = find_position(ServerId{}, range.rebuild->target);
-  return map.durability == Durability::kMemory && range.snapshot_epoch != kNoEpoch && rebuilt.epoch == range.epoch &&
-         !is_bug_seeded("short_rebuild_is_promoted") &&
-         (range.min_rebuilt_index > rebuilt.last_index ||
-          std::ranges::any_of(range.former_members, [&](const FormerMember& former_member) {
-            return find_position(former_member.server, former_member.server).last_index > rebuilt.last_index;
-          }));
+  return range.min_rebuilt_index > rebuilt->second.last_index ||
+         std::ranges::any_of(range.former_members, has_applied_more, &FormerMember::server);
 }
 
 }  // namespace

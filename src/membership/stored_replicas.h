@@ -8,31 +8,46 @@
 namespace chainps {
 
 /// The replica of `range` that the crashed server `writer` left in the data directory that `holder` has now.
-struct StoredReplicaKey {
+struct ReplicaFilesKey {
   RangeId range{};
   ServerId writer{};
   ServerId holder{};
 
-  auto operator<=>(const StoredReplicaKey&) const = default;
+  auto operator<=>(const ReplicaFilesKey&) const = default;
 };
 
-/// The position is nullopt if the files are missing or unreadable. If `holder` is `writer`, it is the applied index in
-/// the last heartbeat of that server, which a rebuild must reach. Without a `writer`, it is that of the replica that
-/// `holder` has rebuilt.
-using StoredReplicas = std::map<StoredReplicaKey, std::optional<LogPosition>>;
+/// The replica of `range` in the memory of `server`.
+struct ReplicaKey {
+  RangeId range{};
+  ServerId server{};
+
+  auto operator<=>(const ReplicaKey&) const = default;
+};
+
+/// What the heartbeats say about the inputs and the results of rebuilds.
+struct StoredReplicas {
+  /// nullopt if the files are missing or unreadable.
+  std::map<ReplicaFilesKey, std::optional<LogPosition>> file_positions;
+  /// From the last heartbeats of the servers that are not available. A rebuild must reach these.
+  std::map<ReplicaKey, LogIndex> applied_indexes;
+  /// Of the available servers that have caught up, which include the targets of complete rebuilds.
+  std::map<ReplicaKey, LogPosition> rebuilt_positions;
+
+  bool operator==(const StoredReplicas&) const = default;
+};
 
 inline StoredReplicas collect_stored_replicas(const ServerViews& servers) {
   StoredReplicas replicas;
   for (const auto& [id, server] : servers) {
     for (const ThreadView& thread : server.threads) {
       for (const StoredReplicaReport& report : thread.heartbeat.stored_replicas) {
-        replicas[{report.range, report.writer, id}] = report.position;
+        replicas.file_positions[{report.range, report.writer, id}] = report.position;
       }
       for (const ReplicaReport& report : thread.heartbeat.replicas) {
         if (!server.is_available()) {
-          replicas[{report.range, id, id}] = LogPosition{report.epoch, report.applied_index};
+          replicas.applied_indexes[{report.range, id}] = report.applied_index;
         } else if (report.phase == ReplicaPhase::kCaughtUp) {
-          replicas[{report.range, ServerId{}, id}] = LogPosition{report.epoch, report.last_index};
+          replicas.rebuilt_positions[{report.range, id}] = {report.epoch, report.last_index};
         }
       }
     }

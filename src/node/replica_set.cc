@@ -227,7 +227,10 @@ std::vector<WorkerId> ReplicaSet::sweep_sessions() {
 std::vector<ReplicaReport> ReplicaSet::build_reports() const {
   std::vector<ReplicaReport> reports;
   reports.reserve(replicas_.size());
-  for (const auto& [id, replica] : replicas_) reports.push_back(replica->build_report());
+  for (const auto& [id, replica] : replicas_) {
+    ReplicaReport& report = reports.emplace_back(replica->build_report());
+    if (const Role* role = replica->get_role()) report.awaited_removal = role->find_awaited_removal();
+  }
   return reports;
 }
 

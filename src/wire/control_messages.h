@@ -114,7 +114,8 @@ struct ReplicaReport {
   LogIndex last_index{};
   Epoch replay_epoch{};  // The first epoch of its ReplayLog, or 0 if it has none.
   uint64_t replay_bytes = 0;
-  Epoch snapshot_epoch{};  // The latest synced epoch of which it has a durable snapshot, or 0.
+  Epoch snapshot_epoch{};      // The latest synced epoch of which it has a durable snapshot, or 0.
+  ServerId awaited_removal{};  // If not 0, a rebuild is complete but for the damaged files of this server.
 };
 
 /// What a server has received as a joiner since it started, apart from the new entries that any member receives.

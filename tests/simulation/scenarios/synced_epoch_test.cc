@@ -1,5 +1,4 @@
 // With memory durability and fewer than three participants, a server that may be alive is not one of the two failures.
-#include <gtest/gtest-spi.h>
 #include "base/test_hooks.h"
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
@@ -235,33 +234,33 @@ void truncate_snapshots(VirtualDisk& disk) {
   }
 }
 
-// Expected failure: the rebuild fails at the log that continues in the truncated snapshot.
 TEST(SyncedEpoch, TheCompleteLogOfOneMemberReplacesTheTruncatedSnapshotOfTheOther) {
-  bool has_reported_loss = false;
   for (const bool is_head_damaged : {false, true}) {
-    Scenario scenario(kSlowSnapshotOptions, /*seed=*/1, /*is_traced=*/false);
-    scenario.start();
-    scenario.train_for(100ms);
-    SimulatedServer& damaged = scenario.get_member(is_head_damaged ? kHead : kMiddle);
-    SimulatedServer& intact = scenario.get_member(is_head_damaged ? kMiddle : kHead);
-    intact.data_disk.added_latency = 2ms;
-    SimulatedServer& paused = evict_tail(scenario);
-    scenario.wait_until("the first snapshot", [&] { return has_synced_snapshot(scenario, damaged); });
-    push_new_row(scenario);
-    scenario.train_for(50ms);
-    ASSERT_FALSE(has_synced_snapshot(scenario, intact));
-    cut_power_of_members(scenario);
-    truncate_snapshots(damaged.data_disk);
-    paused.resume();
-    restore_power(scenario.cluster);
-    try {
+    run_scenario(kSlowSnapshotOptions, [&](Scenario& scenario) {
+      SimulatedServer& damaged = scenario.get_member(is_head_damaged ? kHead : kMiddle);
+      SimulatedServer& intact = scenario.get_member(is_head_damaged ? kMiddle : kHead);
+      intact.data_disk.added_latency = 2ms;
+      SimulatedServer& paused = evict_tail(scenario);
+      scenario.wait_until("the first snapshot", [&] { return has_synced_snapshot(scenario, damaged); });
+      push_new_row(scenario);
+      scenario.train_for(50ms);
+      ASSERT_FALSE(has_synced_snapshot(scenario, intact));
+      cut_power_of_members(scenario);
+      truncate_snapshots(damaged.data_disk);
+      paused.resume();
+      restore_power(scenario.cluster);
+      // Nothing proves that the other log is complete, so the range waits for an operator, and is not reported lost.
+      scenario.wait_until("the rebuild", [&] {
+        const Role* role = paused.find_role(scenario.get_range());
+        return role != nullptr && role->find_awaited_removal() == damaged.info.id;
+      });
+      scenario.train_for(5s);
+      EXPECT_TRUE(scenario.get_range().members.empty());
+      EXPECT_FALSE(scenario.cluster.has_reported_loss());
+      accept_loss_of_server(scenario, damaged);
       expect_full_repair(scenario);
-    } catch (const Violation&) {
-      if (!scenario.cluster.has_reported_loss()) throw;
-      has_reported_loss = true;
-    }
+    });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_reported_loss), "has_reported_loss");
 }
 
 TEST(SyncedEpoch, TheRangeIsReportedLostIfBothSnapshotsAreTruncated) {

@@ -222,7 +222,8 @@ TEST_F(MapDecisionTest, TheNextProcessOnTheDirectoryOfASyncedMemberIsNeededAndMa
   Observations observations{.candidates = {make_server(4), make_server(5)}};
   for (const uint64_t index : {0, 1}) {
     observations.candidates[index].predecessors = {ServerId{2 + index}};
-    observations.stored_replicas[{RangeId{0}, ServerId{2 + index}, ServerId{4 + index}}] = {Epoch{2}, LogIndex{9}};
+    observations.stored_replicas.file_positions[{RangeId{0}, ServerId{2 + index}, ServerId{4 + index}}] = {Epoch{2},
+                                                                                                           LogIndex{9}};
   }
   apply_observations({.candidates = observations.candidates});
   EXPECT_EQ(count_needed_ranges(get_map(), ServerId{4}), 1);

@@ -17,9 +17,9 @@ class RebuildFromFiles : public testing::Test {
   }
 
   void set_last_heard_index(std::optional<LogIndex> index) {
-    const StoredReplicaKey key{range_.id, ServerId{1}, ServerId{1}};
-    stored_replicas_.erase(key);
-    if (index) stored_replicas_[key] = LogPosition{Epoch{5}, *index};
+    const ReplicaKey key{range_.id, ServerId{1}};
+    stored_replicas_.applied_indexes.erase(key);
+    if (index) stored_replicas_.applied_indexes[key] = *index;
   }
 
   void add_process(uint64_t id, uint64_t disk_id, ServerState state) {
@@ -30,14 +30,14 @@ class RebuildFromFiles : public testing::Test {
   /// The new process has the id 10 + `disk_id`.
   void return_disk(uint64_t disk_id, LogPosition position) {
     add_process(10 + disk_id, disk_id, ServerState::kServing);
-    stored_replicas_[{range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}] = position;
+    stored_replicas_.file_positions[{range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}] = position;
   }
 
   void set_stored_index(LogIndex index) { range_.min_rebuilt_index = index; }
 
   void return_corrupt_disk(uint64_t disk_id) {
     return_disk(disk_id, {});
-    stored_replicas_.at({range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}).reset();
+    stored_replicas_.file_positions.at({range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}).reset();
   }
 
   void reuse_address_after_stop(uint64_t id) {
