@@ -120,7 +120,6 @@ def test_restarted_server_is_not_ready_until_its_former_ranges_are_repaired(name
     wait_until(lambda: is_ready("server-0"))
 
 
-@pytest.mark.xfail(reason="/ready ignores a range that no server copies", raises=AssertionError, strict=False)
 def test_restarted_server_is_not_ready_while_no_server_can_copy_its_former_ranges(namespace_cluster):
     cluster = namespace_cluster
     cluster.configure_nodes(ranges=3)

@@ -28,7 +28,8 @@ class MapHistory {
   [[nodiscard]] bool has_reported_loss() const { return has_reported_loss_; }
   /// Whether fewer than replica_count have failed of the servers that took part in `range` since it last had
   /// replica_count members. One that may be alive never counts, whether or not it was replaced. Also false once an
-  /// operator has given up the disks of all participants of a synced epoch.
+  /// operator has given up the disks of all participants of a synced epoch. While `range` awaits a checkpoint,
+  /// only removed servers count.
   [[nodiscard]] bool must_survive(RangeId range, const ServerPredicate& is_dead) const;
 
  private:

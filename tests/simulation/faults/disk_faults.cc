@@ -7,8 +7,13 @@
 namespace chainps::simulation {
 namespace {
 
+/// Whether every range must survive the crash of all servers.
+bool is_on_disk(const Cluster& cluster) {
+  return is_durable(cluster) || std::ranges::all_of(cluster.get_map().ranges, &RangeConfig::awaits_checkpoint);
+}
+
 void cut_all_power(FaultContext& context) {
-  if (!is_durable(context.cluster)) return;
+  if (!is_on_disk(context.cluster)) return;
   Scheduler& scheduler = context.simulation.scheduler;
   for (uint64_t count = context.random.draw_integer(1, 3); count > 0; --count) {
     cut_power(context.cluster, context.random);
@@ -23,7 +28,7 @@ void cut_all_power(FaultContext& context) {
 
 /// The servers return one by one.
 void cut_some_power(FaultContext& context) {
-  if (!is_durable(context.cluster)) return;
+  if (!is_on_disk(context.cluster)) return;
   const SimulatedServer* survivor = &context.draw_server();
   for (SimulatedServer* server : context.cluster.list_live_servers()) {
     if (server == survivor || context.random.draw_boolean(30)) continue;

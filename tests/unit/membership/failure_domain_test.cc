@@ -111,6 +111,14 @@ TEST_F(FailureDomainTest, RepeatedFailuresDelayTheReturnExponentially) {
   EXPECT_EQ(measure_return_delay("b"), 5s);
 }
 
+TEST_F(FailureDomainTest, AStopWithoutADrainDelaysNoReturn) {
+  start_cluster("aabbcc", "aa");
+  advance_time(kHeartbeatInterval);
+  settle_map({.failures = {{ServerId{3}, ServerState::kStopping}}});
+  advance_time(kHeartbeatInterval);
+  EXPECT_TRUE(monitor.list_backoff_domains().empty());
+}
+
 TEST_F(FailureDomainTest, ARestartedServerStaysASpareWithoutMemory) {
   start_cluster("abc", "a");
   limits[ServerId{102}] = 0.5;
