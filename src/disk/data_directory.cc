@@ -282,8 +282,10 @@ void DataDirectory::remove_obsolete_inherited_files() {
     const auto needs_file = [&](const RangeConfig& range) {
       return name.arc.contains(range.arc) && std::ranges::any_of(range.list_referenced_servers(), is_owner);
     };
+    // Managers that have not noticed its end may yet make it a joiner. Only its markers then show that it logged
+    // nothing.
     const bool is_obsolete = (name.cluster == map_.cluster_id || name.cluster == ClusterId{}) &&
-                             std::ranges::none_of(map_.ranges, needs_file);
+                             !map_.is_available(name.server) && std::ranges::none_of(map_.ranges, needs_file);
     if (is_obsolete) remove_inherited_file(name);
     return is_obsolete;
   });

@@ -69,7 +69,8 @@ bool MapHistory::must_survive(RangeId range, const ServerPredicate& is_dead) con
   };
   const RangeConfig* config = get_latest_map().find_range(range);
   const bool is_on_disk = config != nullptr && config->awaits_checkpoint();
-  return std::ranges::count_if(repair.participants, is_on_disk ? ServerPredicate(is_removed) : has_failed) < get_latest_map().replica_count &&
+  return std::ranges::count_if(repair.participants, is_on_disk ? ServerPredicate(is_removed) : has_failed) <
+             get_latest_map().replica_count &&
          std::ranges::none_of(repair.synced_epochs, are_removed);
 }
 
