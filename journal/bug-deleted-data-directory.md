@@ -13,10 +13,10 @@
 - **Both are undone.** Untried: follow the directory, but adopt one at the path that has the server's `disk-id`.
   A permanent write error would evict all servers while the only copy of the model is in their memory.
 - **Related.** Servers now [follow a renamed directory](bug-stop-misses-moved-directory.md).
-- **Partial fix.** With disk durability, a server checks at its stop whether its lock file is unlinked and its path has no `disk-id`. If so, it refuses the request of
+- **Partial fix, since replaced by [a descriptor](data-directory-descriptor.md).** With disk durability, a server checks at its stop whether its lock file is unlinked and its path has no `disk-id`. If so, it refuses the request of
   `chainps stop`, which fails, and keeps serving, so that a checkpoint can save the model. After a signal it exits with 1. Nothing is written again, and the deletion of
   single files is not detected. Test: `test_stop_fails_and_keeps_the_model_after_its_files_were_deleted`.
-- **Tests.** The expected failures in `tests/cluster/test_deleted_files.py`.
+- **Tests.** `tests/cluster/test_deleted_files.py`.
 
 An independent, model-run check of the refusal found that a thread without replicas accepted the request, and stopped the whole server. The map
 now decides whether the server is needed. The test's case with 8 threads fails without that. No cost.

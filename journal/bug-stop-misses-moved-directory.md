@@ -16,5 +16,5 @@
 - **Regression:** A second check linked the path to an empty disk, because the first was full. The save followed the old directory, and was lost with it.
   With memory durability, a new directory or symbolic link at the path now takes precedence again, unless a server has used its target.
 - **Earlier stop:** One stop marker in the moved copy disabled the search at the original path, so `up` served old rows. The commands now refuse.
-- **Open:** Pushes that are synced after a move to another file system go to deleted logs, so the advised recovery then reports a loss. With disk durability
+- **What stayed open, until [a descriptor](data-directory-descriptor.md) replaced this fix:** Pushes that are synced after a move to another file system go to deleted logs, so the advised recovery then reports a loss. With disk durability
   and no `chainps stop`, `up` serves old rows. `down` in the new directory, while the cluster runs, takes it for a copy and reports a loss.
