@@ -30,10 +30,4 @@ void wait_for_restore(const ClusterFile& cluster, Duration timeout, const Progre
 /// Both of the above. If the servers are stopped, it waits a day for their start.
 Manifest restore_checkpoint(const ClusterFile& cluster, const RestoreOptions& options);
 
-// For the launcher, which loads the rows itself.
-void prepare_restore(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout,
-                     bool assumes_stopped);
-ClusterId load_new_cluster(const ClusterFile& cluster, const CheckpointDirectory& checkpoint, Duration timeout);
-void finish_restore(const ClusterFile& cluster, Duration timeout, std::optional<ClusterId> loaded_cluster = {});
-
 }  // namespace chainps

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/containers.h"
+#include "checkpoint_tools/directory.h"
 #include "checkpoint_tools/verification.h"
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"

@@ -14,7 +14,7 @@ constexpr size_t kLineageLength = 32;
 constexpr size_t kMaxRecoveryCount = 32;
 /// Heartbeats announce new maps sooner. This read detects an outage or a rollback of the store.
 constexpr Duration kReadInterval = 500ms;
-/// Shorter than the 5 s for which a restore waits for a silent manager, after it has locked that out of the store.
+/// Bounds the time for which a manager that has missed a restore gives new servers the replaced map.
 constexpr Duration kMaxStoreAccessAge = 3 * kReadInterval;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kWriteCheckInterval = 2s;
