@@ -8,9 +8,9 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, NoReturn, Self, TypeAlias
+from typing import Any, NoReturn, Protocol, Self, TypeAlias
 
 from numpy.typing import ArrayLike
 
@@ -33,9 +33,6 @@ from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
 from chainps.table import Ids, Rows, Table
-
-if TYPE_CHECKING:
-    from chainps.torch.pending_gradients import PendingGradients
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
@@ -83,6 +80,10 @@ def connect(
     return client
 
 
+class _Setup(Protocol):
+    def finish(self) -> None: ...
+
+
 class Client:
     """A session, as returned by `connect`. It retries through failovers by itself.
 
@@ -103,25 +104,13 @@ class Client:
         self._shared_step_counts: collections.Counter[int] = collections.Counter()
         self._rank_step_counts: dict[int, int] = {}  # Those numbers as of each rank's last step with a gradient.
         self._has_rank_stepped = False  # Whether pulls may lack any of those steps.
-        self._pending_gradients: PendingGradients | None = None  # Of that backward pass.
+        self._pending_gradients: Any = None  # The chainps.torch.PendingGradients of that backward pass.
         self._has_concurrent_pushes = False  # Whether any push was asynchronous, or not made by the main thread.
         self._is_bfloat16 = False
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
         self._sync_count = 0
         self._own_workers = {native.get_worker_hash()}  # With all present and former ranks of this client's jobs.
-        self._write_step_count = 0  # The steps that writes to parameters have taken in the batches of jobs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
-        # Sets of tables hold ids, because a new table with the name of a dropped one has none of its writes.
-        self._resumed_tables: set[int] = set()  # Of each of these jobs, until the program has reached its position.
-        self._initialized_tables: set[int] = set()  # Those that existed at the last save of any of these jobs.
-        # By the name of such a table, the error of an ignored write, unless the program turns out to be repeating it.
-        self._ignored_write_errors: dict[str, ConflictError] = {}
-        # While a restarted program repeats code outside a job's loop, and the servers have training that followed that
-        # code: the job's tables, writes to which are skipped.
-        self._skipped_tables: set[int] = set()
-        # By the name of each job that the program may have left, after a complete epoch or by `break`: its tables, and
-        # a function that stores that training has continued outside it.
-        self._complete_jobs: dict[str, tuple[set[str], Callable[[], None]]] = {}
         # Table ids and operator names of the scalings and additions that were interrupted since the last push.
         self._interrupted_edits: set[tuple[int, str]] = set()
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
@@ -131,9 +120,13 @@ class Client:
         self._timeout = _DEFAULT_TIMEOUT_S if timeout is None else timeout
         self._auxiliary_client: Client | None = None
         self._job_sessions: dict[str, Client] = {}  # Each writes the state of a job, and is closed with this client.
-        # Each publishes writes to the parameters of chainps.torch. By key, then by owner. Any use of a table runs those
-        # whose key is its name.
-        self._deferred_writes: dict[Hashable, dict[object, Callable[[], None]]] = {}
+        self._optimizer_step_count = 0  # Of chainps.torch.Optimizer.
+        # The modules of chainps.torch that are in setup, with the names of their tables, in the order of construction.
+        self._setups: weakref.WeakKeyDictionary[_Setup, set[str]] = weakref.WeakKeyDictionary()
+        self._deferred_writes: dict[object, Callable[[], None]] = {}  # By owner. Each sends writes to parameters.
+        self._state_checks: dict[
+            object, Callable[[], None]
+        ] = {}  # By owner. Each raises if a saved state was modified.
         self._sync_handlers: list[Callable[[], None]] = []  # Each updates local copies after a sync.
         self._deferred_write_lock = threading.RLock()
         weakref.finalize(self, _close_abandoned_client, native)
@@ -200,7 +193,6 @@ class Client:
     def drop_table(self, name: str, *, timeout: float | None = None) -> None:
         """Deletes a table and its rows. After a timeout, call it again to finish."""
         self._native.drop_table(convert_string("name", name), convert_timeout(timeout))
-        self._ignored_write_errors.pop(name, None)
 
     def pull(self, ids: Mapping[Table, Ids], *, timeout: float | None = None) -> dict[Table, Rows]:
         """Reads rows of several tables in one round trip. They reflect every push acknowledged to this worker."""
@@ -308,10 +300,14 @@ class Client:
     def close(self, timeout: float | None = None) -> None:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
         try:
+            if is_failure := not _is_success(sys.exc_info()[1]):  # A `finally` clause may call close().
+                for setup in list(self._setups):  # The exception may have interrupted an initialization.
+                    self._remove_deferred_write(setup)
+                self._setups.clear()
             with contextlib.suppress(ClosedError):  # At exit, the finalizers may precede the program's handler.
                 timeout = self._run_deferred_writes(timeout)
-            if self._ignored_write_errors and _is_success(sys.exc_info()[1]):  # A `finally` clause may call close().
-                raise self._ignored_write_errors.popitem()[1]
+            if not is_failure:
+                self._check_states()
         finally:
             self._end_deferred_writes()
             self._native.close(convert_timeout(timeout))
@@ -329,17 +325,26 @@ class Client:
                 self._auxiliary_client = self._open_session(None)
             return self._auxiliary_client
 
-    def _defer_write(self, key: Hashable, write: Callable[[], None], owner: object = None) -> None:
+    def _finish_setups(self, *table_names: str) -> None:
+        """Ends the setup of the modules that have any of `table_names`, or by default of all."""
+        if self._setups:
+            with self._deferred_write_lock:
+                for setup, names in list(self._setups.items()):
+                    if not table_names or not names.isdisjoint(table_names):
+                        setup.finish()
+
+    def _check_states(self) -> None:
+        for check_state in list(self._state_checks.values()):
+            check_state()
+
+    def _defer_write(self, owner: object, write: Callable[[], None]) -> None:
         if not self._deferred_writes:
             atexit.register(self._run_deferred_writes_at_exit)  # This also keeps the client from garbage collection.
-        self._deferred_writes.setdefault(key, {})[owner] = write
+        self._deferred_writes[owner] = write
 
-    def _remove_deferred_write(self, key: Hashable, owner: object = None) -> None:
-        writes = self._deferred_writes.get(key, {})
-        if writes.pop(owner, None) and not writes:
-            del self._deferred_writes[key]
-            if not self._deferred_writes:
-                atexit.unregister(self._run_deferred_writes_at_exit)
+    def _remove_deferred_write(self, owner: object) -> None:
+        if self._deferred_writes.pop(owner, None) and not self._deferred_writes:
+            atexit.unregister(self._run_deferred_writes_at_exit)
 
     def _run_deferred_writes_at_exit(self) -> None:
         if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
@@ -352,30 +357,26 @@ class Client:
         except Error as error:
             logging.getLogger("chainps").warning("sending writes to parameters at exit failed: %s", error)
 
-    def _run_deferred_write(self, key: Hashable) -> None:
-        if key in self._deferred_writes:
-            with self._deferred_write_lock:
-                for owner in list(self._deferred_writes.get(key, ())):
-                    if write := self._deferred_writes.get(key, {}).get(owner):  # An earlier one may have run it.
-                        write()
-
     def _run_deferred_writes(self, timeout: float | None = None) -> float | None:
         """Returns what remains of `timeout`."""
         self._update_count += 1
-        if not self._deferred_writes and self._auxiliary_client is None:
+        if not self._deferred_writes and not self._setups and self._auxiliary_client is None:
             return convert_timeout(timeout)
         with share_timeout(timeout):
-            for key in list(self._deferred_writes):
-                self._run_deferred_write(key)
+            self._finish_setups()
+            with self._deferred_write_lock:
+                for write in list(self._deferred_writes.values()):
+                    write()
             if self._auxiliary_client is not None:
                 self._auxiliary_client.flush()
             return convert_timeout(None)
 
     def _end_deferred_writes(self) -> None:
         self._sync_handlers.clear()
-        for key, writes in list(self._deferred_writes.items()):
-            for owner in list(writes):
-                self._remove_deferred_write(key, owner)
+        self._setups.clear()
+        self._state_checks.clear()
+        for owner in list(self._deferred_writes):
+            self._remove_deferred_write(owner)
         while self._job_sessions:
             _close_abandoned_client(self._job_sessions.popitem()[1]._native)
         auxiliary_client, self._auxiliary_client = self._auxiliary_client, None
@@ -405,10 +406,6 @@ class Client:
         self._shared_step_counts.clear()
         self._rank_step_counts.clear()
 
-    def _get_push_position(self) -> int:
-        """Returns a number that changes with each acknowledged push, except writes to parameters."""
-        return self._native.get_last_step() - self._write_step_count
-
     def _admit_push(
         self,
         pushes: list["_native.Push"],
@@ -424,12 +421,8 @@ class Client:
         window = self._get_push_window()
         if window is None and step is None and not is_assignment and not self._is_auxiliary:
             _refuse_push_in_repeated_batch()
-        if self._complete_jobs and (window is None or self._complete_jobs.keys() != {window.job_name}):
-            self._record_later_stage(_list_table_names(pushes))
         if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write):
             return False
-        if self._skipped_tables and (window is not None or self._skipped_tables & {p[0].get_id() for p in pushes}):
-            self._skipped_tables = set()  # The program has passed the code that it repeats.
         if not is_write:
             self._interrupted_edits.clear()
         if threading.get_ident() != threading.main_thread().ident:
@@ -440,20 +433,6 @@ class Client:
 
     def _mark_repeating_thread(self) -> None:
         _repeating_thread.get_client, _repeating_thread.pid = weakref.ref(self), os.getpid()
-
-    def _record_later_stage(self, table_names: set[str] | None = None) -> None:
-        """Call it before a push to `table_names`, or with None before the batches of another job.
-
-        Invariant: the record precedes that training, so no restart repeats a write between the stages on top of it.
-        """
-        running_jobs, window = set(), self._get_push_window()
-        while window is not None:
-            running_jobs.add(window.job_name)
-            window = window.outer_window
-        for name, (trained_names, write_record) in list(self._complete_jobs.items()):
-            if name not in running_jobs and (table_names is None or table_names & trained_names):
-                write_record()
-                self._complete_jobs.pop(name, None)
 
     def _run_push(self, send: Callable[[_native.PushReceipt], Value]) -> Value:
         """Sends a push that `_admit_push` has admitted."""
@@ -469,9 +448,7 @@ class Client:
         if not has_job_step:
             self._assign_without_step([push])
         elif self._admit_push(pushes := [push], None, None, is_write=True):
-            last_step = self._native.get_last_step()
             self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
-            self._write_step_count += self._native.get_last_step() - last_step
         self._native.flush(convert_timeout(None))
 
     def _assign_without_step(self, pushes: list["_native.Push"]) -> None:
@@ -495,10 +472,6 @@ def _refuse_push_in_repeated_batch() -> None:
             f"job {window.job_name!r} of another client is repeating a batch, so this push could be applied twice; "
             "push through the job's client, pass step, or push only if job.is_repeat is False"
         )
-
-
-def _list_table_names(pushes: list["_native.Push"]) -> set[str]:
-    return {push[0].get_spec().name for push in pushes}
 
 
 def _is_success(exception: BaseException | None) -> bool:

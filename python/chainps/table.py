@@ -54,7 +54,7 @@ class Table:
 
     def pull_optimizer_state(self, ids: ArrayLike, *, timeout: float | None = None) -> Rows:
         """Returns each row's optimizer state, in the layout that include/chainps/table_spec.h specifies."""
-        self.client._run_deferred_write(self.name)
+        self.client._finish_setups(self.name)
         id_array = convert_ids(ids)
         state = np.empty((*id_array.shape, self._native.get_spec().get_state_dim()), np.float32)
         self.client._native.pull_optimizer_state([(self._native, id_array, state)], convert_timeout(timeout))
@@ -62,12 +62,12 @@ class Table:
 
     def count_rows(self, *, timeout: float | None = None) -> int:
         """Returns the number of rows that any worker has written."""
-        self.client._run_deferred_write(self.name)
+        self.client._finish_setups(self.name)
         return self.client._native.count_rows(self._native, convert_timeout(timeout))
 
     def list_ids(self, *, timeout: float | None = None) -> NDArray[np.uint64]:
         """Returns the ids of the rows that any worker has written, in ascending order."""
-        self.client._run_deferred_write(self.name)
+        self.client._finish_setups(self.name)
         return self.client._native.list_ids(self._native, convert_timeout(timeout))
 
     def push(
@@ -101,7 +101,7 @@ class Table:
             convert_values(f"state of table {self.name!r}", state, shape),
             None,
         )
-        self.client._run_deferred_write(self.name)
+        self.client._finish_setups(self.name)
         if self.client._admit_push(pushes := [push], step, timeout):
             assign_state = self.client._native.assign_optimizer_state
             self.client._run_push(
@@ -110,7 +110,7 @@ class Table:
 
     def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:
         """Returns the converted ids and the shape of their values."""
-        self.client._run_deferred_write(self.name)
+        self.client._finish_setups(self.name)
         if ids is not None:
             id_array = convert_ids(ids)
             return id_array, (*id_array.shape, self.dim)

@@ -215,7 +215,7 @@ def test_error_after_an_interrupt_names_a_way_to_continue_without_that_push(clie
     assert client.last_step == 2
 
 
-@pytest.mark.parametrize("continuation", ["forget", "retry", "retry_unsubmitted"])
+@pytest.mark.parametrize("continuation", ["forget", "retry"])
 def test_skipped_gradient_of_an_interrupted_step_is_applied_once(client, table, monkeypatch, continuation):
     torch = pytest.importorskip("torch", minversion="2.3")
     chainps_torch = importlib.import_module("chainps.torch")
@@ -224,10 +224,8 @@ def test_skipped_gradient_of_an_interrupted_step_is_applied_once(client, table, 
     model(torch.tensor([1])).sum().backward()
     local_optimizer.step()
     local_optimizer.zero_grad()
-    # The auxiliary client creates an anonymous worker's step count before that worker's first push.
-    target = chainps_torch.sessions.get_auxiliary_client(client) if continuation == "retry_unsubmitted" else client
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr(target, "_native", InterruptingProxy(target._native, "push"))
+        patch.setattr(client, "_native", InterruptingProxy(client._native, "push"))
         optimizer.step()
     if continuation == "forget":
         client.forget_timed_out_pushes()

@@ -1,6 +1,5 @@
 """A saved state brings the same model back, and loading one erases no training unnoticed."""
 
-import contextlib
 import copy
 import io
 import time
@@ -141,17 +140,20 @@ def test_distributed_checkpoint_refuses_optimizers_with_common_parameters(client
 
 
 @pytest.mark.parametrize("size", SIZES)
-def test_distributed_checkpoint_loads_in_place(client, size, tmp_path):
+def test_distributed_checkpoint_in_place_needs_load_state_dict(client, size, tmp_path):
     model = build_model(client, size)
     expected = train_model(model, optimizer := Optimizer(model), ALL_IDS[:5])
     distributed_checkpoint.async_save({"model": model.state_dict()}, checkpoint_id=tmp_path).result()
     train_model(model, optimizer, ALL_IDS)
     distributed_checkpoint.load({"model": model.state_dict()}, checkpoint_id=tmp_path)
-    assert model(ALL_IDS).tolist() == expected
-    train_model(model, optimizer, ALL_IDS)
+    for module, inputs in [(model[0], ALL_IDS), (model[1], torch.ones(4))]:
+        with pytest.raises(chainps.UnsupportedOperationError, match="is a copy"):
+            module(inputs)
     state = {"model": model.state_dict()}
-    client.flush()
     distributed_checkpoint.load(state, checkpoint_id=tmp_path)
+    client.flush()
+    model.state_dict()
+    model.load_state_dict(state["model"])
     assert model(ALL_IDS).tolist() == expected
 
 
@@ -187,14 +189,12 @@ def test_state_of_rank_0_has_the_step_of_a_slower_rank(tmp_path, monkeypatch):
         torch.multiprocessing.spawn(save_and_roll_back, (cluster.cluster_file, tmp_path), nprocs=2)
 
 
-def test_write_to_a_state_takes_effect_or_is_refused(client):
+def test_write_to_a_state_is_refused(client):
     embedding = Embedding(10, 4, client=client, name="item")
-    embedding.state_dict()["weight"][3] = 7
-    assert embedding([3]).tolist() == [[7] * 4]
     state = embedding.state_dict()
     expected = train_model(embedding, Optimizer(embedding), ALL_IDS)
     state["weight"][3] = 8
-    with pytest.raises(chainps.ConflictError, match="predates the last push"):
+    with pytest.raises(chainps.UnsupportedOperationError, match="'weight' was modified, but is a copy"):
         embedding([3])
     assert embedding(ALL_IDS).tolist() == expected
 
@@ -202,14 +202,14 @@ def test_write_to_a_state_takes_effect_or_is_refused(client):
 @pytest.mark.parametrize("module_index", [0, 1], ids=["embedding", "dense"])
 def test_pushes_of_other_workers_are_overwritten_only_on_request(cluster, client, module_index):
     model = build_model(client)
-    train_model(model, Optimizer(model), ALL_IDS)
     with cluster.connect() as other_client:
         other_model = build_model(other_client)
         other_optimizer = Optimizer(other_model[module_index])
         train_model(other_model, other_optimizer, ALL_IDS)
+        other_client.flush()
         state, saved_predictions = copy.deepcopy(model.state_dict()), model(ALL_IDS).tolist()
         train_model(model, Optimizer(model), ALL_IDS)
-        model.load_state_dict(state)  # The state has all pushes of the other worker.
+        model.load_state_dict(state)  # The other worker has pushed only before this one began to train.
 
         train_model(other_model, other_optimizer, ALL_IDS)
         client.sync()
@@ -225,7 +225,7 @@ def test_pushes_of_other_workers_are_overwritten_only_on_request(cluster, client
 
 
 def test_restarted_worker_cannot_resume_at_last_step_over_older_rows():
-    with chainps.LocalCluster(ranges=4) as cluster:  # Other tests would count a named worker's pushes as foreign.
+    with chainps.LocalCluster(ranges=4) as cluster:
         with cluster.connect("trainer") as client:
             model = build_model(client)
             expected = train_model(model, optimizer := Optimizer(model), ALL_IDS)
@@ -270,30 +270,44 @@ def test_table_that_exceeds_the_memory_is_refused_when_it_is_saved(client, monke
         build_model(client).state_dict()
 
 
-def load_during_first_push(cluster, client, name):
-    model = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1))
+@pytest.mark.parametrize("kind", ["embedding", "dense", "optimizer"])
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_load_reports_and_keeps_a_simultaneous_push(cluster, client, name, kind, has_trained):
+    options, layer = {"client": client, "name": name, "optimizer": chainps.Adagrad(1)}, nn.Embedding(1, 1)
+    model = Dense(layer, **options) if kind == "dense" else Embedding.from_pretrained(layer.weight, False, **options)
+    optimizer, (weight,) = Optimizer(model), model.parameters()
+    client.flush()
+    target = optimizer if kind == "optimizer" else model
+    state = save_and_load(target.state_dict())
+    (state["state"][0]["rows"]["values"] if kind == "optimizer" else next(iter(state.values()))).fill_(7)
+    if has_trained:
+        optimizer.step(lambda: model(torch.tensor(0)).backward())
+    pushed_rows = []
 
-    def push_and_overwrite(ids, rows, overwrite_rows=model.weight.matrix.overwrite_rows):
+    def read_row(table):
+        return table.pull([0])[0, 0], table.pull_optimizer_state([0])[0, 0]
+
+    def push_and_write(*arguments, send_write=client._send_write, **options):
         with cluster.connect(name) as trainer:
-            trainer.get_table(name).push([0], [[-1]])
-        overwrite_rows(ids, rows)
+            (table := trainer.get_table(weight.table.name)).push([0], torch.ones(1, table.dim))
+            pushed_rows.append(read_row(table))
+        send_write(*arguments, **options)
 
-    with mock.patch.object(model.weight.matrix, "overwrite_rows", push_and_overwrite):
-        model.load_state_dict({"weight": torch.full((1, 1), 7.0)})
-
-
-def test_load_reports_a_worker_that_has_begun_to_train_meanwhile(name):
     with (
-        chainps.LocalCluster(ranges=4) as cluster,
-        cluster.connect() as client,
+        mock.patch.object(client, "_send_write", push_and_write),
         pytest.raises(chainps.ConflictError, match="began to train"),
     ):
-        load_during_first_push(cluster, client, name)
+        target.load_state_dict(state)
+    assert [read_row(weight.table)] == pushed_rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the servers have no conditional write")
-def test_load_erases_no_simultaneous_push(name):
+def test_load_does_not_erase_training_that_a_checkpoint_has_restored(tmp_path):
     with chainps.LocalCluster(ranges=4) as cluster, cluster.connect() as client:
-        with contextlib.suppress(chainps.ConflictError):
-            load_during_first_push(cluster, client, name)
-        assert client.get_table(name).pull([0]).item() != 7
+        model = build_model(client)
+        state = save_and_load(model.state_dict())
+        train_model(model, Optimizer(model), ALL_IDS)
+        client.save_checkpoint(tmp_path / "checkpoint")
+    with chainps.LocalCluster(restore=tmp_path / "checkpoint") as cluster, cluster.connect() as client:
+        for index, module in enumerate(build_model(client)[:2]):
+            with pytest.raises(chainps.ConflictError, match="other workers"):
+                module.load_state_dict({key[2:]: entry for key, entry in state.items() if key.startswith(str(index))})

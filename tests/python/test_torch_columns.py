@@ -8,7 +8,7 @@ import torch
 
 pytest.importorskip("torch", minversion="2.3")
 
-from chainps.torch import Embedding, Optimizer
+from chainps.torch import Embedding, Optimizer, overwrite_server_rows
 
 ID_COUNT = 50
 
@@ -111,7 +111,8 @@ def test_update_between_lookups_is_visible(cluster, client, modules, matrix, upd
     if update == "push":
         Optimizer(modules).step(lambda: modules[1].weight.sum().backward())
     elif update == "write":
-        modules[1].weight.data.zero_()
+        with overwrite_server_rows():
+            modules[1].weight.data.zero_()
     else:
         with cluster.connect() as other_client:
             other_client.get_table(modules[1].table.name).push(matrix[:, 1], torch.ones(8, 2))

@@ -11,11 +11,11 @@ pytest.importorskip("torch", minversion="2.3")
 
 import chainps
 from chainps._arguments import share_timeout
-from chainps.torch import Dense, Embedding, Optimizer
+from chainps.torch import Dense, Embedding
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
-WRITE_KINDS = ["initialization", "dense initialization", "dense", "state entry"]
+WRITE_KINDS = ["initialization", "dense initialization", "dense"]
 
 
 def defer_write(client, name, kind):
@@ -27,7 +27,7 @@ def defer_write(client, name, kind):
         model = layer = Embedding(1, 1, client=client, name=name, initializer=chainps.Zeros())
     if "initialization" not in kind:
         model(torch.tensor([0])).sum().backward()
-    (model.state_dict()["weight"] if kind == "state entry" else layer.weight.detach()).fill_(5)
+    layer.weight.detach().numpy().fill(5) if kind == "dense" else layer.weight.detach().fill_(5)
     return layer.weight.table
 
 
@@ -55,25 +55,11 @@ def interrupt_flush(client, monkeypatch):
         client.flush()
 
 
-@pytest.mark.parametrize("kind", ["dense", "state entry"])
-def test_flush_sends_the_write_of_an_interrupted_flush(client, name, kind, monkeypatch):
-    table = defer_write(client, name, kind)
+def test_flush_sends_the_write_of_an_interrupted_flush(client, name, monkeypatch):
+    table = defer_write(client, name, "dense")
     interrupt_flush(client, monkeypatch)
     client.flush()
     assert table.pull([0]).item() == 5
-
-
-def test_flush_sends_the_optimizer_state_of_an_interrupted_flush(client, name, monkeypatch):
-    model = Embedding(1, 1, client=client, name=name, optimizer=chainps.Adagrad())
-    optimizer, states, expected_rows = Optimizer(model), [], []
-    for _ in range(2):
-        optimizer.step(lambda: model(torch.tensor([0])).sum().backward())
-        states.append(optimizer.state_dict()["state"])
-        expected_rows.append(model.table.pull_optimizer_state([0]).tolist())
-    states[1][0]["rows"] = states[0][0]["rows"]
-    interrupt_flush(client, monkeypatch)
-    client.flush()
-    assert model.table.pull_optimizer_state([0]).tolist() == expected_rows[0]
 
 
 @pytest.mark.parametrize("is_dense", [False, True])
@@ -118,11 +104,11 @@ def test_close_succeeds_in_an_exit_handler_that_follows_the_finalizer(cluster, n
 def test_deferred_write_to_a_dense_does_not_hide_the_failure_of_a_push(client, name):
     dense = chainps.torch.Dense(layer := torch.nn.Linear(1, 1), client=client, name=name)
     dense(torch.ones(1)).backward()
-    alias = layer.weight.detach()
+    alias = layer.weight.detach().numpy()
     table = client.create_table(f"{name} dropped", 1)
     client.drop_table(table.name)
     table.push_async([0], [[1]])
-    alias.fill_(7)
+    alias.fill(7)
     with pytest.raises(chainps.NotFoundError):
         client.flush()
     client.flush()
@@ -132,11 +118,11 @@ def test_deferred_write_to_a_dense_does_not_hide_the_failure_of_a_push(client, n
 def test_deferred_write_to_a_dropped_dense_does_not_hide_the_failure_of_a_push(client, name):
     dense = chainps.torch.Dense(layer := torch.nn.Linear(1, 1), client=client, name=name)
     dense(torch.ones(1)).backward()
-    alias = layer.weight.detach()
+    alias = layer.weight.detach().numpy()
     table = client.create_table(f"{name} dropped", 1)
     client.drop_table(table.name)
     client.drop_table(f"{name}.weight")
     table.push_async([0], [[1]])
-    alias.fill_(7)
+    alias.fill(7)
     with pytest.raises(chainps.NotFoundError):
         client.flush()

@@ -14,7 +14,7 @@ from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_di
 pytest.importorskip("torch", minversion="2.3")
 
 import chainps
-from chainps.torch import Dense, Embedding, Optimizer
+from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
@@ -59,7 +59,8 @@ def add_to_data(weight):
 
 
 def replace_data(weight):
-    weight.data = weight.data + 10
+    with overwrite_server_rows():
+        weight.data = weight.data + 10
 
 
 ADDITIONS = [lambda weight: weight.data.add_(10), lambda weight: weight.add_(10), add_to_data]
@@ -172,7 +173,7 @@ def test_dtype_conversion_is_no_write(cluster, client, name, is_trainer):
 def test_flush_applies_its_timeout_to_a_deferred_write():
     with chainps.LocalCluster(ranges=1) as cluster, cluster.connect() as client:
         model = build_trained_model(client, "head")
-        model.module.weight.detach().add_(1)
+        model.module.weight.detach().numpy()[:] += 1
         pids = [server["pid"] for server in cluster.get_status()["servers"]]
 
         def signal_servers(signal_number):
@@ -222,6 +223,7 @@ def test_first_read_after_a_step_may_be_inside_a_gradient_transform(client, name
 
 def test_sync_updates_the_buffers_of_the_inner_module(cluster, client, name):
     trainer = Dense(nn.BatchNorm1d(1, momentum=1), client=client, name=name)
+    client.flush()
     with cluster.connect() as other_client:
         evaluator = Dense(nn.BatchNorm1d(1), client=other_client, name=name, create=False).eval()
         trainer(torch.tensor([[1.0], [3.0]]))

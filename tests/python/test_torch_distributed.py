@@ -23,7 +23,7 @@ from torch.utils.checkpoint import checkpoint
 pytest.importorskip("torch", minversion="2.3")
 
 import chainps
-from chainps.torch import Dense, Embedding, Optimizer, resume
+from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows, resume
 
 RANK_COUNT, ID_COUNT, DIM = 2, 16, 4
 ALL_IDS = torch.arange(ID_COUNT)
@@ -90,8 +90,11 @@ def train_step(model, wrapper, optimizers, scaler, ids, rank, step):
     norm = nn.utils.clip_grad_norm_(model.parameters(), 0.1)
     for optimizer in optimizers:
         scaler.step(optimizer)
+    scale = scaler.get_scale()
     scaler.update()
-    return scaler.get_scale(), torch.stack([norm, squared_norm]).nan_to_num(-1, -1)
+    return scaler.get_scale(), torch.stack(
+        [norm, squared_norm]
+    ) if scaler.get_scale() == scale else None  # Unless skipped.
 
 
 def compare_wrapped_models(client, rank, name, has_tower):
@@ -362,12 +365,14 @@ def train_during_a_swap(client, rank, name):
     wrapper = DistributedDataParallel(model)
     wrapper(ids).neg().sum().backward()
     Optimizer(model).step()
-    layer.weight.data.fill_(7)
+    with overwrite_server_rows():
+        layer.weight.data.fill_(7)
     values = [model(ids).item()]
     for restoring_rank in (1, 0):
         distributed.barrier()
         if rank == restoring_rank:
-            layer.weight.data.fill_(1)
+            with overwrite_server_rows():
+                layer.weight.data.fill_(1)
             values.append(model(ids).item())
     return values
 
@@ -412,7 +417,8 @@ def write_after_prefetch(client, rank, name):
     wrapper, ids = DistributedDataParallel(embedding := build_counters(client, name)), torch.tensor([0])
     Optimizer(embedding).step(lambda: wrapper(ids).sum().backward())
     embedding.prefetch(ids)
-    embedding.weight.data.fill_(7)
+    with overwrite_server_rows():
+        embedding.weight.data.fill_(7)
     return embedding(ids).item()
 
 
@@ -637,7 +643,8 @@ def write_after_load_and_evaluation(client, rank, name, is_dense, is_wrapped):
     model(ids := torch.tensor([0]))
     distributed.barrier()
     time.sleep(0.2 * rank)  # Rank 1 reads the result of rank 0, unless the write orders them.
-    layers[0].weight.data.mul_(0.5)
+    with overwrite_server_rows():
+        layers[0].weight.data.mul_(0.5)
     client.flush()
     distributed.barrier()
     for _ in range(2):
@@ -791,7 +798,8 @@ def assign_function_of_weight(client, rank, name, has_worker_id):
             wrapper(embedding(torch.tensor([rank]))).mul(-RANK_COUNT).sum().backward()
             time.sleep(0.3 * rank)
             optimizer.step()
-            embedding.weight.data.copy_(embedding.weight.data * 2)
+            with overwrite_server_rows():
+                embedding.weight.data.copy_(embedding.weight.data * 2)
         assert unpushed_model.weight.grad is not None
         return read_rows_of_all_ranks(embedding.table, [0, 1])
 
@@ -1255,26 +1263,6 @@ def test_restart_keeps_the_buffers_and_tables_of_each_rank(run_ranks, name, has_
         assert run_ranks(resume_rank_state, name, has_own_table) == [0, 1]
 
 
-def accumulate_by_batch_index(anonymous_client, rank, name, rank_count):
-    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
-        embedding = Embedding(12, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
-        optimizer = Optimizer(embedding)
-        for index in resume(client, {}).iterate_batches(range(12)):
-            embedding([index]).neg().sum().backward()
-            if index < rank_count or index % 4 >= 4 - rank_count:
-                optimizer.step()
-                optimizer.zero_grad()
-                if rank_count > 1 and index >= 4:
-                    return None
-        return embedding.weight.flatten().tolist()
-
-
-@pytest.mark.xfail(strict=True, raises=chainps.ConflictError, reason="one step has the batches of several earlier ones")
-def test_accumulation_resumes_with_fewer_ranks(run_ranks, client, name):
-    run_ranks(accumulate_by_batch_index, name, RANK_COUNT)
-    assert accumulate_by_batch_index(client, 0, name, 1) == [1] * 12
-
-
 def sum_flattened_gradients(client, rank, name):
     embedding = build_counters(client, name, 2)
     embedding([rank]).sum().backward()
@@ -1285,39 +1273,6 @@ def sum_flattened_gradients(client, rank, name):
 @pytest.mark.xfail(strict=True, raises=chainps.UnsupportedOperationError, reason="the copy counts as a gradient")
 def test_copy_of_flattened_gradients_can_be_reduced_for_statistics(run_ranks, name):
     assert run_ranks(sum_flattened_gradients, name) == [[1, 1]] * 2
-
-
-def increment_buffer_before_epoch(anonymous_client, rank, name):
-    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
-        job = resume(client, {"model": (model := nn.BatchNorm1d(1))})
-        model.running_mean.add_(1)
-        next(job.iterate_batches(range(4)))
-        return model.running_mean.item()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the buffer may be specific to the rank")
-def test_code_before_the_saved_epoch_changes_the_buffers_of_ranks_once(run_ranks, name):
-    run_ranks(increment_buffer_before_epoch, name)
-    assert run_ranks(increment_buffer_before_epoch, name) == [1, 1]
-
-
-def load_best_model_after_the_loop(anonymous_client, rank, name, is_restart):
-    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
-        model = nn.Sequential(build_counters(client, name), nn.Linear(1, 1, bias=False))
-        wrapper, optimizer = DistributedDataParallel(model), Optimizer(model)
-        for _ in resume(client, {"model": wrapper}).iterate_batches(range(2)):
-            optimizer.step(lambda: wrapper(torch.tensor([0])).sum().backward())
-        for loading_rank in () if is_restart else (1, 0):  # Rank 0 finds the rows loaded already.
-            if rank == loading_rank:
-                model.load_state_dict({key: torch.full((1, 1), 7.0) for key in ("0.weight", "1.weight")})
-            distributed.barrier()
-        return [layer.weight.item() for layer in model]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load outside the loop saves no local state")
-def test_restart_of_ranks_has_the_model_that_they_loaded_after_the_loop(run_ranks, name):
-    run_ranks(load_best_model_after_the_loop, name, False)
-    assert run_ranks(load_best_model_after_the_loop, name, True) == [[7, 7]] * RANK_COUNT
 
 
 def scale_gradients_in_buffer(client, rank, name):
@@ -1332,27 +1287,6 @@ def scale_gradients_in_buffer(client, rank, name):
 
 def test_ranks_may_edit_their_own_gradients_in_a_buffer(run_ranks, name):
     assert run_ranks(scale_gradients_in_buffer, name) == [[4]] * RANK_COUNT
-
-
-def accumulate_two_iterations(anonymous_client, rank, name, rank_count):
-    with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
-        optimizer = Optimizer(embedding := build_counters(client, name, 6))
-        for index in resume(client, {}).iterate_batches(range(6)):
-            embedding([index]).neg().sum().backward()
-            if index // rank_count % 2 == 0:
-                optimizer.step()
-                optimizer.zero_grad()
-            if index >= 4:
-                return
-
-
-def test_accumulation_that_more_ranks_would_repeat_is_refused(run_ranks, client, name):
-    accumulate_two_iterations(client, 0, name, 1)
-    with pytest.raises(chainps.ConflictError, match="same number of ranks"):
-        run_ranks(accumulate_two_iterations, name, RANK_COUNT)
-    accumulate_two_iterations(client, 0, name, 1)
-    client.sync()
-    assert client.get_table(name).pull(range(6)).ravel().tolist() == [1] * 5 + [0]
 
 
 def initialize_dense_after_partial_load(anonymous_client, rank, name):

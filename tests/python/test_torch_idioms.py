@@ -1,5 +1,6 @@
 """Runs each PyTorch idiom on a chainps model and on its torch.nn equivalent, and compares the trained models."""
 
+import contextlib
 import copy
 import io
 import pickle
@@ -15,7 +16,7 @@ from torch.utils.checkpoint import checkpoint
 pytest.importorskip("torch", minversion="2.3")
 
 import chainps
-from chainps.torch import Dense, Embedding, EmbeddingBag, EmbeddingCollection, Optimizer
+from chainps.torch import Dense, Embedding, EmbeddingBag, EmbeddingCollection, Optimizer, overwrite_server_rows
 
 ID_COUNT, DIM, LR = 12, 4, 0.1
 ALL_IDS = torch.arange(ID_COUNT)
@@ -64,7 +65,7 @@ def trainers(request, client, name):
     }[request.param]
     options = {"client": client, "name": name, "optimizer": rule}
     embedding, hidden, output = Embedding(ID_COUNT, DIM, 0, **options), nn.Linear(DIM, 3), nn.Linear(3, 1)
-    local_embedding = nn.Embedding.from_pretrained(embedding(ALL_IDS).detach(), freeze=False, padding_idx=0)
+    local_embedding = nn.Embedding.from_pretrained(embedding.weight.detach().clone(), freeze=False, padding_idx=0)
     local = copy.deepcopy(nn.Sequential(local_embedding, hidden, output))
     remote = nn.Sequential(embedding, Dense(hidden, **options), output)
     return [
@@ -261,26 +262,48 @@ WRITES = {
 }
 
 
-def apply_write(trainer, write):
+EDITS = ["clamp", "decay", "one_row", "columns", "indexed"]
+SWAPS = ["swap_values", "swap_weight"]  # Their forward pass ends the setup.
+
+
+def apply_write(trainer, write, is_overwriting):
     torch.manual_seed(1)
-    with torch.no_grad():
+    with torch.no_grad(), overwrite_server_rows() if is_overwriting else contextlib.nullcontext():
         WRITES[write](trainer)
 
 
-@pytest.mark.parametrize("has_dry_run", [False, True])
+def assert_write_is_refused(trainer, write):
+    with pytest.raises(chainps.UnsupportedOperationError, match=r"after its setup.*overwrite_server_rows"):
+        apply_write(trainer, write, is_overwriting=False)
+
+
 @pytest.mark.parametrize("write", WRITES)
-def test_write_before_training(client, trainers, write, has_dry_run):
+def test_write_in_setup(client, trainers, write):
     for trainer in trainers:
-        if has_dry_run:
-            trainer.model(ALL_IDS)
-        apply_write(trainer, write)
+        apply_write(trainer, write, is_overwriting=write in SWAPS)
+    assert_same_training(trainers)
+    assert client.last_step == len(BATCHES)
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_write_after_a_dry_run_must_overwrite(client, trainers, write):
+    trainers[0].model(ALL_IDS)
+    assert_write_is_refused(trainers[0], write)
+    for trainer in trainers:
+        apply_write(trainer, write, is_overwriting=True)
     assert_same_training(trainers)
     assert client.last_step == len(BATCHES)
 
 
 @pytest.mark.parametrize("write", WRITES)
 def test_write_after_each_step(client, trainers, write):
-    assert_same_training(trainers, lambda trainer, ids: (trainer.train_batch(ids), apply_write(trainer, write)))
+    def train_batch(trainer, ids):
+        trainer.train_batch(ids)
+        if trainer is trainers[0] and write not in EDITS:
+            assert_write_is_refused(trainer, write)
+        apply_write(trainer, write, is_overwriting=write not in EDITS)
+
+    assert_same_training(trainers, train_batch)
     assert client.last_step == len(BATCHES)
 
 
@@ -481,7 +504,10 @@ def test_construction_on_the_meta_device(client, name):
     embedding.to_empty(device="cpu").reset_parameters()
     Optimizer(embedding, lr=1).step(lambda: embedding(ALL_IDS).sum().backward())
     assert embedding(ALL_IDS).eq(1).all()
-    embedding.reset_parameters()
+    with pytest.raises(chainps.UnsupportedOperationError, match="reset_parameters would overwrite"):
+        embedding.reset_parameters()
+    with overwrite_server_rows():
+        embedding.reset_parameters()
     assert embedding(ALL_IDS).eq(2).all()
 
 

@@ -1,6 +1,5 @@
 """Initial values are written once per cluster, and any module can open the resulting tables."""
 
-import contextlib
 import copy
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +11,7 @@ from torch.testing import assert_close
 pytest.importorskip("torch", minversion="2.3")
 
 import chainps
-from chainps.torch import Dense, Embedding, EmbeddingBag, Optimizer
+from chainps.torch import Dense, Embedding, EmbeddingBag, Optimizer, overwrite_server_rows
 
 ALL_IDS = torch.arange(6)
 # The initializer of the tables that `from_pretrained` and `Dense` created in version 0.1.0.
@@ -72,8 +71,8 @@ def test_exit_publishes_initial_values_unless_an_exception_caused_it(cluster, cl
         options = {"client": chainps.connect(sys.argv[1]), "name": sys.argv[2], "optimizer": chainps.SGD(1)}
         embedding = chainps.torch.Embedding(6, 2, **options)
         dense = chainps.torch.Dense(torch.nn.Linear(1, 1, bias=False), **options)
-        torch.nn.init.constant_(embedding.weight, int(sys.argv[3]))
-        torch.nn.init.constant_(dense.module.weight, int(sys.argv[3]))
+        for weight in (embedding.weight, dense.module.weight):
+            torch.nn.init.constant_(weight, int(sys.argv[3]) / 2).data.mul_(2)
         assert sys.argv[3] == "7"
         del options, embedding, dense
         gc.collect()
@@ -88,9 +87,8 @@ def test_initialization_after_a_forward_pass_cannot_erase_training(client, name)
     model = build_model(client, name, 7)
     read_values(model)
     for parameter in model.parameters():
-        with pytest.raises(chainps.ConflictError, match="before the first forward pass"):
+        with pytest.raises(chainps.UnsupportedOperationError, match="before the first forward pass"):
             nn.init.zeros_(parameter)
-            read_values(model)
     assert read_values(model).eq(8).all()
 
 
@@ -155,6 +153,7 @@ def build_normalized_layers():
 def test_dense_shares_its_buffers(cluster, client, name, create):
     local, inputs = build_normalized_layers(), torch.randn(3, 8, 2) * 5 + 20
     remote = Dense(copy.deepcopy(local), client=client, name=name)
+    client.flush()
     with cluster.connect() as evaluator_client:
         evaluator = Dense(build_normalized_layers(), client=evaluator_client, name=name, create=create).eval()
         for model, optimizer in [(remote, Optimizer(remote)), (local, torch.optim.SGD(local.parameters(), 0.01))]:
@@ -172,7 +171,8 @@ def test_write_invalidates_a_prefetch(client, name):
     increment_values(model)
     chainps.torch.prefetch({model[0]: ALL_IDS, model[1]: None})
     for parameter in model.parameters():
-        nn.init.ones_(parameter)
+        with overwrite_server_rows():
+            nn.init.ones_(parameter)
     assert read_values(model).eq(1).all()
 
 
@@ -189,13 +189,13 @@ def test_initialization_that_reads_the_weight_is_completed_in_new_rows(client, n
 
 
 def test_rest_of_an_initialization_keeps_new_rows_that_were_trained_meanwhile(cluster, client, name):
-    embedding = Embedding(3, 1, client=client, name=name, optimizer=chainps.SGD(1))
-    embedding.table.assign([0], [[7]])
+    client.create_table(name, 1, chainps.SGD(1)).assign([0], [[7]])
+    embedding = Embedding(3, 1, client=client, name=name)
     nn.init.constant_(embedding.weight, 3).clone()
     with cluster.connect() as trainer:
         trainer.get_table(name).push([1], [[-1]])
     embedding.weight.data.mul_(2)
-    assert embedding(torch.arange(2)).flatten().tolist() == [7, 4]
+    assert embedding(torch.arange(3)).flatten().tolist() == [7, 1, 6]
 
 
 @pytest.mark.parametrize("has_earlier_write", [False, True])
@@ -205,7 +205,6 @@ def test_trained_rows_that_an_initialization_writes_back_stay_trained(client, na
         if has_earlier_write:
             nn.init.ones_(embedding.weight).clone()
         embedding.weight.data = embedding.weight.data.clamp(-9, 9)
-        client.flush()
         nn.init.constant_(embedding.weight, 7)
         assert embedding([0]).item() == 7 + step
         embedding.table.push([0], [[-1]])
@@ -227,20 +226,13 @@ def test_partial_load_does_not_end_the_initialization(cluster, name, is_dense):
             assert layer(torch.tensor(0)).item() == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write after a backward pass counts as training")
-def test_restart_keeps_rows_that_it_initializes_after_a_backward_pass(cluster, name):
-    values = []
-    for _ in range(2):
-        with cluster.connect(name) as client:
-            embedding = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1))
-            embedding([0]).sum().backward()
-            embedding.zero_grad()
-            nn.init.constant_(embedding.weight, 7)
-            for _ in chainps.torch.resume(client, {"model": embedding}).iterate_batches(range(1)):
-                embedding([0]).neg().sum().backward()
-                Optimizer(embedding).step()
-            values.append(embedding([0]).item())
-    assert values == [8, 8]
+def test_initialization_after_a_backward_pass_is_refused(client, name):
+    embedding = Embedding(1, 1, client=client, name=name, initializer=chainps.Zeros())
+    embedding([0]).sum().backward()
+    embedding.zero_grad()
+    with pytest.raises(chainps.UnsupportedOperationError, match="initialize before the first forward pass"):
+        nn.init.constant_(embedding.weight, 7)
+    assert embedding([0]).item() == 0
 
 
 def test_scaling_reaches_the_new_rows_of_a_larger_pretrained_matrix(client, name):
@@ -251,29 +243,25 @@ def test_scaling_reaches_the_new_rows_of_a_larger_pretrained_matrix(client, name
         embedding.table.push([0], [[1]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deferred load follows the read of last_step")
-def test_restart_keeps_or_reports_rows_that_it_initializes_through_a_state(name):
-    with chainps.LocalCluster(ranges=4) as cluster:  # The steps of any other worker make the load raise.
-        for step_count in (1, 2):
-            with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
-                embedding = Embedding(1, 1, client=client, name=name, optimizer=chainps.SGD(1))
-                nn.init.zeros_(embedding.state_dict()["weight"])
-                for _ in range(client.last_step, step_count):
-                    embedding.table.push([0], [[-1]])
-                assert embedding([0]).item() == step_count
+@pytest.mark.parametrize("use", ["forward pass", "step", "close"])
+def test_initialization_through_a_state_is_refused(cluster, client, name, use):
+    with pytest.raises(chainps.UnsupportedOperationError, match="is a copy"), cluster.connect(name) as worker_client:
+        model = build_model(worker_client, name, 7)
+        for entry in model.state_dict().values():
+            nn.init.zeros_(entry)
+        worker_client.flush()
+        {"forward pass": lambda: read_values(model), "step": Optimizer(model).step, "close": lambda: None}[use]()
+    assert read_values(build_model(client, name, 9)).eq(7).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write counts as a repeated initialization")
-def test_edit_of_trained_rows_after_a_partial_load_is_applied_or_refused(client, name):
-    Embedding(1, 1, client=client, name=name).table.push([0], [[1]])
-    embedding = Embedding(1, 1, client=client, name=name)
+def test_edit_of_trained_rows_after_a_partial_load_is_refused(client, name):
+    Embedding(2, 1, client=client, name=name).table.push([0], [[1]])
+    embedding = Embedding(2, 1, client=client, name=name)
     embedding.load_state_dict(embedding.state_dict())
-    with contextlib.suppress(chainps.ConflictError):
+    with pytest.raises(chainps.ConflictError, match="its setup had no fill_ of these elements"):
         embedding.weight.data[0] = 40
-        assert embedding([0]).item() == 40
 
 
-@pytest.mark.xfail(strict=True, raises=chainps.ConflictError, reason="state_dict() counts as a forward pass")
 def test_restart_may_initialize_a_dense_after_reading_its_state(cluster, name):
     for step in range(2):
         with cluster.connect(name) as client:
@@ -286,7 +274,6 @@ def test_restart_may_initialize_a_dense_after_reading_its_state(cluster, name):
             Optimizer(model).step()
 
 
-@pytest.mark.xfail(strict=True, raises=chainps.ConflictError, reason="the first start's write has changed nothing")
 def test_restart_may_limit_the_initial_norm_of_a_dense(cluster, name):
     for _ in range(2):
         with cluster.connect(name) as client:

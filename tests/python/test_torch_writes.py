@@ -86,7 +86,8 @@ def test_write_is_one_push_that_keeps_the_optimizer_state(client, name, is_dense
         type(client), "_send_write", lambda *args, **kwargs: push_counts.append(1) or send_write(*args, **kwargs)
     )
     values = torch.randn(2, 2)
-    layer.weight.data.copy_(values)
+    with overwrite_server_rows():
+        layer.weight.data.copy_(values)
     assert (list_values(model(IDS)), len(push_counts)) == (list_values(values), 1)
     assert layer.weight.table.pull_optimizer_state([0]).tolist() == expected_state.tolist()
 
@@ -101,7 +102,8 @@ def test_dense_write_after_a_prefetched_pass_starts_from_the_own_push(client, na
         model.prefetch()
         loss.backward()
         if step == 2:
-            getattr(layer.weight.data, edit)(10)
+            with overwrite_server_rows():
+                getattr(layer.weight.data, edit)(10)
         optimizer.step()
     assert list_values(layer.weight) == [expected] * 4
 
@@ -163,7 +165,7 @@ def test_ftrl_state_may_be_loaded_before_the_model(client, name, is_dense):
 
 @pytest.fixture
 def empty_cluster():
-    """Has no named worker, whose pushes would make every load a conflict."""
+    """Lets tests use the same table names."""
     with chainps.LocalCluster(ranges=4) as cluster:
         yield cluster
 
@@ -268,19 +270,23 @@ def test_write_inside_keep_server_rows_takes_effect(client, name):
     "read_rows",
     [lambda model: model.weight + 0, lambda model: model.weight[IDS], lambda model: copy.deepcopy(model).weight],
 )
-def test_in_place_load_is_visible_to_weight(empty_cluster, read_rows, tmp_path):
+def test_read_after_an_in_place_load_is_refused(empty_cluster, read_rows, tmp_path):
     with empty_cluster.connect() as client:
         model, _ = build_model(client, "item")
         distributed_checkpoint.save(model.state_dict(), checkpoint_id=tmp_path)
         take_steps(model)
         distributed_checkpoint.load(model.state_dict(), checkpoint_id=tmp_path)
-        assert list_values(read_rows(model)) == [0] * 4
+        with pytest.raises(chainps.UnsupportedOperationError, match=r"'weight' was modified.*load_state_dict"):
+            read_rows(model)
+        assert list_values(read_rows(model)) == [1] * 4
 
 
 @pytest.mark.parametrize("is_dense", [False, True])
 @pytest.mark.parametrize("rule", [chainps.Adagrad(1), chainps.Ftrl(1, l1=1.5)], ids=str)
 @pytest.mark.parametrize("get_states", [lambda *objects: [o.state_dict() for o in objects], get_state_dict])
-def test_in_place_load_restores_the_optimizer_state(empty_cluster, is_dense, rule, get_states, tmp_path):
+def test_in_place_load_of_the_optimizer_state_needs_load_state_dict(
+    empty_cluster, is_dense, rule, get_states, tmp_path
+):
     with empty_cluster.connect() as client:
         model, _ = build_model(client, "item", is_dense, rule)
         take_steps(model, 1, optimizer := Optimizer(model))
@@ -291,7 +297,13 @@ def test_in_place_load_restores_the_optimizer_state(empty_cluster, is_dense, rul
             results.append(list_values(model(IDS)))
             states = dict(zip("mo", get_states(model, optimizer), strict=True))
             distributed_checkpoint.load(states, checkpoint_id=tmp_path)
-            del states
+            model.load_state_dict(states["m"])
+            with pytest.raises(chainps.UnsupportedOperationError, match=r"'state\.0' was modified"):
+                optimizer.step()
+            if get_states is get_state_dict:
+                set_optimizer_state_dict(model, optimizer, states["o"])
+            else:
+                optimizer.load_state_dict(states["o"])
         assert results[0] == results[1]
 
 
@@ -332,7 +344,7 @@ def test_load_does_not_erase_the_direct_push_of_a_closed_anonymous_worker(empty_
             model.load_state_dict(state)
 
 
-def test_closed_anonymous_worker_refuses_only_the_loads_that_predate_its_push_to_that_table(empty_cluster):
+def test_closed_anonymous_worker_refuses_only_the_loads_of_its_table_before_training(empty_cluster):
     def push_and_close(name):
         with empty_cluster.connect() as other_client:
             other_client.create_table(name, 2, chainps.SGD(1)).push([0], torch.ones(1, 2))
@@ -342,9 +354,10 @@ def test_closed_anonymous_worker_refuses_only_the_loads_that_predate_its_push_to
 
     with empty_cluster.connect() as client:
         push_and_close("item")
-        take_steps(model := build_model(client, "item")[0])
+        model, _ = build_model(client, "item")
         with pytest.raises(chainps.ConflictError, match="other workers"):
             model.load_state_dict({"weight": torch.zeros(2, 2)})
+        take_steps(model)
         state = copy.deepcopy(model.state_dict())
         push_and_close("unrelated")
         take_steps(model)
@@ -375,7 +388,7 @@ def test_initialization_reaches_a_layer_that_was_added_to_a_trained_dense(client
 
 @pytest.mark.parametrize("is_dense", [False, True])
 @pytest.mark.parametrize("has_forward_pass", [False, True])
-def test_write_to_the_data_of_a_state_takes_effect(empty_cluster, is_dense, has_forward_pass):
+def test_write_to_the_data_of_a_state_is_refused(empty_cluster, is_dense, has_forward_pass):
     with empty_cluster.connect() as client:
         model, _ = build_model(client, "item", is_dense)
         take_steps(model)
@@ -383,7 +396,9 @@ def test_write_to_the_data_of_a_state_takes_effect(empty_cluster, is_dense, has_
         if has_forward_pass:
             model(IDS)
         entry.data[1].fill_(5)
-        assert list_values(model(IDS)) == [1, 1, 5, 5]
+        with pytest.raises(chainps.UnsupportedOperationError, match="is a copy"):
+            model(IDS)
+        assert list_values(model(IDS)) == [1] * 4
 
 
 def test_tied_embeddings_share_their_entry(empty_cluster):
@@ -401,7 +416,8 @@ def test_alias_of_a_dense_parameter_follows_training(client, name):
     alias = layer.weight.data
     take_steps(model, 3)
     assert list_values(alias) == [3] * 4
-    alias.fill_(7)
+    with overwrite_server_rows():
+        alias.fill_(7)
     assert list_values(model(IDS)) == [7] * 4
 
 
@@ -423,7 +439,7 @@ def test_edit_of_trained_rows_before_the_first_forward_pass_is_refused(client, n
     take_steps(build_model(client, name)[0])
     for _ in range(2):
         model, _ = build_model(client, name)
-        with pytest.raises(chainps.ConflictError, match="load_state_dict"):
+        with pytest.raises(chainps.ConflictError, match=r"had no mul_.*overwrite_server_rows"):
             model.weight.data.mul_(0.5)
         assert list_values(model(IDS)) == [1] * 4
 
@@ -507,7 +523,8 @@ def test_dense_assignment_after_a_prefetched_forward_pass_is_exact(client, name)
     model.prefetch()
     Optimizer(model).step()
     model(IDS)
-    layer.weight.data.fill_(3)
+    with overwrite_server_rows():
+        layer.weight.data.fill_(3)
     assert list_values(model(IDS)) == [3] * 4
 
 
@@ -520,7 +537,8 @@ def test_first_assignment_in_a_prefetched_forward_pass_keeps_the_own_push(client
 
         def forward(self, increment):
             if increment:
-                self.weight.data = (self.weight.data if reads_data else self.weight) + increment
+                with overwrite_server_rows():
+                    self.weight.data = (self.weight.data if reads_data else self.weight) + increment
             return self.weight.sum()
 
     layer = WritingLayer()
@@ -592,15 +610,16 @@ def test_flush_sends_the_writes_of_each_dense_of_a_name(client, name):
     model, layer = build_model(client, name, is_dense=True)
     take_steps(model)
     build_model(client, name, is_dense=True)
-    layer.weight.detach().fill_(7)
+    layer.weight.detach().numpy().fill(7)
     client.flush()
     assert client.get_table(f"{name}.weight").pull().ravel().tolist() == [7] * 4
 
 
-def test_anonymous_trainer_survives_the_deletion_of_its_counts(client, name):
+def test_modules_survive_the_deletion_of_the_table_records(client, name):
     model, _ = build_model(client, name)
     take_steps(model)
-    client.drop_table("chainps.job/.anonymous-steps")
+    client.drop_table("chainps.job/.tables")
+    nn.init.zeros_((model := build_model(client, name)[0]).weight)
     take_steps(model, 2)
     assert list_values(model(IDS)) == [3] * 4
 
@@ -622,7 +641,8 @@ def test_dense_write_before_the_first_backward_pass_is_exact_with_bfloat16(clust
         model, layer = build_model(client, name, is_dense=True)
         nn.init.constant_(layer.weight, 1 + 2**-12)
         model(IDS)
-        layer.weight.data.mul_(2)
+        with overwrite_server_rows():
+            layer.weight.data.mul_(2)
         assert list_values(model.state_dict()["module.weight"]) == [2 + 2**-11] * 4
 
 
@@ -647,7 +667,7 @@ def test_old_values_in_a_new_state_do_not_erase_the_pushes_of_another_worker(emp
         distributed_checkpoint.save(old_state, checkpoint_id=tmp_path)
         take_steps(build_model(other_client, "item", is_dense)[0], 2)
         state = model.state_dict()
-        with pytest.raises(chainps.ConflictError):
+        with pytest.raises(chainps.UnsupportedOperationError if method == "in place" else chainps.ConflictError):
             if method == "update":
                 state.update(old_state)
             else:
@@ -697,7 +717,7 @@ def test_write_to_a_dense_parameter_after_a_save_is_no_load(empty_cluster):
         take_steps(build_model(client, "item")[0])
         for _ in range(2):
             _state = average.state_dict()
-            average.module.weight.detach().add_(1)
+            average.module.weight.detach().numpy()[:] += 1
         assert list_values(average(IDS)) == [2] * 4
 
 
@@ -708,7 +728,8 @@ def write_in_other_worker(cluster, worker_id, name, is_dense=False):
             layer.weight.table.assign(None if is_dense else IDS, torch.full((2, 2), 5))
         else:
             model(IDS).sum().backward()
-            layer.weight.data.fill_(5)
+            with overwrite_server_rows():
+                layer.weight.data.fill_(5)
 
 
 @pytest.mark.parametrize("is_dense", [False, True])
@@ -716,20 +737,19 @@ def write_in_other_worker(cluster, worker_id, name, is_dense=False):
 def test_load_does_not_erase_the_write_of_another_worker(empty_cluster, worker_id, is_dense):
     with empty_cluster.connect("loader") as client:
         model, _ = build_model(client, "item", is_dense)
-        for _ in range(2):  # The second state has the first write, which is therefore no conflict.
-            take_steps(model)
-            state = copy.deepcopy(model.state_dict())
-            write_in_other_worker(empty_cluster, worker_id, "unrelated")
-            take_steps(model)
+        take_steps(model)
+        state = copy.deepcopy(model.state_dict())
+        write_in_other_worker(empty_cluster, worker_id, "unrelated")
+        take_steps(model)
+        model.load_state_dict(state)
+        take_steps(model)
+        write_in_other_worker(empty_cluster, worker_id, "item", is_dense)
+        with pytest.raises(chainps.ConflictError, match="other workers"):
             model.load_state_dict(state)
-            take_steps(model)
-            write_in_other_worker(empty_cluster, worker_id, "item", is_dense)
-            with pytest.raises(chainps.ConflictError, match="other workers"):
-                model.load_state_dict(state)
-            assert list_values(model(IDS)) == [5] * 4
+        assert list_values(model(IDS)) == [5] * 4
 
 
-def test_state_of_unknown_age_replaces_imported_rows(empty_cluster):
+def test_load_replaces_imported_rows(empty_cluster):
     write_in_other_worker(empty_cluster, None, "item")
     with empty_cluster.connect("loader") as client:
         model, _ = build_model(client, "item")

@@ -1,6 +1,5 @@
 """Small dense modules whose parameters and buffers are on the servers."""
 
-import contextlib
 import copy
 from collections.abc import Callable
 from typing import Any, Self
@@ -13,21 +12,20 @@ from chainps.errors import InvalidArgumentError
 from chainps.initializers import Zeros
 from chainps.optimizers import Optimizer
 from chainps.table import Table
-from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.dense_state import register_load_hooks
 from chainps.torch.dense_store import DenseStore
-from chainps.torch.load_policy import is_keeping_rows, read_worker_steps, record_worker_steps
+from chainps.torch.load_policy import is_keeping_rows, is_omitting_values
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
-from chainps.torch.parameter import Phase, select_server_parameters
-from chainps.torch.state_aliases import register_copied_entry
+from chainps.torch.parameter import select_server_parameters
+from chainps.torch.ranks import await_rank_pushes
 from chainps.torch.tables import TableSettings
 
 
 class Dense(ServerModule):
     """Stores each parameter and persistent buffer of `module` in the tensor `{name}.{key}`.
 
-    The first worker's values initialize the tensors. Each forward pass pulls the parameters, and in evaluation mode the
-    buffers too. `optimizer` and `create` are those of `Embedding`.
+    One worker's values at the end of its setup initialize the tensors. Each forward pass pulls the parameters, and in
+    evaluation mode the buffers too. `optimizer` and `create` are those of `Embedding`.
     """
 
     def __init__(
@@ -52,12 +50,10 @@ class Dense(ServerModule):
         self.module = module
         settings = TableSettings(client, optimizer, None, Zeros(), create)
         self._store = DenseStore(module, convert_string("name", name), settings)
-        self._saved_steps: dict[int, int] = {}
         self._write_count_before_forward = 0
         self._is_comparison_due = True  # Whether to look for writes that the current forward pass has not sent.
         self._has_forward_writes = False  # Whether a forward pass has written to the parameters.
         register_load_hooks(module, self._store)
-        self._register_state_dict_hook(Dense._finish_state_dict)  # type: ignore[no-untyped-call]
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "LocalDense":
         self._prefetches.clear()
@@ -82,7 +78,7 @@ class Dense(ServerModule):
         """Updates the parameters and buffers of `module` from the servers."""
         with self.client._deferred_write_lock:  # Another thread may be training, as during an asynchronous save.
             self._store.request_pull()
-            if self.client._is_bfloat16:
+            if self.client._is_bfloat16 or not self._store.setup.is_finished:
                 self._store.pull_parameters()
             else:
                 self._fetch_parameters()
@@ -92,13 +88,14 @@ class Dense(ServerModule):
         """Implements `to()` and its relatives. The servers keep float32, so another dtype is no write."""
         dtypes = {parameter.dtype for parameter in self._store.parameters.values()}
         has_conversion = recurse and any(fn(torch.empty(0, dtype=dtype)).dtype != dtype for dtype in dtypes)
-        with self._store.convert_tensors() if has_conversion else contextlib.nullcontext():
+        with self._store.convert_tensors(changes_dtype=has_conversion):
             return super()._apply(fn, recurse)  # type: ignore[no-any-return, no-untyped-call]
 
     @run_eagerly
     def _prepare_forward(self) -> None:
         refuse_tracing(None)
         self._store.check_parameters()
+        self._store.admit_read()
         self._store.check_buffers()
         self._is_comparison_due |= bool(self._prefetches)
         if self._has_forward_writes:  # A write must not start from prefetched or rounded values.
@@ -106,7 +103,6 @@ class Dense(ServerModule):
             self._store.pull_parameters()
         else:
             self._fetch_parameters()
-        self._store.enter_phase(Phase.READING)
         for parameter in self._store.parameters.values():
             parameter.is_read = True
         if not self.module.training:
@@ -119,6 +115,8 @@ class Dense(ServerModule):
         self._has_forward_writes |= self._store.write_count != self._write_count_before_forward
         if self._is_comparison_due and not self._has_forward_writes:
             self._has_forward_writes = self._store.has_unpublished_writes()
+        if self._has_forward_writes:
+            self._store.publish_writes()
         self._is_comparison_due = False
         self._store.watch_parameters()
         self._store.check_buffers()
@@ -132,6 +130,7 @@ class Dense(ServerModule):
         self._store.set_parameters(self._fetch_rows(None)[1])
 
     def _select_rows(self, ids: InputIds) -> Selection:
+        self._store.end_setup()
         self._store.publish_writes()
         return Selection(self._store.select_parameters())
 
@@ -141,25 +140,11 @@ class Dense(ServerModule):
 
     def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
         if not is_keeping_rows():
-            self._store.enter_phase(Phase.READING)  # A write to an entry must not be taken for an initialization.
-            self._saved_steps = read_worker_steps(next(iter(self._store.tables.values())))
-        self._prefetches.clear()
-        self.pull_parameters()
-        if not is_keeping_rows():
-            self._store.record_saved_state(self._saved_steps)
-
-    def _finish_state_dict(self, destination: dict[str, Any], prefix: str, local_metadata: object) -> None:
-        record_worker_steps(self._saved_steps, destination, prefix)
-        for key, tensor in self.module.state_dict(keep_vars=True).items():
-            if not isinstance(tensor, torch.Tensor):
-                continue
-            entry = destination.get(entry_key := f"{prefix}module.{key}")
-            if type(entry) is torch.Tensor and entry is not tensor:  # With keep_vars, it is the module's own tensor.
-                if is_keeping_rows():
-                    destination[entry_key] = entry.clone()  # A load into the entry must not reach the servers.
-                elif isinstance(tensor, DenseParameter):
-                    destination[entry_key] = self._store.watch_entry(tensor.key, entry)
-            register_copied_entry(destination, entry_key, tensor)
+            await_rank_pushes(self.client)
+            self.client._native.sync(None)
+        if not is_omitting_values():
+            self._prefetches.clear()
+            self.pull_parameters()
 
 
 class LocalDense(torch.nn.Module):

@@ -1,22 +1,19 @@
 """The parameters of a `Dense`. They change their class, so that a forward pass reads them at full speed."""
 
 import contextlib
-from collections.abc import Callable, Mapping
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Protocol
 
+import numpy as np
 import torch
-from torch import distributed
+from numpy.typing import NDArray
 from torch.utils._python_dispatch import is_in_torch_dispatch_mode
 from torch.utils._pytree import tree_leaves
 
-from chainps.table import Ids
+from chainps.table import Ids, Table
 from chainps.torch.gradient import GradientRows
 from chainps.torch.module import run_eagerly
-from chainps.torch.parameter import Phase, ServerParameter
-from chainps.torch.writes import EditKind, get_edit_kind
-
-if TYPE_CHECKING:
-    from chainps.torch.dense_store import DenseStore
+from chainps.torch.parameter import ServerParameter
 
 _METADATA = frozenset(
     ["grad", "requires_grad", "requires_grad_", "is_leaf", "shape", "size", "dim", "numel", "dtype", "device"]
@@ -25,11 +22,27 @@ _OPERATOR_METHODS = {"__iadd__": "add_", "__isub__": "sub_", "__imul__": "mul_",
 _OPERATOR_METHODS |= {"__itruediv__": "div_", "__setitem__": "copy_", "__set__": "copy_"}
 
 
+class ParameterStore(Protocol):
+    """What the parameters and their optimizer need of `DenseStore`."""
+
+    ids: dict[Table, NDArray[np.int64] | None]
+
+    def admit_read(self) -> None: ...
+    def pull_parameters(self) -> None: ...
+    def pull_stepped_parameters(self, timeout: float | None) -> None: ...
+    def invalidate_parameters(self, parameters: Iterable["DenseParameter"]) -> None: ...
+    def publish_writes(self, keys: Iterable[str] | None = None) -> None: ...
+    def finish_push(self, key: str) -> None: ...
+    def track_write(
+        self, key: str, operator_name: str, extent: object = None, *, is_void: bool = False
+    ) -> contextlib.AbstractContextManager[None]: ...
+
+
 class DenseParameter(ServerParameter):
     """An ordinary tensor that holds the values of the last pull."""
 
     has_local_values = True
-    store: "DenseStore"
+    store: ParameterStore
     key: str  # Its name in the module.
 
     def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
@@ -39,17 +52,9 @@ class DenseParameter(ServerParameter):
     def __reduce_ex__(self, protocol: Any) -> Any:
         return self.__deepcopy__({}).__reduce_ex__(protocol)
 
-    def get_phase(self) -> Phase:
-        return self.store.phase
-
-    def enter_phase(self, phase: Phase) -> None:
-        self.store.enter_phase(phase)
-        if phase == Phase.TRAINING:
-            self.store.has_gradients = True
-            self.store.invalidate_parameters([self])  # The forward pass may have used a prefetch, or rounded values.
-
-    def share_writes(self, group: "distributed.ProcessGroup") -> None:
-        self.store.share_writes(group)
+    def begin_training(self) -> None:
+        super().begin_training()
+        self.store.invalidate_parameters([self])  # The forward pass may have used a prefetch, or rounded values.
 
     def make_zero_gradient(self) -> GradientRows:
         return GradientRows(None, torch.zeros(self.shape, dtype=self.dtype, device=self.device))
@@ -64,7 +69,7 @@ class DenseParameter(ServerParameter):
 
 
 class WatchedParameter(DenseParameter):
-    """The class of a parameter in training, outside a forward pass. It sends each in-place operation at once.
+    """The class of a parameter outside a forward pass. It reports each in-place operation to the store.
 
     The operator tells how a write combines with other workers' pushes, and its time to which batch it belongs.
     """
@@ -80,7 +85,7 @@ class StaleParameter(WatchedParameter):
 
 
 class ForwardParameter(DenseParameter):
-    """The class of a parameter in training, inside a forward pass. `data` and the in-place methods make it watched."""
+    """The class of a parameter inside a forward pass. `data` and the in-place methods make it watched."""
 
     @property
     def data(self) -> torch.Tensor:
@@ -118,7 +123,7 @@ def _make_watching_method(name: str) -> Callable[..., Any]:
 
 
 class _WatchedAlias(torch.Tensor):
-    """The `data` of a `WatchedParameter`, or a view of that."""
+    """A tensor outside autograd that shares the memory of a `WatchedParameter`, such as its `data`."""
 
     parameter: DenseParameter
 
@@ -155,50 +160,64 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
         if name in _METADATA:
             return function(*args, **kwargs)
     for leaf in tree_leaves((args, kwargs)):
+        if function.__name__ not in ("__get__", "detach") and (parameter := _find_parameter(leaf)) is not None:
+            parameter.store.admit_read()
         if type(leaf) is StaleParameter:
             with torch._C._DisableFuncTorch():  # The transforms of torch.func would wrap the pull's tensors.
                 leaf.store.pull_parameters()
-    target = args[0] if args else kwargs.get("tensor")  # The functions of nn.init pass it by keyword.
-    kind = _find_edit_kind(function.__name__)
-    parameters = [] if kind is None else [p for p in map(_find_parameter, tree_leaves(target)) if p is not None]
-    with contextlib.ExitStack() as stack:
-        for parameter in parameters:
-            # A pull in another thread would overwrite the operation's result before it is sent.
-            stack.enter_context(parameter.table.client._deferred_write_lock)
-            parameter.store.publish_writes([parameter.key])  # An earlier write that bypassed this function.
-        with torch._C.DisableTorchFunctionSubclass():
-            result = function(*args, **kwargs)
-            if kind is None and (type(target) is _WatchedAlias or name in ("data", "__getitem__")):
-                result = _watch_alias(result, target)
-        for parameter in parameters:
-            assert kind is not None
-            parameter.store.publish_writes([parameter.key], kind, function.__name__)
-    return result
+    source = args[0] if args else kwargs.get("tensor")  # The functions of nn.init pass it by keyword.
+    operator_name = _OPERATOR_METHODS.get(function.__name__, function.__name__)
+    is_write = _is_in_place(operator_name) and (function.__name__ != "__set__" or name == "data")
+    with contextlib.ExitStack() as stack, torch._C.DisableTorchFunctionSubclass():
+        for target in tree_leaves(source if is_write else kwargs.get("out")):
+            if (parameter := _find_parameter(target)) is not None and _is_alias(target, parameter):
+                extent = _describe_extent(parameter, target, args[1] if function.__name__ == "__setitem__" else ...)
+                is_void = function.__name__ == "__set__" and _has_equal_values(target, args[1])
+                stack.enter_context(parameter.store.track_write(parameter.key, operator_name, extent, is_void=is_void))
+        result = function(*args, **kwargs)
+        return result if is_write else _watch_alias(result, source)
 
 
-def _find_edit_kind(function_name: str) -> EditKind | None:
-    """Returns None unless the function modifies its first argument."""
-    name = _OPERATOR_METHODS.get(function_name, function_name)
-    return get_edit_kind(name) if name.endswith("_") and not name.endswith("__") else None
+def _is_in_place(operator_name: str) -> bool:
+    return operator_name.endswith("_") and not operator_name.endswith("__")
+
+
+def _describe_extent(parameter: torch.Tensor, target: torch.Tensor, index: Any) -> object:
+    """Returns None if a write to `target[index]` has every element of `parameter`. Masks and ids are values."""
+    indices = index if isinstance(index, tuple) else (index,)
+    if not all(part is None or part is ... or isinstance(part, int | slice) for part in indices):
+        return "indexed"
+    view = target.detach()[index]
+    offset = view.storage_offset() - parameter.storage_offset()
+    return None if view.numel() == parameter.numel() else (tuple(view.shape), view.stride(), offset)
+
+
+def _has_equal_values(tensor: torch.Tensor, values: object) -> bool:
+    """As in `p.data -= update`, or a conversion."""
+    return isinstance(values, torch.Tensor) and values.shape == tensor.shape and torch.equal(tensor.to(values), values)
 
 
 def _find_parameter(tensor: object) -> DenseParameter | None:
     parameter = tensor.parameter if isinstance(tensor, _WatchedAlias) else tensor
-    return parameter if isinstance(parameter, DenseParameter) and parameter.store.has_gradients else None
+    return parameter if isinstance(parameter, DenseParameter) else None
+
+
+def _is_alias(tensor: torch.Tensor, source: torch.Tensor) -> bool:
+    return tensor.untyped_storage().data_ptr() == source.untyped_storage().data_ptr()
 
 
 def _watch_alias(result: Any, source: Any) -> Any:
     parameter = _find_parameter(source)
-    if parameter is None or type(result) is not torch.Tensor or result.requires_grad or result.layout != torch.strided:
+    if parameter is None or type(result) is not torch.Tensor or result.layout != torch.strided:
         return result
-    if torch._C._functorch.is_functorch_wrapped_tensor(result):  # It has no storage.
-        return result
-    if result.untyped_storage().data_ptr() == source.untyped_storage().data_ptr():
+    if (result.requires_grad and torch.is_grad_enabled()) or torch._C._functorch.is_functorch_wrapped_tensor(result):
+        return result  # Autograd refuses a write to the first, and the second has no storage.
+    if _is_alias(result, source):
         result.__class__ = _WatchedAlias
         result.parameter = parameter  # type: ignore[attr-defined]
     return result
 
 
 for _name in dir(torch.Tensor):
-    if _find_edit_kind(_name) is not None and _name not in _METADATA:
+    if _is_in_place(_OPERATOR_METHODS.get(_name, _name)) and _name not in _METADATA:
         setattr(ForwardParameter, _name, _make_watching_method(_name))

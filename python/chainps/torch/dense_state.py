@@ -1,21 +1,21 @@
-"""Makes `load_state_dict` of a `Dense`, or of any layer that has its tensors, write to the servers."""
+"""Makes `state_dict` of any layer that has tensors of a `Dense` copy them, and `load_state_dict` write them."""
 
 import functools
 import weakref
-from collections.abc import Callable, Hashable, Mapping
-from typing import Any
+from collections.abc import Hashable, Mapping
+from typing import Any, cast
 
 import torch
 
 from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.dense_store import DenseStore
-from chainps.torch.load_policy import WorkerSteps, check_whole_load, entry_checks, get_recorded_steps, is_keeping_rows
+from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping_rows, is_omitting_values
+from chainps.torch.state_aliases import find_copied_entry, register_copied_entry
 
 # The store of each layer inside a `Dense`. A copy of a layer has the hook too, but is local.
 _layers: weakref.WeakKeyDictionary[torch.nn.Module, weakref.ref[DenseStore]] = weakref.WeakKeyDictionary()
 _load_local_entries = torch.nn.Module._load_from_state_dict
-
-load_listeners: list[Callable[[torch.nn.Module], None]] = []  # Each receives every layer that loads a state.
+_save_local_entries = torch.nn.Module._save_to_state_dict
 
 
 def register_load_hooks(module: torch.nn.Module, store: DenseStore) -> None:
@@ -31,9 +31,27 @@ def _load_layer(
     for store, keys_by_name in _find_stored_tensors(layer).items():
         check_whole_load()
         if is_keeping_rows():
+            store.suspend_watching(keys_by_name.values())
             state_dict.update({prefix + name: getattr(layer, name).detach() for name in keys_by_name})
         elif tensors := _select_entries(layer, keys_by_name, state_dict, prefix):
-            store.load_tensors(tensors, get_recorded_steps(local_metadata))
+            store.load_tensors(tensors)
+            if local_metadata.get("assign_to_params_buffers"):  # The entries must remain copies.
+                state_dict.update({prefix + n: tensors[k].clone() for n, k in keys_by_name.items() if k in tensors})
+
+
+@functools.wraps(_save_local_entries)
+def _save_to_state_dict(self: torch.nn.Module, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
+    """PyTorch has no global hook for a save."""
+    _save_local_entries(self, destination, prefix, keep_vars)
+    for store, keys_by_name in ({} if keep_vars else _find_stored_tensors(self)).items():
+        for name, key in keys_by_name.items():
+            if is_omitting_values():
+                del destination[prefix + name]
+                continue
+            if (entry := find_copied_entry(destination, getattr(self, name))) is None:
+                entry = store.copy_entry(key, prefix + name)
+            destination[prefix + name] = entry
+            register_copied_entry(destination, prefix + name, getattr(self, name))
 
 
 @functools.wraps(_load_local_entries)
@@ -41,19 +59,17 @@ def _load_from_state_dict(
     self: torch.nn.Module, state_dict: dict[str, Any], prefix: str, local_metadata: Any, *args: Any, **kwargs: Any
 ) -> None:
     """PyTorch has no global hook for a load, and any local layer may share a parameter of a `Dense`."""
-    for listener in load_listeners:
-        listener(self)
     if not _is_inside_dense(self):
         _load_layer(self, state_dict, prefix, local_metadata)
     _load_local_entries(self, state_dict, prefix, local_metadata, *args, **kwargs)
-    for store in {parameter.store for parameter in self._parameters.values() if type(parameter) is DenseParameter}:
-        store.watch_parameters()  # `load_tensors` has suspended that for PyTorch's copy.
+    for store in _find_stored_tensors(self):
+        store.watch_parameters()
     check_whole_load()  # The outermost module comes first, so a refusal precedes the load of its local layers too.
 
 
-def _check_entries(layer: torch.nn.Module, state: Mapping[str, Any], prefix: str, saved_steps: WorkerSteps) -> None:
+def _check_entries(layer: torch.nn.Module, state: Mapping[str, Any], prefix: str) -> None:
     for store, keys_by_name in _find_stored_tensors(layer).items():
-        store.check_load(_select_entries(layer, keys_by_name, state, prefix), saved_steps)
+        store.check_load(_select_entries(layer, keys_by_name, state, prefix))
 
 
 def _is_inside_dense(layer: torch.nn.Module) -> bool:
@@ -65,7 +81,7 @@ def _find_stored_tensors(layer: torch.nn.Module) -> dict[DenseStore, dict[str, s
     layer_store = _layers[layer]() if _is_inside_dense(layer) else None
     keys: dict[DenseStore, dict[str, str]] = {}
     for name, tensor in [*layer._parameters.items(), *layer._buffers.items()]:
-        store = tensor.store if isinstance(tensor, DenseParameter) else layer_store
+        store = cast(DenseStore, tensor.store) if isinstance(tensor, DenseParameter) else layer_store
         if store is not None and (key := store.find_key(tensor)) is not None:
             keys.setdefault(store, {})[name] = key
     return keys
@@ -83,4 +99,5 @@ def _select_entries(
 
 
 entry_checks.append(_check_entries)
+torch.nn.Module._save_to_state_dict = _save_to_state_dict  # type: ignore[method-assign]
 torch.nn.Module._load_from_state_dict = _load_from_state_dict  # type: ignore[method-assign]

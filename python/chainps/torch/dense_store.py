@@ -2,54 +2,42 @@
 
 import contextlib
 import dataclasses
+import functools
 import weakref
-import zlib
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import distributed
 from torch.nn.modules.module import register_module_parameter_registration_hook
 
 from chainps._arguments import convert_timeout
 from chainps._push_window import PushWindow
-from chainps.client import FIRST_AUXILIARY_STEP, Client, Updates, _make_pushes
-from chainps.errors import ConflictError, Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
+from chainps.client import _make_pushes
+from chainps.errors import Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
+from chainps.torch import job_gate
 from chainps.torch.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
-from chainps.torch.load_policy import (
-    WorkerSteps,
-    add_saved_values,
-    authorize_overwrite,
-    check_load_ahead,
-    has_other_ranks,
-    has_recorded_trainers,
-    has_trainers,
-    read_cluster_steps,
-    select_steps_of_values,
-)
+from chainps.torch.load_policy import is_keeping_rows, is_loading
+from chainps.torch.loads import Changes, apply_load, can_propose_load, check_load, propose_load
 from chainps.torch.module import run_eagerly
-from chainps.torch.parameter import Phase, ServerParameter, excuse_ambiguous_write, make_ambiguous_write_error
-from chainps.torch.saved_checksums import forget_saved_rows, record_saved_rows
-from chainps.torch.sessions import get_auxiliary_client, initialize_once, rebind_table
+from chainps.torch.module_setup import UNTRACKED_WRITE, ModuleSetup
+from chainps.torch.parameter import ServerParameter
+from chainps.torch.sessions import get_auxiliary_client, rebind_table
+from chainps.torch.state_copies import StateCopies
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
 from chainps.torch.writes import (
-    EditKind,
     edit_rows,
     follow_edit,
+    get_edit_kind,
     is_interruption,
     is_next_write_skipped,
-    load_once,
-    overwrite_rows,
+    send_transform,
 )
 
-_CHECKSUM_MODULUS = 1 << 32
-# Set in the step of the initializer's session from the tensors' creation until any worker's first initial write.
-_NO_INITIAL_WRITE_BIT = 1 << 60
 _PUSH_ERROR_ATTRIBUTE = "_chainps_is_push_error"
 
 # The store that has taken the last step, by the id() of its client and its name.
@@ -57,35 +45,25 @@ _stepping_stores: "weakref.WeakValueDictionary[tuple[int, str], DenseStore]" = w
 
 
 class DenseStore:
-    """Detects writes by comparing the module's tensors with their last known values, and publishes them by `Phase`."""
+    """Its parameters report their writes. It finds the others by comparing the tensors with their last known values."""
 
     def __init__(self, module: torch.nn.Module, name: str, settings: TableSettings) -> None:
         self.write_count = 0
-        self.has_gradients = False  # Whether a backward pass has reached the parameters.
-        self.writer_group: distributed.ProcessGroup | None = None  # The ranks that all make the same writes.
         self.tables: dict[str, Table] = {}
         self.ids: dict[Table, NDArray[np.int64] | None] = {}  # None, except for a matrix in a sparse table.
         self.parameters: dict[str, DenseParameter] = {}
         self._stepped_keys: set[str] = set()  # Of the parameters that were pushed since their last pull.
         self._updating_keys: set[str] = set()  # Of the tensors whose update by a pull has begun, but not ended.
         self._abandoned_windows: dict[str, PushWindow] = {}  # For each parameter, the last whose writes are published.
-        self._saved_keys: set[str] = set()  # Of those whose memory a state dictionary may share.
-        # For those, a tensor with the version counter of the entries, and its value at the last published write.
-        self._entry_versions: dict[str, tuple[torch.Tensor, int]] = {}
-        self._created_values: dict[str, Rows] = {}  # Of the tensors that this module was the first to assign.
-        self._loaded_steps: WorkerSteps | None = None  # If each of several ranks holds the values of a load.
         self._shared_write_keys: set[str] = (
             set()
         )  # Of those that this rank has written since its step, and another sends.
         self._step_sync_count: int | None = None  # The client's, at the last step.
-        self._write_flags: WriteFlags | None = None  # With `writer_group`.
         self._module = module
         self._name = name
-        self._session_name = f"{name}.*"  # An embedding may have the same name, and must not advance the steps.
         self._client = settings.client
-        self.phase = Phase.INITIALIZING if settings.create else Phase.READING
+        self._copies = StateCopies(self._client)
         self._lock = self._client._deferred_write_lock  # Any thread may flush the client.
-        self._client._run_deferred_write(("dense", name))  # That of another module with these tensors.
         self._parameter_keys = [key for key, _ in module.named_parameters()]
         persistent_keys = module.state_dict().keys()
         self._buffer_keys = [key for key, buffer in module.named_buffers() if key in persistent_keys and buffer.numel()]
@@ -95,22 +73,19 @@ class DenseStore:
         self._known_values = {key: self._read_local(key) for key in self._parameter_keys + self._buffer_keys}
         for key, values in list(self._known_values.items()):
             self._open_tensor(key, values.shape, settings)
-        self._auxiliary_tables = self._open_tables(get_auxiliary_client(self._client))
-        self._published_checksum = self._submitted_checksum = self._compute_checksum(self._known_values)
-        # An initialization that scales a zero bias changes nothing at the first start, so it would not be recorded.
-        nonzero_keys = [key for key in self._parameter_keys if self._known_values[key].any()]
-        self._constructor_checksums = {
-            key: zlib.crc32(self._known_values[key].tobytes()) for key in nonzero_keys or self._parameter_keys
-        }
-        if settings.create:
-            initialize_once(
-                self._client, self._session_name, lambda: bool(_list_empty(self.tables)), self._assign_empty_tensors
-            )
+        auxiliary_client = get_auxiliary_client(self._client)
+        self._auxiliary_tables = {key: rebind_table(table, auxiliary_client) for key, table in self.tables.items()}
+        self._proposal = {key: self._known_values[key] for key in self.tables}  # Only in setup.
+        row_counts = {table: len(self._split_blocks(key, self._proposal[key])[0]) for key, table in self.tables.items()}
+        # An embedding may have the same name, and must not fence this module's initializer session.
+        self.setup = ModuleSetup(f"{name}.*", row_counts, self._get_proposal, self._drop_proposal)
+        self.setup.is_sparse, self.setup.can_adopt = False, settings.create
+        self.setup.begin_proposal()
         for key, parameter in module.named_parameters():
             self.adopt_parameter(key, parameter)
         self.pull_parameters()
         self.pull_buffers()
-        self._client._defer_write(("dense", name), self._synchronize_parameters, self)
+        self._client._defer_write(self, self._synchronize_parameters)
         if self._buffer_keys:
             self._client._sync_handlers.append(self._synchronize_buffers)
         self._hook_handles = [layer.register_forward_pre_hook(_begin_reading) for layer in module.modules()]
@@ -124,7 +99,7 @@ class DenseStore:
         parameter.__class__ = DenseParameter
         assert isinstance(parameter, DenseParameter)
         parameter.store, parameter.key = self, key
-        parameter.register(self.tables[key])
+        parameter.register(self.tables[key], self.setup)
         self.parameters[key] = parameter
 
     def check_parameters(self) -> None:
@@ -147,33 +122,51 @@ class DenseStore:
                 )
 
     @contextlib.contextmanager
-    def convert_tensors(self) -> Iterator[None]:
+    def convert_tensors(self, *, changes_dtype: bool) -> Iterator[None]:
         """The rounding of a conversion in this block stays local, and the next use of a parameter pulls it."""
         with self._lock:
             self.publish_writes()
-            if StaleParameter in map(type, self.parameters.values()):
-                self.pull_parameters()
-            for parameter in self.parameters.values():
-                parameter.__class__ = DenseParameter
-            yield
-            self.watch_parameters()
-            self._known_values |= {key: self._read_local(key) for key in self.tables}
-            self.invalidate_parameters(self.parameters.values())
+            self.suspend_watching(self.parameters)
+            try:
+                yield
+            finally:
+                self.watch_parameters()
+            if changes_dtype:
+                self._known_values |= {key: self._read_local(key) for key in self.tables}
+                self.invalidate_parameters(self.parameters.values())
 
-    def enter_phase(self, phase: Phase) -> None:
-        if phase > self.phase:
-            if self.phase == Phase.READING:
-                self.publish_buffers()  # Those that a direct call of a layer has changed.
-            self.publish_writes()
-            self.phase = phase
-            if phase == Phase.TRAINING:
-                self._created_values = {}
+    def suspend_watching(self, keys: Iterable[str]) -> None:
+        """Until `watch_parameters`, PyTorch's own assignments to these parameters are no writes."""
+        parameters = [self.parameters[key] for key in keys if key in self.parameters]
+        if StaleParameter in map(type, parameters):
+            self.pull_parameters()
+        for parameter in parameters:
+            parameter.__class__ = DenseParameter
+
+    def end_setup(self) -> None:
+        self.setup.prepare_forward_pass()
         while self._hook_handles:
             self._hook_handles.pop().remove()
 
-    def share_writes(self, group: "distributed.ProcessGroup") -> None:
-        if group is not self.writer_group:
-            self.writer_group, self._write_flags = group, WriteFlags(group, self._name)
+    def _get_proposal(self) -> dict[Table, Rows]:
+        self.publish_writes()
+        return {self.tables[key]: self._split_blocks(key, values)[1] for key, values in self._proposal.items()}
+
+    def _drop_proposal(self) -> None:
+        """Another worker's values may have been stored instead."""
+        self._proposal = {}
+        self.invalidate_parameters(self.parameters.values())
+        self._synchronize_buffers()
+
+    @functools.cached_property
+    def _write_flags(self) -> WriteFlags:
+        group = self.setup.get_writer_group()
+        assert group is not None
+        return WriteFlags(group, self._name)
+
+    def admit_read(self) -> None:
+        self._copies.check_entries()
+        job_gate.admit_read(self.tables[self._parameter_keys[0]])
 
     def select_parameters(self) -> dict[Table, NDArray[np.int64] | None]:
         return {parameter.table: self.ids[parameter.table] for parameter in self.parameters.values()}
@@ -185,17 +178,17 @@ class DenseStore:
 
     def _pull_exact_values(self, keys: list[str]) -> dict[str, Rows]:
         """A write or a saved state must start from unrounded values that include the client's pushes."""
-        if not self._client._is_bfloat16 or not keys:
+        if not keys or (self.setup.is_finished and not self._client._is_bfloat16):
             return self._pull(self.tables, keys)
         self._client._native.flush(convert_timeout(None))
-        return self._pull(self._auxiliary_tables, keys)
+        statuses = self.setup.get_statuses(is_current=True) if self.setup.is_proposing else None
+        proposal = {
+            key: self._proposal[key] for key in keys if statuses and not statuses[self.tables[key]].is_initialized
+        }
+        return proposal | self._pull(self._auxiliary_tables, [key for key in keys if key not in proposal])
 
     def invalidate_parameters(self, parameters: Iterable[DenseParameter]) -> None:
         """Makes their next use pull, unless several ranks must start an equal write from equal values."""
-        if self._loaded_steps is not None and not self.has_gradients:
-            if self._loaded_steps == read_cluster_steps(self._client):
-                return
-            self._loaded_steps = None
         for parameter in parameters:
             if not self._is_written_by_other_rank(parameter.key) or not self._keeps_replica(parameter.key):
                 parameter.__class__ = StaleParameter
@@ -204,7 +197,7 @@ class DenseStore:
         self._stepped_keys.add(key)
         _stepping_stores[id(self._client), self._name] = self
         self._shared_write_keys.discard(key)
-        if self._write_flags is not None:
+        if self.setup.get_writer_group() is not None:
             self._write_flags.set_flag(key, False)
         self._step_sync_count = self._client._sync_count
         if self._is_written_by_other_rank(key):  # That rank has published the same writes before the step.
@@ -217,8 +210,7 @@ class DenseStore:
         except NotFoundError as error:  # A write to a dropped tensor is void, but an earlier push may have failed.
             if vars(error).get(_PUSH_ERROR_ATTRIBUTE) or not self._has_dropped_tensor():
                 raise
-        if self.phase != Phase.INITIALIZING:
-            self.invalidate_parameters(self.parameters.values())
+        self.invalidate_parameters(self.parameters.values())
 
     def _has_dropped_tensor(self) -> bool:
         try:
@@ -250,7 +242,7 @@ class DenseStore:
                 )
                 if not is_replica or key in self._updating_keys:
                     self._set_parameter(key, values[parameter.table].reshape(self._known_values[key].shape))
-                parameter.__class__ = WatchedParameter if self.has_gradients else DenseParameter
+                parameter.__class__ = WatchedParameter
 
     def _set_parameter(self, key: str, values: Rows) -> None:
         """Invariant: an interrupted update is never taken for a write, which would assign the outdated values."""
@@ -262,10 +254,8 @@ class DenseStore:
             if self._has_stale_alias(key):
                 parameter.detach().copy_(torch.from_numpy(values))  # Advances the version, as a local step does.
             elif key in self._stepped_keys or not self._has_known_values(key):
-                # Copying in place would change a saved state, or the graph of an earlier forward pass.
+                # Copying in place would change the graph of an earlier forward pass.
                 parameter.data = torch.from_numpy(values).to(parameter, copy=True)
-                self._saved_keys.discard(key)
-                self._entry_versions.pop(key, None)
         self._known_values[key] = values  # A signal handler may have pulled meanwhile.
         self._stepped_keys.discard(key)
         self._updating_keys.discard(key)
@@ -279,7 +269,7 @@ class DenseStore:
 
     def _has_future_write(self, key: str, pulled_values: Rows) -> bool:
         """Returns whether a pull may include a write of the first rank, which this rank would then apply again."""
-        if self._write_flags is None or key in self._stepped_keys:
+        if self.setup.get_writer_group() is None or key in self._stepped_keys:
             return False
         if _stepping_stores.get((id(self._client), self._name), self) is not self:
             return False  # This module is an evaluator. The writes are those of the module that trains its tensors.
@@ -293,31 +283,20 @@ class DenseStore:
         watched_class = ForwardParameter if is_in_forward_pass else WatchedParameter
         for parameter in self.parameters.values():
             if type(parameter) is not StaleParameter:
-                parameter.__class__ = watched_class if self.has_gradients else DenseParameter
-
-    def record_saved_state(self, worker_steps: dict[int, int]) -> None:
-        """Call it when a state dictionary takes the parameters, which must have been pulled."""
-        self._saved_keys = set(self.parameters)
-        for key in self.tables:
-            add_saved_values(worker_steps, self.tables[key], self._read_local(key))
-        for key in self.parameters:
-            table, values = self.tables[key], self._known_values[key]
-            record_saved_rows(table, None if table.shape else range(len(values)), np.ascontiguousarray(values))
+                parameter.__class__ = watched_class
 
     @torch.inference_mode(False)  # An inference tensor has no version counter.
-    def watch_entry(self, key: str, entry: torch.Tensor) -> torch.Tensor:
-        """Returns an alias of a state's `entry`, whose version tells writes to it from writes to the parameter."""
-        if key not in self._entry_versions or not self._entry_versions[key][0].is_set_to(entry):
-            self._entry_versions[key] = (entry.data, 0)
-        return self._entry_versions[key][0].detach()
+    def copy_entry(self, key: str, entry_key: str) -> torch.Tensor:
+        entry = self._get_data(key).clone()
+        if not is_keeping_rows():
+            job_gate.admit_read(self.tables[key])
+            self._copies.watch_entry(self.tables[key].name, entry_key, entry)
+        return entry
 
     def _record_writes(self, values: Mapping[str, Rows]) -> None:
         self._known_values.update(values)
         self._updating_keys -= values.keys()
         self.write_count += 1
-        for key in values.keys() & self._entry_versions.keys():
-            alias, _ = self._entry_versions[key]
-            self._entry_versions[key] = (alias, alias._version)
 
     def pull_stepped_parameters(self, timeout: float | None) -> None:
         """Call it after a step. Neither `torch.tensor(parameter)` nor the use of an alias can trigger the pull."""
@@ -331,7 +310,7 @@ class DenseStore:
                 self.invalidate_parameters(self.parameters.values())
 
     def _has_stale_alias(self, key: str) -> bool:
-        if key not in self._stepped_keys or key in self._saved_keys:
+        if key not in self._stepped_keys:
             return False
         with torch._C.DisableTorchFunctionSubclass():
             storage = self.parameters[key].untyped_storage()
@@ -356,38 +335,73 @@ class DenseStore:
                     self._set_buffers({key: self._known_values[key] for key in values})  # They include this batch.
                     return
                 if not any(parameter.is_written_by_other_rank() for parameter in self.parameters.values()):
-                    pushes = _make_pushes(self._prepare_assignment(self.tables, values), "values", None)
-                    self._client._assign_without_step(pushes)
+                    updates = {self.tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
+                    self._client._assign_without_step(_make_pushes(updates, "values", None))
                 self._known_values |= values
 
-    def publish_writes(
-        self, keys: Iterable[str] | None = None, kind: EditKind | None = None, operator_name: str = "copy_"
-    ) -> None:
-        """Sends the program's writes to the tensors `keys`, by default all, to the servers.
+    @contextlib.contextmanager
+    def track_write(
+        self, key: str, operator_name: str, extent: object = None, *, is_void: bool = False
+    ) -> Iterator[None]:
+        """Encloses an operation on a parameter. It is sent even if it changes nothing, so that it takes a job step.
 
-        With the `kind` of an operation, it is sent even if it has changed nothing, so that it always takes a job step.
+        Args:
+            extent: Describes the written elements, unless those are all.
+            is_void: Whether it assigns the current values, as a conversion does. That is never refused.
         """
+        table, was_proposing = self.tables[key], self.setup.is_proposing
+        with self._lock:  # A pull in another thread would overwrite the operation's result before it is sent.
+            self.publish_writes([key])
+            if not is_void:
+                self.setup.admit_write(table, operator_name, None if extent is None else range(1), extent)
+            elif self.setup.is_proposing and not self.setup.get_statuses()[table].is_initialized:
+                self.setup.add_write(table, operator_name)  # With trained values, it may not be void.
+            if was_proposing and not self.setup.is_proposing:  # The operand may be an alias.
+                self._known_values |= self._pull_exact_values([key])
+                self._restore_tensor(key, self._known_values[key])
+            address = self._get_data(key).data_ptr()
+            yield
+            if self.setup.is_proposing and self._get_data(key).data_ptr() != address:
+                with torch._C.DisableTorchFunctionSubclass():  # Skipping the write must not change its source.
+                    self.parameters[key].data = self._get_data(key).clone()
+            if is_void and self._client._get_push_window() is None:
+                self._known_values[key] = self._read_local(key)
+            else:
+                self._send_writes([key], operator_name)
+
+    def publish_writes(self, keys: Iterable[str] | None = None) -> None:
+        """Sends the writes to the tensors `keys`, by default all, that no parameter has reported."""
         with self._lock:
             keys = list(keys or self.tables)
-            if kind is None and (window := self._client._get_abandoned_window()) is not None:
+            if (window := self._client._get_abandoned_window()) is not None:
                 self._publish_batch_writes(keys, window)
+            for key in (keys := list(filter(self._is_modified, keys))):
+                try:
+                    if key in self.parameters and self.setup.is_proposing:
+                        self.setup.add_write(self.tables[key], UNTRACKED_WRITE)
+                    elif key in self.parameters:
+                        self.setup.admit_write(self.tables[key], UNTRACKED_WRITE, range(1))
+                except Error as error:
+                    if not is_interruption(error):
+                        self._restore_tensor(key, self._known_values[key])
+                    raise
+            if keys:
+                self._send_writes(keys, None)
+
+    def _send_writes(self, keys: list[str], operator_name: str | None) -> None:
+        if self.setup.is_proposing:
             for key in keys:
-                if key in self.parameters and self._is_written_by_other_rank(key):
-                    self._follow_write(key, kind)
-            keys = [key for key in keys if not self._is_written_by_other_rank(key)]
-            if values := {key: self._read_local(key) for key in keys if kind or self._is_modified(key)}:
-                if self.phase == Phase.TRAINING:
-                    if kind is None:
-                        self._authorize_state_writes(values)
-                    self._edit_tensors(values, kind, operator_name)
+                if self.setup.get_statuses()[self.tables[key]].is_initialized:
+                    self._restore_tensor(key, self._known_values[key])
                 else:
-                    initialize_once(
-                        self._client,
-                        self._session_name,
-                        lambda: True,
-                        lambda session: self._reinitialize(session, values),
-                    )
-                self._record_writes(values)
+                    self._proposal[key] = self._known_values[key] = self._read_local(key)
+            return
+        for key in keys:
+            if key in self.parameters and self._is_written_by_other_rank(key):
+                self._follow_write(key)
+        if values := {key: self._read_local(key) for key in keys if not self._is_written_by_other_rank(key)}:
+            self._edit_tensors(values, operator_name)
+            self._record_writes(values)
 
     def _publish_batch_writes(self, keys: list[str], window: PushWindow) -> None:
         """The writes that are found first after a batch was left are that batch's, so its repetition skips them."""
@@ -396,79 +410,45 @@ class DenseStore:
                 self.publish_writes(keys)
             self._abandoned_windows |= dict.fromkeys(keys, window)
 
-    def _authorize_state_writes(self, values: Mapping[str, Rows]) -> None:
-        """A write to the memory of a state dictionary is a load, as by torch.distributed.checkpoint."""
-        written_keys = {key for key, (alias, version) in self._entry_versions.items() if alias._version != version}
-        if keys := [key for key in values if key in written_keys and key not in self._stepped_keys]:
-            with self._undo_refused_load():
-                for key in keys:
-                    authorize_overwrite(self.tables[key], {})
-
-    @contextlib.contextmanager
-    def _undo_refused_load(self) -> Iterator[None]:
-        try:
-            yield
-        except ConflictError:  # A write to a state's entries is refused once, and the next pull undoes it.
-            self._known_values |= {key: self._read_local(key) for key in self._saved_keys}
-            self.invalidate_parameters(self.parameters.values())
-            self.pull_buffers()
-            raise
-
-    def _follow_write(self, key: str, kind: EditKind | None) -> None:
+    def _follow_write(self, key: str) -> None:
         """Keeps this rank's copy equal to that of the first rank, which sends the same write unless a job skips it."""
-        if not (is_modified := self._is_modified(key)) and kind is None:
-            return
         table, known_values = self.tables[key], self._known_values[key]
         if follow_edit(table, -(-known_values.size // table.dim)):
-            self._copy_in_place(key, known_values)  # They include the write's first run.
-        elif is_modified:
+            self._restore_tensor(key, known_values)  # They include the write's first run.
+        elif self._is_modified(key):
             self._shared_write_keys.add(key)
             self._known_values[key] = self._read_local(key)
 
-    def load_tensors(self, tensors: Mapping[str, torch.Tensor], saved_steps: WorkerSteps) -> None:
-        """Overwrites the servers' tensors, in any phase. The caller then copies the same values to the module."""
+    def load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
+        """Overwrites the servers' tensors or the proposal. The caller then copies the same values to the module."""
         with self._lock:
-            self.enter_phase(Phase.READING)
+            self._copies.collect_modifications([self.tables[key].name for key in tensors])
+            self.publish_writes()
             values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
-            # After a partial load that ended the initialization, `nn.init` would erase the values at each restart.
-            is_partial = self.phase != Phase.TRAINING and self._are_own_entries(tensors)
-            if is_partial and has_other_ranks():  # At the first start, a rank would take another's write for training.
-                is_partial = any(map(has_recorded_trainers, self.tables.values()))
-            if not is_partial or self._list_changed_keys(values):
-                load_once(self.tables[next(iter(values))], lambda: self._write_differences(values, saved_steps))
+            stored_values = {key: values[key] for key in values if not can_propose_load(self.setup, self.tables[key])}
+            for key in values.keys() - stored_values.keys():
+                if not np.array_equal(values[key], self._proposal[key]):
+                    propose_load(self.setup, self.tables[key], values[key])
+                    self._proposal[key] = values[key]
+            if stored_values:
+                tables = [self.tables[key] for key in stored_values]
+                apply_load(self.setup, tables, lambda: self._list_changes(stored_values))
             for key in values.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
             self._record_writes(values)
 
-    def _are_own_entries(self, tensors: Mapping[str, torch.Tensor]) -> bool:
-        """Returns whether `tensors` are those of this module's `state_dict()`, and no load has written to them."""
-        with torch._C.DisableTorchFunctionSubclass():
-            return not any(alias._version for alias, _ in self._entry_versions.values()) and all(
-                type(tensor) is torch.Tensor and tensor.data_ptr() == self._get_tensor(key).data_ptr()
-                for key, tensor in tensors.items()
-            )
-
-    def check_load(self, tensors: Mapping[str, torch.Tensor], saved_steps: WorkerSteps) -> None:
+    def check_load(self, tensors: Mapping[str, torch.Tensor]) -> None:
         """Raises what `load_tensors` would, and changes no tensor on the servers."""
-        if tensors:
-            values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
-            with self._lock, self._undo_refused_load():
-                for key in self._list_changed_keys(values):
-                    check_load_ahead(self.tables[key], select_steps_of_values(saved_steps, values[key]), lambda: True)
+        self._copies.collect_modifications([self.tables[key].name for key in tensors])
+        for key, tensor in tensors.items():
+            check_load(self.tables[key], functools.partial(self._list_changes, {key: self._encode_entry(key, tensor)}))
 
-    def _list_changed_keys(self, values: Mapping[str, Rows]) -> list[str]:
+    def _list_changes(self, values: Mapping[str, Rows]) -> list[Changes]:
+        """Compares whole tensors first, because an optimizer may change the padding of the last block."""
         self._client._native.sync(convert_timeout(None))
-        current_values = self._pull(self._auxiliary_tables, list(values))
-        return [key for key in values if not np.array_equal(values[key], current_values[key])]
-
-    def _write_differences(self, values: Mapping[str, Rows], saved_steps: WorkerSteps) -> None:
-        with self._undo_refused_load():
-            for key in (changed_keys := self._list_changed_keys(values)):
-                authorize_overwrite(self.tables[key], select_steps_of_values(saved_steps, values[key]))
-        self.phase = Phase.TRAINING
-        self._loaded_steps = read_cluster_steps(self._client) if has_other_ranks() else None
-        for key in changed_keys:
-            overwrite_rows(self.tables[key], *self._split_blocks(key, values[key]))
+        old_values = self._pull(self._auxiliary_tables, list(values))
+        keys = [key for key in values if not np.array_equal(values[key], old_values[key])]
+        return [Changes.compare_rows(self.tables[key], *self._split_blocks(key, values[key])) for key in keys]
 
     def _open_tensor(self, key: str, shape: tuple[int, ...], settings: TableSettings) -> None:
         name = f"{self._name}.{key}" if self._name else key
@@ -486,72 +466,7 @@ class DenseStore:
         self.tables[key] = table
         self.ids[table] = None if table.shape else np.arange(shape[0])
 
-    def _assign_empty_tensors(self, session: Client) -> None:
-        tables = self._open_tables(session)
-        if keys := _list_empty(tables):
-            # The step records the checksum of these values, by which any worker can tell that they are untrained.
-            last_step = max(session.last_step, FIRST_AUXILIARY_STEP)
-            step = (last_step // _CHECKSUM_MODULUS + 1) * _CHECKSUM_MODULUS + self._published_checksum
-            if last_step == FIRST_AUXILIARY_STEP and len(keys) == len(tables):
-                step += _NO_INITIAL_WRITE_BIT
-            self._created_values = {key: self._known_values[key] for key in keys}
-            self._assign(tables, self._created_values, step)
-
-    def _reinitialize(self, session: Client, values: dict[str, Rows]) -> None:
-        """Assigns `values` if the parameters are still those of any worker's constructor, or of this one's writes."""
-        tables = self._open_tables(session)
-        current_values = self._pull(tables, self._parameter_keys)
-        checksums = (session.last_step % _CHECKSUM_MODULUS, self._published_checksum, self._submitted_checksum)
-        is_untrained = self._compute_checksum(current_values) in checksums
-        if session.last_step & _NO_INITIAL_WRITE_BIT:
-            if not is_untrained and self.phase == Phase.INITIALIZING and self._is_scaling_of_trained_values(values):
-                self._refuse_scaling(values)
-            else:
-                session.push({}, session.last_step + _NO_INITIAL_WRITE_BIT)  # Clears the bit, and keeps the checksum.
-        if is_untrained:
-            self._submitted_checksum = self._compute_checksum(current_values | values)  # A timeout may still apply it.
-            self._assign(tables, values)
-            self._published_checksum = self._submitted_checksum
-            return
-        # A layer that was added to a trained module is still untrained.
-        current_values |= self._pull(tables, [key for key in self._buffer_keys if key in self._created_values])
-        is_created = {key: np.array_equal(array, current_values[key]) for key, array in self._created_values.items()}
-        new_values = {key: values[key] for key in values if all(is_created.values()) and key in is_created}
-        if new_values:
-            self._assign(tables, new_values)
-            self._created_values |= new_values
-        if len(new_values) == len(values):
-            return
-        if self.phase == Phase.READING and not any(map(excuse_ambiguous_write, self.tables.values())):
-            self._known_values |= values  # The write is refused once, and the next pull undoes it.
-            self.pull_buffers()
-            raise make_ambiguous_write_error(self._name)
-        self.pull_buffers()
-        for key in self._buffer_keys:
-            values.pop(key, None)
-
-    def _is_scaling_of_trained_values(self, values: Mapping[str, Rows]) -> bool:
-        """Ignores an assignment of the constructor's values, which has changed nothing at the first start."""
-        return any(
-            _is_multiple(values[key], self._round_known_values(key), torch.finfo(self.parameters[key].dtype).eps)
-            and zlib.crc32(values[key].tobytes()) != checksum
-            and has_trainers(self.tables[key])
-            for key, checksum in self._constructor_checksums.items()
-            if key in values
-        )
-
-    def _refuse_scaling(self, values: Mapping[str, Rows]) -> None:
-        """No start has made an initial write, so the program is not repeating one, unless it has resumed a job."""
-        if not any(map(excuse_ambiguous_write, self.tables.values())):
-            self._known_values.update(values)  # The write is refused once, and the next pull undoes it.
-            self.pull_buffers()
-            raise ConflictError(
-                f"{self._name!r} is trained, and before the first forward pass a scaling is an initialization, which "
-                "would have no effect; edit the values with load_state_dict() in overwrite_server_rows(), or "
-                "initialize the module before passing it to Dense"
-            )
-
-    def _edit_tensors(self, values: dict[str, Rows], kind: EditKind | None, operator_name: str) -> None:
+    def _edit_tensors(self, values: dict[str, Rows], operator_name: str | None) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
         try:
             self._client._native.flush(convert_timeout(None))
@@ -562,39 +477,41 @@ class DenseStore:
             ids, rows = self._split_blocks(key, new_values)
             window, is_skipped = self._client._get_push_window(), is_next_write_skipped(self.tables[key])
             if key in self._buffer_keys:  # The words of an integer change together.
-                overwrite_rows(self.tables[key], ids, rows, is_load=False)
+                send_transform(self.tables[key], ids, np.zeros_like(rows), rows)
                 if is_skipped:  # The known values already include the first run of this write.
                     values[key] = self._known_values[key]
-                    self._set_buffers({key: values[key]})
+                    self._restore_tensor(key, values[key])
                 continue
             known_values = self._known_values[key]
             old_values = np.where(new_values == self._round_known_values(key), new_values, known_values)
             self._known_values[key] = new_values  # An edit that times out is still applied, and must not be sent again.
-            if self._write_flags is not None:
+            if self.setup.get_writer_group() is not None:
                 self._write_flags.set_flag(key, True)
             try:
-                edit_rows(
-                    self.tables[key],
-                    ids,
-                    self._split_blocks(key, old_values)[1],
-                    rows,
-                    kind or EditKind.ASSIGNMENT,
-                    operator_name,
-                )
+                name, old_rows = operator_name or "copy_", self._split_blocks(key, old_values)[1]
+                edit_rows(self.tables[key], ids, old_rows, rows, get_edit_kind(name), name)
                 if is_skipped:  # The operation has started from other values than the servers'.
                     values[key] = self._pull(self._auxiliary_tables, [key])[key]
-                    self._copy_in_place(key, values[key])
+                    self._restore_tensor(key, values[key])
             except BaseException as error:
-                if kind is None and window is None and is_interruption(error):  # An assignment is safe to repeat.
+                if (
+                    operator_name is None and window is None and is_interruption(error)
+                ):  # An assignment is safe to repeat.
                     self._known_values[key] = known_values
                 self.parameters[key].__class__ = StaleParameter
                 self.write_count += 1
                 raise
 
-    def _copy_in_place(self, key: str, values: Rows) -> None:
-        """Copies `values` to a parameter and its aliases."""
+    def _restore_tensor(self, key: str, values: Rows) -> None:
+        """Undoes a write, also in the aliases of a parameter."""
+        if key not in self.parameters:
+            self._set_buffers({key: values})
+        else:
+            self._get_data(key).copy_(torch.from_numpy(values))
+
+    def _get_data(self, key: str) -> torch.Tensor:
         with torch._C.DisableTorchFunctionSubclass():
-            torch.Tensor.data.__get__(self.parameters[key]).copy_(torch.from_numpy(values))  # type: ignore[attr-defined]
+            return torch.Tensor.data.__get__(self._get_tensor(key))  # type: ignore[attr-defined, no-any-return]
 
     def _split_blocks(self, key: str, values: Rows) -> tuple[NDArray[np.int64], Rows]:
         """Returns the ids and rows of a tensor. The last row may end with padding."""
@@ -605,9 +522,9 @@ class DenseStore:
     def _is_written_by_other_rank(self, key: str) -> bool:
         """Includes buffers: the wrapper's broadcast modifies them, with values that rank 0 may have replaced since."""
         parameters = [self.parameters[key]] if key in self.parameters else self.parameters.values()
-        if self.phase != Phase.TRAINING:
+        if (group := self.setup.get_writer_group()) is None:
             return False
-        if key in self.parameters and self.writer_group is not None and self.writer_group.rank() != 0:
+        if key in self.parameters and group.rank() != 0:
             return True
         return any(parameter.is_written_by_other_rank() for parameter in parameters)
 
@@ -648,54 +565,29 @@ class DenseStore:
             return values
         return encode_buffer(torch.from_numpy(values).to(dtype))
 
-    def _compute_checksum(self, values: Mapping[str, Rows]) -> int:
-        return zlib.crc32(b"".join(values[key].tobytes() for key in self._parameter_keys))
-
-    def _open_tables(self, session: Client) -> dict[str, Table]:
-        return {key: rebind_table(table, session) for key, table in self.tables.items()}
-
     def _pull(self, tables: Mapping[str, Table], keys: list[str]) -> dict[str, Rows]:
         if not keys:
             return {}
         rows = tables[keys[0]].client.pull({tables[key]: self.ids[self.tables[key]] for key in keys})
         return {key: rows[tables[key]].reshape(self._known_values[key].shape) for key in keys}
 
-    def _assign(self, tables: Mapping[str, Table], values: Mapping[str, Rows], step: int | None = None) -> None:
-        updates = self._prepare_assignment(tables, values)
-        next(iter(updates)).client.assign(updates, step)
-
-    def _prepare_assignment(self, tables: Mapping[str, Table], values: Mapping[str, Rows]) -> Updates:
-        for key in values:
-            forget_saved_rows(self.tables[key])
-        return {tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
-
-
-def _is_multiple(values: Rows, old_values: Rows, epsilon: float) -> bool:
-    """Returns whether one nonzero factor explains `values`. A single element is a multiple of any other."""
-    if np.count_nonzero(old_values) < 2 or not values.any() or not np.isfinite(values).all():
-        return False
-    index = np.abs(old_values).argmax()
-    factor = float(values.flat[index]) / float(old_values.flat[index])
-    return np.allclose(values, factor * old_values.astype(np.float64), rtol=max(2 * epsilon, 1e-6), atol=0)
-
-
-def _list_empty(tables: Mapping[str, Table]) -> list[str]:
-    return [key for key, table in tables.items() if table.count_rows() == 0]
-
 
 @run_eagerly
 def _begin_reading(layer: torch.nn.Module, _: Any) -> None:
-    """Ends the initialization if the program calls a layer directly, which must not see discarded initial writes."""
+    """Ends the setup if the program calls a layer directly."""
     for store in {parameter.store for parameter in layer.parameters() if isinstance(parameter, DenseParameter)}:
+        cast(DenseStore, store).end_setup()
         store.pull_parameters()
-        store.enter_phase(Phase.READING)
 
 
 def _adopt_replacement(module: torch.nn.Module, name: str, parameter: torch.nn.Parameter) -> None:
-    """Makes `layer.weight = Parameter(...)` inside a `Dense`, and `load_state_dict(assign=True)`, a write."""
+    """Makes `layer.weight = Parameter(...)` inside a `Dense` a write. With `assign=True`, the load has made it."""
     previous = module._parameters.get(name)
     if isinstance(previous, DenseParameter) and not isinstance(parameter, ServerParameter):
-        previous.store.adopt_parameter(previous.key, parameter)
+        store = cast(DenseStore, previous.store)
+        with contextlib.nullcontext() if is_loading() else store.track_write(previous.key, "copy_"):
+            store.adopt_parameter(previous.key, parameter)
+        store.watch_parameters()
 
 
 register_module_parameter_registration_hook(_adopt_replacement)

@@ -6,6 +6,7 @@ The ranks then compute the norms of that average, so that they clip by the same 
 """
 
 import collections
+import contextlib
 import dataclasses
 import functools
 import os
@@ -22,11 +23,11 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils.hooks import RemovableHandle
 
 from chainps.client import Client
-from chainps.errors import UnsupportedOperationError
+from chainps.errors import ClosedError, UnsupportedOperationError
 from chainps.torch.average_norms import GradientLayout, compute_average_norms
 from chainps.torch.gradient import GradientRows, ServerGradient, sum_rows
 from chainps.torch.module import run_eagerly
-from chainps.torch.parameter import Phase, ServerParameter, list_live_parameters, select_server_parameters
+from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.pending_gradients import PendingGradients
 
 # Identifies a parameter on all ranks: its table's name, and its index among the parameters of that table.
@@ -65,6 +66,8 @@ class _GradientExchange:
         return type(None), ()
 
     def watch_outputs(self, outputs: Any) -> None:
+        for parameter in self._wrapped_parameters.values():  # Only another rank may have used it, and waits for this.
+            parameter.setup.finish()
         self._is_expected = torch.is_grad_enabled() and self._wrapper.require_backward_grad_sync
         if self._is_expected:
             for tensor in _iterate_tensors(outputs):
@@ -152,7 +155,8 @@ class _GradientExchange:
                     self._enter_lockstep(parameter)
 
     def _enter_lockstep(self, parameter: ServerParameter) -> None:
-        parameter.enter_phase(Phase.TRAINING)
+        with contextlib.suppress(ClosedError):  # The parameters of an earlier client may await garbage collection.
+            parameter.begin_training() if parameter.requires_grad else parameter.setup.finish()
         parameter.share_writes(self._wrapper.process_group)
 
     def _compute_norms(
@@ -310,7 +314,7 @@ def _prepare_wrapper(wrapper: Any, name: str, module: torch.nn.Module) -> None:
             wrapper.parameters_to_ignore |= {key, f".{key}"}  # The reducer names the root's parameters with a dot.
             parameter.process_group = wrapper.process_group
     if parameters:
-        _publish_initial_writes(parameters, wrapper.process_group)
+        _prefer_first_rank(parameters, wrapper.process_group)
     if all(isinstance(parameter, ServerParameter) for parameter in module.parameters() if parameter.requires_grad):
         _disable_reducer(wrapper, parameters)
     wrapper._chainps_exchange = _GradientExchange(wrapper, list(module.parameters()))
@@ -318,17 +322,13 @@ def _prepare_wrapper(wrapper: Any, name: str, module: torch.nn.Module) -> None:
     wrapper._post_forward = _PostForward(wrapper)
 
 
-def _publish_initial_writes(parameters: list[ServerParameter], group: "distributed.ProcessGroup") -> None:
-    """Lets the initialization of rank 0 take precedence, as the wrapper's broadcast does. Later writes are common."""
-    if group.rank() == 0:
-        for client in {parameter.table.client for parameter in parameters}:
-            client.flush()
-    phases_by_rank = [[parameter.get_phase() for parameter in parameters]] * group.size()
-    distributed.all_gather_object(phases_by_rank, phases_by_rank[0], group)
-    for parameter, phases in zip(parameters, zip(*phases_by_rank, strict=True), strict=True):
-        if Phase.TRAINING in phases:  # Possibly only one rank has loaded a state.
-            parameter.enter_phase(Phase.TRAINING)
-        parameter.share_writes(group)
+def _prefer_first_rank(parameters: list[ServerParameter], group: "distributed.ProcessGroup") -> None:
+    """Lets the proposals of rank 0 take precedence, as the wrapper's broadcast does. Later writes are common."""
+    distributed.barrier(group)  # The claim of rank 0 must follow those of the others' loads.
+    for setup in dict.fromkeys(parameter.setup for parameter in parameters):
+        setup.claim_tables() if group.rank() == 0 else setup.follow_claim()
+        setup.share_writes(group)
+    distributed.barrier(group)
 
 
 def _disable_reducer(wrapper: Any, parameters: list[ServerParameter]) -> None:

@@ -22,16 +22,17 @@ from chainps.initializers import Initializer, Normal
 from chainps.optimizers import Optimizer
 from chainps.table import Rows, Table
 from chainps.torch.columns import column_predictor
-from chainps.torch.load_policy import WorkerSteps, check_whole_load, entry_checks, get_recorded_steps, is_keeping_rows
+from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping_rows
+from chainps.torch.loads import Changes, check_load
 from chainps.torch.matrix import TableMatrix
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
-from chainps.torch.parameter import Phase
-from chainps.torch.state_aliases import register_copied_entry
+from chainps.torch.state_aliases import find_copied_entry, register_copied_entry
+from chainps.torch.table_record import ORIGIN_ROW, encode_integer, write_records
 from chainps.torch.tables import TableSettings
 from chainps.torch.weight import TableWeight
-from chainps.torch.weight_state import WeightState
+from chainps.torch.weight_state import convert_entry, save_entry
 
-_SERVER_ATTRIBUTES = ("client", "_prefetches", "_forward_count", "_state")
+_SERVER_ATTRIBUTES = ("client", "_prefetches", "_forward_count")
 
 
 class _Lookup(NamedTuple):
@@ -84,16 +85,17 @@ class _EmbeddingBase(ServerModule):
         # With `_weight` no row of this module comes from the initializer, so any existing one is accepted.
         required_initializer = initializer if _weight is None else None
         settings = TableSettings(client, optimizer, required_initializer, initializer or Normal(), create)
-        matrix = TableMatrix(settings.open_table(name, embedding_dim), num_embeddings)
+        table, is_created = settings.open_table(name, embedding_dim)
+        matrix = TableMatrix(table, num_embeddings)
+        matrix.setup.can_adopt = create
+        if is_created:
+            write_records(client, {table: encode_integer(ORIGIN_ROW, matrix.setup.row_counts[table])})
         if _weight is not None:
-            matrix.initialize_rows(_weight)
+            matrix.propose_rows(_weight)
         elif self.padding_idx is not None:
             matrix.initialize_padding(self.padding_idx)
-        if not create:
-            matrix.enter_phase(Phase.READING)
         template = (torch.empty if _weight is None else _weight.new_empty)(0, device=device, dtype=dtype)
         self.weight = TableWeight.create(matrix, template, requires_grad=not _freeze)
-        self._state = WeightState(matrix)
 
     @classmethod
     def from_table(cls, table: Table, num_embeddings: int | None = None, **options: Any) -> Self:
@@ -103,7 +105,7 @@ class _EmbeddingBase(ServerModule):
 
     @classmethod
     def from_pretrained(cls, embeddings: torch.Tensor, freeze: bool = True, **options: Any) -> Self:
-        """Writes the rows of `embeddings` that the table does not store yet, so a restart loses no training."""
+        """Proposes `embeddings` for the rows that are not initialized yet, so a restart loses no training."""
         if embeddings.dim() != 2:
             raise InvalidArgumentError(f"embeddings must have 2 dimensions, got shape {tuple(embeddings.shape)}")
         return cls(len(embeddings), embeddings.shape[1], _weight=embeddings, **options).requires_grad_(not freeze)
@@ -175,9 +177,7 @@ class _EmbeddingBase(ServerModule):
         return weight
 
     def _get_write_count(self) -> int:
-        matrix = self._get_weight().matrix
-        self.client._run_deferred_write(matrix.table.name)
-        return matrix.write_count
+        return self._get_weight().matrix.write_count
 
     def _select_rows(self, ids: InputIds) -> Selection:
         if ids is None:
@@ -191,7 +191,8 @@ class _EmbeddingBase(ServerModule):
                 f"ids of {self.table.name!r} must be from 0 to {self.num_embeddings - 1}, "
                 f"got {distinct_ids.min()} to {distinct_ids.max()}"
             )
-        return Selection({self._get_weight().table: distinct_ids}, row_indices)
+        (weight := self._get_weight()).setup.prepare_forward_pass()
+        return Selection({weight.table: distinct_ids}, row_indices)
 
     def _look_up(self, input: ArrayLike) -> _Lookup:
         refuse_tracing(input)
@@ -204,18 +205,17 @@ class _EmbeddingBase(ServerModule):
         indices = torch.from_numpy(selection.row_indices.reshape(input_ids.shape)).to(parameter.device)
         return _Lookup(ids, rows[parameter.table], indices, padding_index)
 
-    def _get_state(self) -> WeightState:
-        if self._state.matrix is not (matrix := self._get_weight().matrix):  # The weight was tied to another module's.
-            self._state = WeightState(matrix)
-        return self._state
-
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
+        key, weight = prefix + "weight", self._get_weight()
         if is_keeping_rows():
-            del destination[prefix + "weight"]
+            del destination[key]
         elif not keep_vars:
-            self._get_state().save_entry(destination, prefix)
-            register_copied_entry(destination, prefix + "weight", self.weight)
+            if (entry := find_copied_entry(destination, weight)) is not None:
+                destination[key] = entry
+            else:
+                save_entry(weight.matrix, destination, key)
+            register_copied_entry(destination, key, weight)
 
     def _load_from_state_dict(
         self,
@@ -238,19 +238,22 @@ class _EmbeddingBase(ServerModule):
         if strict:
             missing_keys.remove(key)
         if is_keeping_rows() or entry is weight:
-            self._get_state().discard_writes()
+            weight.matrix.copies.collect_modifications([weight.table.name])
         elif isinstance(entry, torch.Tensor) and entry.shape != (shape := (self.num_embeddings, self.embedding_dim)):
             error_msgs.append(f"size mismatch for {key}: expected shape {shape}, got {tuple(entry.shape)}")
         else:
-            self._get_state().load_entry(key, entry, get_recorded_steps(local_metadata))
+            weight.matrix.load_rows(*convert_entry(weight.matrix, key, entry), is_matrix=torch.is_tensor(entry))
 
 
-def _check_entries(module: torch.nn.Module, state: Mapping[str, Any], prefix: str, saved_steps: WorkerSteps) -> None:
+def _check_entries(module: torch.nn.Module, state: Mapping[str, Any], prefix: str) -> None:
     if not isinstance(module, _EmbeddingBase) or (entry := state.get(key := prefix + "weight")) is None:
         return
     shape = (module.num_embeddings, module.embedding_dim)
     if entry is not module._get_weight() and (not isinstance(entry, torch.Tensor) or entry.shape == shape):
-        module._get_state().check_entry(key, entry, saved_steps)
+        matrix = module.weight.matrix
+        matrix.copies.collect_modifications([matrix.table.name])
+        ids, rows = convert_entry(matrix, key, entry)
+        check_load(matrix.table, lambda: [Changes.compare_rows(matrix.table, ids, rows)])
 
 
 entry_checks.append(_check_entries)

@@ -43,7 +43,6 @@ class GradientRows:
     is_cleared: bool = False
     is_unscaled: bool = False
     is_pushed: bool = False
-    is_applied: bool = False  # Whether it includes a repeated batch, whose gradient an earlier process has pushed.
     is_flattened: bool = False  # Whether it derives from a flat view or a concatenation of gradients.
     is_independent: bool = False  # Whether each of several ranks pushes any of those as its own, undivided step.
     is_averaged: bool = False  # Whether all ranks hold this gradient, so that only one may push it.
@@ -343,11 +342,6 @@ def _clear(operator: Operator, gradient: ServerGradient) -> ServerGradient:
     return _make_result(operator, gradient, GradientRows(ids, values, rows.is_bounded, is_cleared=True))
 
 
-def _fill(operator: Operator, gradient: ServerGradient, value: Any) -> Any:
-    gradient.rows.is_applied = False
-    return NotImplemented
-
-
 def _alias(operator: Operator, gradient: ServerGradient) -> ServerGradient:
     with torch._C._InferenceMode(
         gradient.is_inference()
@@ -420,7 +414,6 @@ _HANDLERS: dict[Any, Callable[..., Any]] = {
     aten.new_empty_strided: _allocate,
     aten.copy_: _copy,
     aten.zero_: _clear,
-    aten.fill_: _fill,
     aten.add: _add,
     aten.add_: _add,
     aten.mean: _compute_mean,

@@ -25,8 +25,9 @@ from chainps.torch.job_record import Schedule, Slot, find_applied_offsets
 from chainps.torch.job_store import JOB_PREFIX, JobStore, make_progress_assignment, record_load
 from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.loop_tracker import track_calling_loop
-from chainps.torch.padding import find_wrapper_group, mask_gradients
-from chainps.torch.parameter import ServerParameter, finish_setups, list_live_parameters, select_server_parameters
+from chainps.torch.padding import mask_gradients
+from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
+from chainps.torch.ranks import find_wrapper_group
 
 
 def resume(
@@ -207,7 +208,7 @@ class Job:
         """Returns the writes of `function`, and the tables whose rows it has loaded. An error undoes its changes."""
         client, earlier_loads = self._client, dict(self._gate.earlier_loads)
         client.flush()
-        self._begin_training()  # Waits for the other ranks.
+        self._share_writes()  # Waits for the other ranks.
         client.sync()
         self._objects.take_snapshot()
         loaded_tables = self._gate.buffered_loads = set()
@@ -242,9 +243,9 @@ class Job:
                 "resume() again after its error"
             )
         self._end_abandoned_batches()
-        finish_setups(self._client)
-        self._update_gate()
         self._ranks.check_equal_values(description, arguments)
+        self._client._finish_setups()  # No rank stores its proposal while another is still loading.
+        self._update_gate()
 
     def _restore_objects(self, *, reaches_position: bool) -> None:
         record, objects = self._record, self._objects
@@ -354,7 +355,7 @@ class Job:
         if not self._begin_epoch(epoch, batches):
             return
         boundaries = self._plan_boundaries(batches.unit_count)
-        self._begin_training()
+        self._share_writes()
         schedule = self._save_position(boundaries, batches.unit_size)
         step_shift, iteration_count, has_pushed = 0, 0, False  # Each save begins a schedule with higher steps.
         list_slots = functools.partial(schedule.iterate_slots, self._ranks.rank, batches.batch_count)
@@ -400,11 +401,10 @@ class Job:
             elif isinstance(value, torch.amp.GradScaler) and value.is_enabled():
                 value._per_optimizer_states.clear()
 
-    def _begin_training(self) -> None:
+    def _share_writes(self) -> None:
         parameters = self._list_parameters()
         common_names = set.intersection(*self._ranks.gather_values({parameter.table.name for parameter in parameters}))
         for parameter in parameters:
-            parameter.begin_training()
             group = parameter.process_group or find_wrapper_group()
             if group is not None and parameter.table.name in common_names:
                 parameter.share_writes(group)

@@ -4,7 +4,6 @@ import collections
 import contextlib
 import functools
 import inspect
-import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -13,33 +12,25 @@ from torch import distributed
 
 from chainps import _native
 from chainps._interrupts import collect_receipts, get_interrupted_step
-from chainps.client import FIRST_AUXILIARY_STEP, Updates
+from chainps.client import Updates
 from chainps.errors import (
     ArgumentTypeError,
-    ConflictError,
     InvalidArgumentError,
     PushTimeoutError,
     UnsupportedOperationError,
 )
 from chainps.table import Ids, Table
-from chainps.torch.anonymous_trainers import push_counted
 from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.gradient import GradientRows
-from chainps.torch.load_policy import is_keeping_rows, read_worker_steps
+from chainps.torch.job_gradients import check_gradient
+from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.module import get_common_client, run_eagerly
 from chainps.torch.optimizer_layout import match_table_names, record_table_names
-from chainps.torch.optimizer_state import (
-    OptimizerStateWatcher,
-    check_optimizer_load,
-    load_optimizer_state,
-    save_optimizer_state,
-)
-from chainps.torch.parameter import (
-    Phase,
-    ServerParameter,
-    begin_training_of_frozen_parameters,
-    select_server_parameters,
-)
+from chainps.torch.optimizer_state import load_optimizer_states, save_optimizer_state
+from chainps.torch.parameter import ServerParameter, select_server_parameters
+from chainps.torch.pending_gradients import PendingGradients
+from chainps.torch.ranks import await_rank_pushes
+from chainps.torch.state_copies import StateCopies
 from chainps.torch.writes import forget_loaded_state
 
 # Options of torch.optim that a push cannot carry. Other keys of a group, such as "name", are the program's own.
@@ -65,11 +56,11 @@ class Optimizer(torch.optim.Optimizer):
         if unknown_keys := options.keys() - _UNSUPPORTED_OPTIONS:
             raise ArgumentTypeError(f"Optimizer got the unexpected keyword arguments {sorted(unknown_keys)}")
         _check_options(options)
-        self._state_watchers = weakref.WeakSet[OptimizerStateWatcher]()
         super().__init__(params.parameters() if isinstance(params, torch.nn.Module) else params, {"lr": lr})
         if not self.param_groups:
             raise InvalidArgumentError("params contains no parameter of a chainps.torch module")
         self.client = get_common_client(parameter.table for parameter in list_server_parameters(self))
+        self._copies = StateCopies(self.client)
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
         entries, lr = param_group["params"], param_group.get("lr", self.defaults["lr"])
@@ -90,39 +81,35 @@ class Optimizer(torch.optim.Optimizer):
         states = state_dict["state"] = record_table_names(state_dict["state"], self._list_table_names())
         if not is_keeping_rows():
             _refuse_flattening()
-            self.client.flush()
-            parameters = list_server_parameters(self)
-            worker_steps = read_worker_steps(parameters[0].table)
-            for index, parameter in enumerate(parameters):
-                states[index] = save_optimizer_state(parameter.table, worker_steps)
-                self._state_watchers.add(OptimizerStateWatcher(parameter.table, states, index))
+            self._copies.collect_modifications()
+            await_rank_pushes(self.client)
+            self.client._native.sync(None)
+            for index, parameter in enumerate(list_server_parameters(self)):
+                save_optimizer_state(parameter.table, states, index, self._copies)
         return state_dict
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         if not is_keeping_rows():
             _refuse_flattening()
-        for watcher in list(self._state_watchers):
-            watcher.take_written_state()
+        self._copies.collect_modifications(self._list_table_names())
         state_dict = match_table_names(state_dict, self.param_groups, self._list_table_names())
-        states = [] if is_keeping_rows() else self._match_states(state_dict)
-        for table, state in states[1:]:  # A refused load must not have changed the earlier tables.
-            check_optimizer_load(table, state)
+        if not is_keeping_rows():
+            load_optimizer_states(self._match_states(state_dict))
         super().load_state_dict(state_dict | {"state": {}})
         self._mark_state_initialized()
-        for table, state in states:
-            load_optimizer_state(table, state)
 
     def _list_table_names(self) -> list[str]:
         return [parameter.table.name for parameter in list_server_parameters(self)]
 
-    def _match_states(self, state_dict: dict[str, Any]) -> list[tuple[Table, Mapping[str, Any]]]:
-        self.client.flush()
-        keys = [key for group in state_dict["param_groups"] for key in group["params"]]
-        if len(keys) != len(parameters := list_server_parameters(self)):
+    def _match_states(self, state_dict: dict[str, Any]) -> list[tuple[ServerParameter, Mapping[str, Any]]]:
+        if [len(group["params"]) for group in state_dict["param_groups"]] != [
+            len(g["params"]) for g in self.param_groups
+        ]:
             return []  # PyTorch reports it.
+        keys = [key for group in state_dict["param_groups"] for key in group["params"]]
         # torch.distributed.checkpoint.load adds what it has read under str(key), beside the current entry.
         states = [state_dict["state"].get(str(key)) or state_dict["state"].get(key) for key in keys]
-        return [(parameter.table, state) for parameter, state in zip(parameters, states, strict=True) if state]
+        return [pair for pair in zip(list_server_parameters(self), states, strict=True) if pair[1]]
 
     @run_eagerly
     def step(
@@ -133,7 +120,8 @@ class Optimizer(torch.optim.Optimizer):
             with torch.enable_grad():
                 loss = None if closure is None else closure()
             self._check_state()
-            begin_training_of_frozen_parameters(self.client)
+            self.client._check_states()
+            self.client._finish_setups()
             self._push_gradients(step, timeout)
         except BaseException:
             # GradScaler deletes its attributes only after a return, and would multiply the next scale by this one.
@@ -154,12 +142,7 @@ class Optimizer(torch.optim.Optimizer):
                     f"removing an entry of optimizer.state cannot reset the state of {parameter.table.name!r}, which "
                     "is on the servers; load an earlier optimizer.state_dict(), or call Table.assign_optimizer_state()"
                 )
-            if (rows := parameter.get_gradient_rows()) is not None and rows.is_applied:
-                raise ConflictError(
-                    f"the gradient of {parameter.table.name!r} includes a batch that was pushed before the restart; "
-                    "select the batches that call step() by job.batch_index, not by a count of the loop's iterations, "
-                    "and finish the epoch with the same number of ranks"
-                )
+            check_gradient(parameter)
 
     def _push_gradients(self, step: int | None, timeout: float | None) -> None:
         parameters, averaged_parameters = [], []
@@ -172,7 +155,7 @@ class Optimizer(torch.optim.Optimizer):
                 if (rows := self._take_gradient(parameter, step)) is None or has_overflow:
                     continue
                 parameters.append(parameter)
-                parameter.enter_phase(Phase.TRAINING)
+                parameter.begin_training()
                 if rows.is_averaged:
                     averaged_parameters.append(parameter)
                 if not (rows.is_averaged and parameter.is_written_by_other_rank()):
@@ -180,6 +163,7 @@ class Optimizer(torch.optim.Optimizer):
                     updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
                     learning_rates[parameter.table] = group["lr"]
         _check_distinct_tables(parameters)
+        self.client._optimizer_step_count += 1
         receipts: list[_native.PushReceipt] = []
         is_pushed = False
         is_collective = bool(averaged_parameters) or any(parameter.has_common_step for parameter in parameters)
@@ -188,17 +172,11 @@ class Optimizer(torch.optim.Optimizer):
             with self._order_ranks(averaged_parameters), self._refresh_dense_parameters(parameters):
                 try:
                     with collect_receipts(receipts), self._track_step():
-                        push_counted(
-                            self.client,
-                            updates,
-                            functools.partial(_await_push_outcome, push) if is_collective else push,
-                        )
+                        _await_push_outcome(push, updates) if is_collective else push(updates)
                         is_pushed = self.client._has_rank_stepped = True
                     self._count_rank_steps()
                 except BaseException as error:
-                    pending_step = get_interrupted_step(error)
-                    # A push of the auxiliary client may precede that of the gradients.
-                    if pending_step is not None and (pending_step == step or pending_step < FIRST_AUXILIARY_STEP):
+                    if (pending_step := get_interrupted_step(error)) is not None:
                         for parameter in parameters:
                             parameter.skipped_gradient_step = pending_step
                     raise
@@ -218,7 +196,8 @@ class Optimizer(torch.optim.Optimizer):
             raise
 
     def _track_step(self) -> contextlib.AbstractContextManager[None]:
-        if (pending_gradients := self.client._pending_gradients) is None:
+        pending_gradients: PendingGradients | None = self.client._pending_gradients
+        if pending_gradients is None:
             return contextlib.nullcontext()
         return pending_gradients.track_step({p.table._native.get_id() for p in list_server_parameters(self)})
 
@@ -282,7 +261,7 @@ class Optimizer(torch.optim.Optimizer):
     def _refresh_dense_parameters(self, parameters: list[ServerParameter]) -> Iterator[None]:
         """If each rank pushes its own gradient of a `Dense`, a write after the step must follow all those pushes."""
         common_parameters = [p for p in parameters if isinstance(p, DenseParameter) and p.has_common_step]
-        groups = list(dict.fromkeys(parameter.store.writer_group for parameter in common_parameters))
+        groups = list(dict.fromkeys(parameter.setup.get_writer_group() for parameter in common_parameters))
         if groups:
             _wait_for_ranks(groups)  # The first rank has published the writes that precede the step.
         yield

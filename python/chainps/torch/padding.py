@@ -2,27 +2,21 @@
 
 import contextlib
 import functools
-import weakref
 from collections.abc import Iterable, Iterator
-from typing import Any
 
 import torch
-from torch import distributed
-from torch.nn.modules.module import register_module_module_registration_hook
-from torch.nn.parallel import DistributedDataParallel
 
 from chainps.client import Client
 from chainps.torch.gradient import ServerGradient
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import ServerParameter, list_live_parameters
-
-_wrappers: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()
+from chainps.torch.ranks import wrappers
 
 
 @contextlib.contextmanager
 def mask_gradients(client: Client, objects: Iterable[object]) -> Iterator[None]:
     """Replaces the gradients of server parameters, wrapped layers and `objects` by zeros, while `client` pads a job."""
-    parameters: set[torch.Tensor] = {parameter for wrapper in _wrappers for parameter in wrapper.parameters()}
+    parameters: set[torch.Tensor] = {parameter for wrapper in wrappers for parameter in wrapper.parameters()}
     parameters.update(parameter for parameter in list_live_parameters() if parameter.table.client is client)
     for value in objects:  # The program may average their gradients with all_reduce().
         if isinstance(value, torch.nn.Module):
@@ -45,17 +39,3 @@ def _mask_gradient(client: Client, parameter: torch.Tensor, gradient: torch.Tens
     if isinstance(parameter, ServerParameter) and isinstance(gradient, ServerGradient):
         return ServerGradient(parameter.make_zero_gradient(), gradient.shape)  # A row of zeros would still take a step.
     return torch.zeros_like(gradient)
-
-
-def find_wrapper_group() -> "distributed.ProcessGroup | None":
-    """Returns the ranks of this process's DistributedDataParallel wrappers, if it has any and they agree."""
-    groups: set[Any] = {wrapper.process_group for wrapper in _wrappers}
-    return groups.pop() if len(groups) == 1 else None
-
-
-def _register_wrapper(wrapper: torch.nn.Module, name: str, module: torch.nn.Module) -> None:
-    if name == "module" and issubclass(type(wrapper), DistributedDataParallel):
-        _wrappers.add(wrapper)
-
-
-register_module_module_registration_hook(_register_wrapper)

@@ -1,7 +1,6 @@
 """What the parameters of embeddings and of `Dense` have in common."""
 
 import dataclasses
-import enum
 import itertools
 import weakref
 from collections.abc import Iterable
@@ -10,43 +9,19 @@ from typing import Any
 import torch
 from torch import distributed
 
-from chainps.client import Client
-from chainps.errors import ConflictError
 from chainps.table import Ids, Table
 from chainps.torch.gradient import GradientRows, ServerGradient
+from chainps.torch.job_gate import is_buffering
 from chainps.torch.module import run_eagerly
-
-
-class Phase(enum.IntEnum):
-    """What a module has done in this process, which determines the meaning of a write to its parameters."""
-
-    # Every worker runs the model's initialization at every start, so a write applies only to untrained values.
-    INITIALIZING = enum.auto()
-    # After a forward pass, a write may be a late initialization or an edit, so it is refused if they would differ.
-    READING = enum.auto()
-    # After a backward pass, a write overwrites the servers' values.
-    TRAINING = enum.auto()
-
-
-def excuse_ambiguous_write(table: Table) -> bool:
-    """Returns whether to ignore a write in the phase READING, because a resumed job may be repeating it."""
-    client, table_id = table.client, table._native.get_id()
-    if table_id in client._resumed_tables and table_id not in client._skipped_tables:
-        client._ignored_write_errors[table.name] = make_ambiguous_write_error(table.name)
-    return table_id in client._resumed_tables | client._skipped_tables
-
-
-def make_ambiguous_write_error(name: str) -> ConflictError:
-    return ConflictError(
-        f"{name!r} holds values that this module has not trained, and the write would erase them; initialize "
-        "parameters before the first forward pass, or overwrite them with Table.assign() or load_state_dict()"
-    )
+from chainps.torch.module_setup import ModuleSetup
+from chainps.torch.trainers import record_training
 
 
 class ServerParameter(torch.nn.Parameter):
     """A parameter whose values are in `table`. Only `chainps.torch.Optimizer` applies its gradient."""
 
     table: Table
+    setup: ModuleSetup
     has_local_values = False  # If so, a write is detected later, and cannot wait for the other ranks.
     # The ranks that average the gradient, if DistributedDataParallel wraps the parameter.
     process_group: "distributed.ProcessGroup | None" = None
@@ -65,9 +40,9 @@ class ServerParameter(torch.nn.Parameter):
     gradient_job_name: str | None = None  # Of the job whose batch has last added to the gradient.
     is_read = False  # Whether a forward pass has read the values since the last push.
 
-    def register(self, table: Table) -> None:
+    def register(self, table: Table, setup: ModuleSetup) -> None:
         """Completes the construction."""
-        self.table = table
+        self.table, self.setup = table, setup
         _live_parameters[next(_parameter_numbers)] = self
         requires_grad = self.requires_grad
         self.requires_grad_().register_post_accumulate_grad_hook(_finish_accumulation)
@@ -99,20 +74,18 @@ class ServerParameter(torch.nn.Parameter):
 
     def is_written_by_other_rank(self) -> bool:
         """Under DistributedDataParallel all ranks compute the same update, and only the first sends it."""
-        return self.process_group is not None and self.process_group.rank() != 0
-
-    def get_phase(self) -> Phase:
-        raise NotImplementedError
-
-    def enter_phase(self, phase: Phase) -> None:
-        """Advances to `phase`, unless it has passed."""
-        raise NotImplementedError
+        return self.process_group is not None and self.process_group.rank() != 0 and not is_buffering(self.table.client)
 
     def begin_training(self) -> None:
-        self.enter_phase(Phase.TRAINING)
+        """Call it when the parameter receives a gradient."""
+        if not self.setup.is_finished:
+            self.table.client._finish_setups(self.table.name)
+        self.setup.has_gradients = True
+        record_training(self.table, self.setup.row_counts[self.table])
 
     def share_writes(self, group: "distributed.ProcessGroup") -> None:
-        """Declares that all ranks of `group` make the same writes to this parameter in the phase TRAINING."""
+        """Declares that all ranks of `group` make the same writes to this parameter after its setup."""
+        self.setup.share_writes(group)
 
     def make_zero_gradient(self) -> GradientRows:
         raise NotImplementedError
@@ -134,27 +107,13 @@ def list_live_parameters() -> list[ServerParameter]:
     return list(_live_parameters.values())
 
 
-def begin_training_of_frozen_parameters(client: Client) -> None:
-    """Call it in a step. No backward pass ends the initialization of a parameter such as a moving average."""
-    for parameter in list_live_parameters():
-        if parameter.table.client is client and parameter.get_phase() != Phase.TRAINING and not parameter.requires_grad:
-            parameter.enter_phase(Phase.TRAINING)
-
-
-def finish_setups(client: Client) -> None:
-    """Stores the proposed initial values of all modules of `client`, and ends their setup."""
-    for parameter in list_live_parameters():
-        if parameter.table.client is client:
-            parameter.enter_phase(Phase.READING)
-
-
 def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]:
     return [parameter for parameter in parameters if issubclass(type(parameter), ServerParameter)]
 
 
 @run_eagerly
 def _finish_accumulation(parameter: ServerParameter) -> None:
-    parameter.enter_phase(Phase.TRAINING)
+    parameter.begin_training()
     window = parameter.table.client._get_push_window()
     parameter.gradient_job_name = None if window is None else window.job_name
     rows, group = parameter.get_gradient_rows(), parameter.backward_group

@@ -28,6 +28,14 @@ def register_copied_entry(state: dict[str, Any], key: str, source: torch.Tensor)
         _copied_entries[index] = _CopiedEntry(get_state, key, id(state[key]), weakref.ref(source))
 
 
+def find_copied_entry(state: dict[str, Any], source: torch.Tensor) -> Any:
+    """Tied parameters share one entry, so that a change to either takes effect when the state is loaded."""
+    entries = (entry for entry in _copied_entries.copy().values() if entry.get_state() is state)
+    return next(
+        (state[e.key] for e in entries if e.get_source() is source and id(state.get(e.key)) == e.entry_id), None
+    )
+
+
 def replace_copied_entries(optimizer: torch.optim.Optimizer) -> None:
     if not _copied_entries:
         return

@@ -19,21 +19,22 @@ class TableSettings:
     default_initializer: Initializer
     create: bool
 
-    def open_table(self, name: str, dim: int) -> Table:
-        table = self._open(name, lambda *rules: self.client.create_table(name, dim, *rules))
+    def open_table(self, name: str, dim: int) -> tuple[Table, bool]:
+        """Also returns whether the table is new."""
+        table, is_new = self._open(name, lambda *rules: self.client.create_table(name, dim, *rules))
         if table.shape is not None or table.dim != dim:
             raise ConflictError(f"embedding_dim={dim} requires a sparse table with that dim, but {table} exists")
-        return table
+        return table, is_new
 
     def open_tensor(self, name: str, shape: tuple[int, ...]) -> Table:
         """Returns a dense tensor, or the sparse table that `chainps import` creates for a matrix."""
-        table = self._open(name, lambda *rules: self.client.create_tensor(name, shape, *rules))
+        table, _ = self._open(name, lambda *rules: self.client.create_tensor(name, shape, *rules))
         existing_shape = table.shape or (table.count_rows(), table.dim)
         if existing_shape != (shape or (1,)):
             raise ConflictError(f"{name!r} has shape {shape}, but exists with shape {existing_shape}")
         return table
 
-    def _open(self, name: str, create_table: Callable[[Optimizer, Initializer], Table]) -> Table:
+    def _open(self, name: str, create_table: Callable[[Optimizer, Initializer], Table]) -> tuple[Table, bool]:
         optimizer = SGD() if self.optimizer is None else self.optimizer
         initializer = self.default_initializer if self.initializer is None else self.initializer
         native_optimizer, native_initializer = _convert_rules(optimizer, initializer)
@@ -43,7 +44,7 @@ class TableSettings:
             if not self.create:
                 raise
             try:
-                return create_table(optimizer, initializer)
+                return create_table(optimizer, initializer), True
             except ConflictError:  # Another worker has just created it.
                 table = self.client.get_table(name)
         spec: _native.TableSpec = table._native.get_spec()
@@ -52,4 +53,4 @@ class TableSettings:
         if self.initializer is not None:
             spec.initializer = native_initializer
         # This compares the definitions, and completes a creation that was interrupted.
-        return Table(self.client, self.client._native.create_table(spec, None))
+        return Table(self.client, self.client._native.create_table(spec, None)), False

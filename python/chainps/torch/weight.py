@@ -16,10 +16,11 @@ from chainps.client import Client
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
-from chainps.torch.load_policy import await_rank_pushes, find_loading_steps, is_keeping_rows, is_loading_tied_entries
+from chainps.torch.load_policy import is_keeping_rows, is_loading, is_loading_tied_entries
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
-from chainps.torch.parameter import Phase, ServerParameter
+from chainps.torch.parameter import ServerParameter
+from chainps.torch.ranks import await_rank_pushes
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors, refuse_layout_change
 from chainps.torch.writes import EditKind, follow_edit, get_edit_kind, load_once
 
@@ -33,8 +34,6 @@ _FACTORIES = (
     *(aten.new_empty, aten.new_empty_strided, aten.new_zeros, aten.new_ones, aten.new_full),
 )
 _MAX_ALLOCATED_CONSTANT_ELEMENT_COUNT = 1 << 22
-# Their results outlive the initialization, so they publish it, and read the values that have taken precedence.
-_COPIES = ("aten::clone", "aten::_to_copy", "c10d::broadcast_")
 
 
 class WeightView(VirtualTensor):
@@ -75,14 +74,15 @@ class WeightView(VirtualTensor):
             return result
         if operator.overloadpacket in _FACTORIES:
             return _call_factory(operator, *args, **kwargs)
-        if operator.name() == "c10d::broadcast_" and distributed.ProcessGroup.unbox(args[1]).rank() != args[2]:
-            # The ranks share the table. Reading it here could publish this rank's initialization before the source's.
-            return operator(tree_map_only(WeightView, torch.empty_like, args[0]), *args[1:], **kwargs)
+        if operator.name() == "c10d::broadcast_":  # The ranks share the table, so only the source's proposal counts.
+            is_source = distributed.ProcessGroup.unbox(args[1]).rank() == args[2]
+            for view in filter(lambda tensor: isinstance(tensor, WeightView), args[0]):
+                view.matrix.setup.claim_tables() if is_source else view.matrix.setup.follow_claim()
+            if not is_source:
+                return operator(tree_map_only(WeightView, torch.empty_like, args[0]), *args[1:], **kwargs)
+            args = (tree_map_only(WeightView, WeightView.materialize, args[0]), *args[1:])
         if operator.namespace == "c10d" and operator.name() not in ("c10d::broadcast_", "c10d::send"):
             _refuse_collective(operator, args[0])
-        if operator.name() in _COPIES:
-            for view in filter(lambda leaf: isinstance(leaf, WeightView), tree_leaves(args)):
-                view.matrix.table.client._run_deferred_write(view.matrix.table.name)
         if operator.overloadpacket is aten.set_:
             raise UnsupportedOperationError(
                 "set_() cannot share storage with rows on the servers; use copy_(), or instead of a reparametrization "
@@ -116,7 +116,7 @@ class TableWeight(WeightView, ServerParameter):
     def create(cls, matrix: TableMatrix, template: torch.Tensor, requires_grad: bool = True) -> "TableWeight":
         """Returns a weight with the dtype and device of `template`."""
         weight = cls._allocate(matrix, template, requires_grad)
-        weight.register(matrix.table)
+        weight.register(matrix.table, matrix.setup)
         return weight
 
     @classmethod
@@ -153,10 +153,10 @@ class TableWeight(WeightView, ServerParameter):
         matrix, old_matrix = self.matrix, ReplacedMatrix(self.matrix)
         self.data = parameter
         if isinstance(parameter, TableWeight):
-            parameter.matrix, parameter.table = matrix, matrix.table
+            parameter.matrix, parameter.table, parameter.setup = matrix, matrix.table, matrix.setup
         else:
             torch.utils.swap_tensors(parameter, self._allocate(matrix, parameter, parameter.requires_grad))
-            cast(TableWeight, parameter).register(matrix.table)
+            cast(TableWeight, parameter).register(matrix.table, matrix.setup)
         self.matrix = old_matrix
 
     def _replace_data(self, values: torch.Tensor) -> None:
@@ -164,6 +164,7 @@ class TableWeight(WeightView, ServerParameter):
         matrix = self.matrix
         if isinstance(values, WeightView) and values.matrix is matrix and values.is_contiguous():
             return  # As in `p.data -= update`.
+        matrix.admit_write("copy_", None)
         if views := list(matrix.views.values()):
             old_matrix = ReplacedMatrix(matrix)
             for view in views:
@@ -184,8 +185,7 @@ class TableWeight(WeightView, ServerParameter):
         self, ids: NDArray[np.int64], rows: Rows, padding_index: int | None = None, indices: torch.Tensor | None = None
     ) -> torch.Tensor:
         """Returns the pulled `rows` of distinct `ids`, or those at `indices`. Their gradient flows to this weight."""
-        self.matrix.enter_phase(Phase.READING)
-        self.matrix.check_loaded_copy(ids, rows)
+        self.matrix.admit_read()
         self.is_read = True
         return _AttachRows.apply(self, ids, rows, padding_index, indices)  # type: ignore[no-any-return, no-untyped-call]
 
@@ -199,18 +199,10 @@ class TableWeight(WeightView, ServerParameter):
             if self.matrix.row_count is None or ((ids >= 0) & (ids <= self.matrix.row_count - 1)).all():
                 if not torch.is_grad_enabled():  # As in `weight[ids] = normalize(weight[ids])`.
                     await_rank_pushes(self.table.client)
-                table = self.matrix.get_exact_table() if self.table.client._is_bfloat16 else self.table
-                return self.attach_rows(ids, table.pull(ids))[torch.from_numpy(indices.reshape(index.shape))]
+                is_exact = self.table.client._is_bfloat16 or not self.setup.is_finished
+                rows = self.matrix.pull_exact_rows(ids) if is_exact else self.table.pull(ids)
+                return self.attach_rows(ids, rows)[torch.from_numpy(indices.reshape(index.shape))]
         return super().__getitem__(index)
-
-    def get_phase(self) -> Phase:
-        return self.matrix.phase
-
-    def enter_phase(self, phase: Phase) -> None:
-        self.matrix.enter_phase(phase)
-
-    def share_writes(self, group: "distributed.ProcessGroup") -> None:
-        self.matrix.writer_group = group
 
     def make_zero_gradient(self) -> GradientRows:
         values = torch.empty(0, self.table.dim, dtype=self.dtype, device=self.device)
@@ -264,17 +256,18 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
     """Calls `operator` with ordinary tensors instead of the views, and writes back those that it modifies."""
     refuse_layout_change(operator, args, kwargs)
     views = [leaf for leaf in tree_leaves((args, kwargs)) if isinstance(leaf, WeightView)]
-    written_tensors = iterate_written_tensors(operator, args, kwargs)
-    written_matrices = {tensor.matrix for tensor in written_tensors if isinstance(tensor, WeightView)}
+    written_tensors = [view for view in iterate_written_tensors(operator, args, kwargs) if isinstance(view, WeightView)]
     tensors_by_view_id = {}
     with contextlib.ExitStack() as stack:
         for matrix in dict.fromkeys(view.matrix for view in views):
             matrix_views = [view for view in views if view.matrix is matrix]
             ranges = [view._get_id_range() for view in matrix_views]
             ids = range(min(ids.start for ids in ranges), max(ids.stop for ids in ranges))
-            if matrix in written_matrices:
-                rows = stack.enter_context(_edit_rows(matrix_views[0], ids, operator, args, kwargs))
+            if written_views := [view for view in written_tensors if view.matrix is matrix]:
+                rows = stack.enter_context(_edit_rows(written_views[0], ids, operator, args, kwargs))
             else:
+                if not is_loading():
+                    matrix.admit_read()
                 rows = _convert_rows(matrix.read_rows(ids), matrix_views[0])
             for view in matrix_views:
                 offset = view.storage_offset() - ids.start * matrix.table.dim
@@ -328,24 +321,31 @@ def _describe_argument(value: object) -> object:
 def _edit_rows(
     view: WeightView, ids: range, operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]
 ) -> Iterator[torch.Tensor]:
+    matrix, name, is_load = view.matrix, operator.overloadpacket.__name__, is_loading()
+    is_whole, extent = (
+        view.numel() == matrix.shape[0] * matrix.shape[1],
+        (view.shape, view.stride(), view.storage_offset()),
+    )
+    matrix.check_size(len(ids))
+    is_local = not is_load and matrix.admit_write(name, None if is_whole else ids, None if is_whole else repr(extent))
     # Under DistributedDataParallel every rank makes the same write, which must be applied once.
-    group = view.matrix.writer_group if view.matrix.phase == Phase.TRAINING else None
+    group = None if is_local or (is_load and not matrix.setup.is_finished) else matrix.setup.get_writer_group()
     if group is not None and is_loading_tied_entries(lambda p: isinstance(p, WeightView) and p.matrix is view.matrix):
         group = None  # As for an untied embedding, any subset of the ranks may load.
     if group is not None:
-        view.matrix.table.client.flush()
+        view.matrix.table.client._native.flush(None)
         _check_equal_writes(view, operator, (args, kwargs), group)  # The rows now include every rank's pushes.
         view.matrix.table.client._reset_rank_step_counts()
     if group is not None and group.rank() != 0:
         view.matrix.write_count += 1
-        if find_loading_steps() is None:
+        if not is_load:
             follow_edit(view.matrix.table, len(ids))
         elif not is_keeping_rows():
             load_once(view.matrix.table, lambda: None)
         yield _convert_rows(view.matrix.read_rows(ids), view)
         distributed.barrier(group)
     else:
-        with view.matrix.edit_rows(ids, _get_edit_kind(operator, args), operator.overloadpacket.__name__) as rows:
+        with view.matrix.edit_rows(ids, _get_edit_kind(operator, args), name) as rows:
             stored, converted = torch.from_numpy(rows), _convert_rows(rows, view)
             yield converted
             if converted.data_ptr() != stored.data_ptr():  # Elements that did not change keep their precision.

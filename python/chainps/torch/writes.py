@@ -13,8 +13,7 @@ from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
-from chainps.torch.load_policy import await_rank_pushes
-from chainps.torch.saved_checksums import forget_saved_rows
+from chainps.torch.ranks import await_rank_pushes
 from chainps.torch.sessions import split_requests
 
 
@@ -73,14 +72,24 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
             "servers have later pushes; load or reset it outside the loop, or only if job.is_repeat is False"
         )
     no_rows = np.empty((0, table.dim), np.float32)
-    _send_transform(table, np.empty(0, np.int64), no_rows, no_rows)
+    send_transform(table, np.empty(0, np.int64), no_rows, no_rows)
 
 
-def overwrite_rows(table: Table, ids: NDArray[np.int64], rows: Rows, *, is_load: bool = True) -> None:
-    """With `is_load`, call it inside `load_once`."""
-    for part in split_requests(len(ids), table.dim):
-        _send_transform(table, ids[part], np.zeros_like(rows[part]), rows[part], is_load=is_load)
-    if restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id()):
+def overwrite_rows(
+    table: Table, ids: NDArray[np.int64], rows: Rows, *, old_rows: Rows | None = None, is_state: bool = False
+) -> None:
+    """Call it inside `load_once`. With `old_rows`, the servers leave each row that differs from those unchanged."""
+    kinds = _native.WriteKind
+    for part in split_requests(len(ids), rows.shape[1]):
+        if old_rows is not None:
+            kind, columns = kinds.REPLACE_STATE if is_state else kinds.REPLACE, [old_rows[part], rows[part]]
+        elif is_state:
+            kind, columns = kinds.ASSIGN_STATE, [rows[part]]
+        else:
+            kind, columns = kinds.TRANSFORM, [np.zeros_like(rows[part]), rows[part]]
+        push = (table._native, ids[part].view(np.uint64), np.concatenate(columns, axis=1), kind)
+        table.client._send_write(push, has_job_step=False)
+    if not is_state and (restore_state := _state_restorers.get(table.client, {}).get(table._native.get_id())):
         restore_state(table)
 
 
@@ -110,27 +119,18 @@ def _send_edit(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows,
     # The requests do not depend on the values, so that a job that repeats the edit gives them the same steps.
     for part in split_requests(len(ids), table.dim):
         (indices,) = (rows[part] != old_rows[part]).any(1).nonzero()
-        _send_transform(table, ids[part][indices], *_fit_transform(old_rows[part][indices], rows[part][indices], kind))
+        send_transform(table, ids[part][indices], *_fit_transform(old_rows[part][indices], rows[part][indices], kind))
 
 
 def follow_edit(table: Table, row_count: int) -> bool:
     """Call it instead of `edit_rows` if rank 0 sends the edit. Returns whether a job has already applied it."""
-    if (window := table.client._get_push_window()) is None:
-        return is_next_write_skipped(table)
-    return window.follow_writes(table.name, len(list(split_requests(row_count, table.dim))))
+    window, write_count = table.client._get_push_window(), len(list(split_requests(row_count, table.dim)))
+    return window is not None and window.follow_writes(table.name, write_count)
 
 
 def is_next_write_skipped(table: Table) -> bool:
-    """Returns whether a job repeats the running code, and an earlier process has made its next write."""
-    if (window := table.client._get_push_window()) is None:
-        return table._native.get_id() in table.client._skipped_tables
-    return window.is_next_write_skipped(table.name)
-
-
-def assign_states(table: Table, ids: NDArray[np.int64], states: Rows) -> None:
-    """Call it inside `load_once`."""
-    push = (table._native, ids.view(np.uint64), np.ascontiguousarray(states), _native.WriteKind.ASSIGN_STATE)
-    table.client._send_write(push, has_job_step=False)
+    """Returns whether a job repeats a batch, and an earlier process has made its next write."""
+    return (window := table.client._get_push_window()) is not None and window.is_next_write_skipped(table.name)
 
 
 def keep_state_after_overwrite(table: Table, restore_state: Callable[[Table], None]) -> None:
@@ -156,13 +156,9 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
     return np.where(is_finite, scales, np.float32(0)), np.where(is_finite, offsets, rows)
 
 
-def _send_transform(
-    table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows, *, is_load: bool = False
-) -> None:
+def send_transform(table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows) -> None:
     """A job numbers the edits of a batch with its pushes. Other writes must not advance `last_step`."""
-    has_job_step = not is_load and table.client._get_push_window() is not None
-    if has_job_step or (len(ids) > 0 and (is_load or not is_next_write_skipped(table))):
-        forget_saved_rows(table)
+    if (has_job_step := table.client._get_push_window() is not None) or len(ids) > 0:
         coefficients = np.concatenate([scales, offsets], axis=1)
         push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
         table.client._send_write(push, has_job_step=has_job_step)
