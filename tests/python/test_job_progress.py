@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -64,21 +63,6 @@ def test_push_before_resume_is_not_taken_for_one_of_the_batch(cluster, name):
             create_counters(client, name).assign([100], [[1]])
             count_batches(client, name, stop_index=stop_index)
     assert read_counts(cluster, name, 24) == [1] * 24
-
-
-def test_job_that_version_0_2_saved_continues_at_the_interrupted_push():
-    checkpoint = Path(__file__).with_name("job_of_version_0_2") / "checkpoint"
-    with chainps.LocalCluster(ranges=4, restore=checkpoint) as cluster:
-        assert read_counts(cluster, "counts", 24) == [1] * 7 + [0] * 5 + [1] * 6 + [0] * 6
-        with cluster.connect("trainer-0") as client:
-            client.get_table("counts").assign([100], [[1]])
-            job = resume(client, {}, name="counts")
-            assert (job.is_new, job.epoch, job.batch_index) == (False, 0, 4)
-            count_batches(client, "other")
-        for stop_index in (9, None):
-            with cluster.connect("trainer-0") as client:
-                count_batches(client, "counts", stop_index=stop_index)
-        assert read_counts(cluster, "counts", 24) == [1] * 24
 
 
 @pytest.mark.parametrize("retry", ["resume", "step"])

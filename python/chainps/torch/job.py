@@ -202,6 +202,8 @@ class Job:
         self._is_committing = False
         if self._is_before_position:
             self._objects.take_snapshot()
+        self._ranks.gather_results(self._gate.check_commit)  # Another worker's push may have preceded the commit.
+        self._gate.commit_checks = []
         return True
 
     def _collect_writes(self, function: Callable[[], object]) -> tuple[list[BufferedWrite], set[str]]:
@@ -212,6 +214,7 @@ class Job:
         client.sync()
         self._objects.take_snapshot()
         loaded_tables = self._gate.buffered_loads = set()
+        self._gate.commit_checks = []
         try:
             with buffer_writes(client) as writes:
                 try:
@@ -219,6 +222,7 @@ class Job:
                 finally:
                     client._run_deferred_writes()
             self._check_loads(include_earlier=True)
+            self._ranks.gather_results(self._gate.check_commit)
             names = {write.table.get_spec().name for write in writes}
             names_by_rank = self._ranks.gather_values(names)
             if rank_names := set.union(*names_by_rank) - names_by_rank[0]:

@@ -26,6 +26,7 @@ class JobStatus:
 class Gate:
     job: JobStatus | None = None  # The one that the client has last resumed or advanced.
     buffered_loads: set[str] | None = None  # During `run_once`: the tables that it has loaded.
+    commit_checks: list[Callable[[], None]] = dataclasses.field(default_factory=list)  # Each may refuse those loads.
     write_without_job: str | None = None  # Describes the first.
     loads_without_job: set[str] = dataclasses.field(default_factory=set)
     # By table id, the names of the table and of the job after whose loop it was loaded: by this process, and by an
@@ -44,6 +45,10 @@ class Gate:
         for table_id, names in (self.final_loads | (self.earlier_loads if include_earlier else {})).items():
             if names[1] == job_name:
                 self.check_training(table_id)
+
+    def check_commit(self) -> None:
+        for check in self.commit_checks:
+            check()
 
     def check_training(self, table_id: int) -> None:
         """Invariant: nothing follows a load outside `run_once`, so a restart may repeat that load."""
