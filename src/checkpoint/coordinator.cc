@@ -18,6 +18,8 @@ std::vector<Peer> assign_ranges(const ClusterMap& map, CheckpointId id, const Ch
   std::vector<Peer> peers;
   for (const auto& server : map.servers) {
     if (!server.is_available()) continue;
+    // A drained server may exit at any time, which must not end the attempt.
+    if (!options.is_final && server.is_drain_requested && map.count_held_ranges(server.info.id) == 0) continue;
     const ServerInfo& info = server.info;
     const size_t first_index = peers.size();
     for (uint32_t thread_index = 0; thread_index < info.thread_count; ++thread_index) {

@@ -13,6 +13,8 @@ namespace {
 constexpr std::string_view kRangeFilePrefix = "range-";
 constexpr std::string_view kRangeFileSuffix = ".chainps";
 
+}  // namespace
+
 Status validate_manifest(const Manifest& manifest) {
   if (manifest.ranges.empty() || std::ranges::any_of(manifest.ranges, std::ranges::empty)) {
     return {StatusCode::kDataLoss, "a range has no file"};
@@ -22,8 +24,6 @@ Status validate_manifest(const Manifest& manifest) {
   }
   return {};
 }
-
-}  // namespace
 
 void Cut::add_commits(const std::vector<WorkerCommit>& commits) {
   for (const auto& [worker, commit] : commits) {

@@ -79,6 +79,7 @@ std::optional<CheckpointId> parse_range_file_name(const std::string& name);
 /// Whether `name` is that of the temporary file which an interrupted write of the manifest leaves.
 bool is_temporary_manifest_name(std::string_view name);
 
+Status validate_manifest(const Manifest& manifest);
 Buffer encode_manifest_file(const Manifest& manifest);
 /// Throws an Error that names `path` unless `content` is a valid manifest.
 Manifest decode_manifest_file(Buffer content, std::string_view path);

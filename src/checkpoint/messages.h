@@ -2,6 +2,7 @@
 
 #include "base/time.h"
 #include "checkpoint/manifest.h"
+#include "wire/transport.h"
 
 // Calls to a server thread's CheckpointService. No hello precedes them, and a connection has one call at a time.
 namespace chainps {
@@ -66,11 +67,32 @@ struct RemoveCheckpointRequest {
   std::string directory;
 };
 
+struct ListFilesRequest {
+  static constexpr FrameType kType = FrameType::kListFilesRequest;
+  std::string directory;
+};
+
+/// Succeeds once the server has an intact and durable copy of a checkpoint's file. Send it to thread 0. kDataLoss and
+/// kNotFound mean that neither the server nor `source` has one.
+struct KeepFileRequest {
+  static constexpr FrameType kType = FrameType::kKeepFileRequest;
+  std::string directory;
+  std::string name;
+  uint64_t byte_count = 0;
+  uint64_t checksum = 0;           // Of the last record.
+  std::optional<Endpoint> source;  // The server to download from, if the own copy is missing or damaged.
+
+  bool operator==(const KeepFileRequest&) const = default;
+};
+
 struct FileResponse {
   static constexpr FrameType kType = FrameType::kFileResponse;
   Status status;
   bool is_done = false;  // Until then, repeat the request.
   std::vector<std::byte> bytes;
+  std::vector<std::string> names;      // ListFilesRequest: the manifest and the range files, sorted.
+  bool is_writing_checkpoint = false;  // ListFilesRequest: to any directory.
+  uint64_t progress_bytes = 0;         // KeepFileRequest: read or downloaded so far.
 };
 
 }  // namespace chainps

@@ -13,6 +13,8 @@ bool has_only_members(const ClusterMap& map, const std::vector<ServerId>& server
          });
 }
 
+bool is_checkpoint_file_name(const std::string& name) { return name == kManifestName || parse_range_file_name(name); }
+
 }  // namespace
 
 CheckpointService::CheckpointService(CheckpointContext context)
@@ -22,7 +24,8 @@ CheckpointService::CheckpointService(CheckpointContext context)
 
 bool CheckpointService::try_handle_frame(ConnectionId connection, const Buffer& frame) {
   const auto handler = [&](auto& message) { this->handle_message(connection, message); };
-  return dispatch_message<CheckpointRequest, ReadFileRequest, RemoveCheckpointRequest>(frame, handler);
+  return dispatch_message<CheckpointRequest, ReadFileRequest, RemoveCheckpointRequest, ListFilesRequest,
+                          KeepFileRequest>(frame, handler);
 }
 
 void CheckpointService::handle_close(ConnectionId connection) {
@@ -79,18 +82,34 @@ CheckpointResponse CheckpointService::answer_request(ConnectionId connection, Ch
   return task_->answer_request(std::move(request));
 }
 
+bool CheckpointService::check_file_name(ConnectionId connection, const StoredFile& file) {
+  if (is_checkpoint_file_name(file.name) && file.location.find('\0') == std::string::npos) return true;
+  const Status status = make_status(StatusCode::kInvalidArgument, "{:?} is not a checkpoint's file", file.name);
+  context_.transport.send_frame(connection, encode_message(FileResponse{status}));
+  return false;
+}
+
+void CheckpointService::handle_message(ConnectionId connection, const KeepFileRequest& request) {
+  if (check_file_name(connection, {request.directory, request.name})) keeper_.handle_request(connection, request);
+}
+
+void CheckpointService::handle_message(ConnectionId connection, const ListFilesRequest& request) {
+  store_->list_files(request.directory, [this, connection](const Status& status, std::vector<std::string> names) {
+    std::erase_if(names, std::not_fn(is_checkpoint_file_name));
+    const FileResponse response{
+        .status = status, .is_done = true, .names = std::move(names), .is_writing_checkpoint = task_ != nullptr};
+    context_.transport.send_frame(connection, encode_message(response));
+  });
+}
+
 void CheckpointService::handle_message(ConnectionId connection, const ReadFileRequest& request) {
   const auto send_response = [this, connection, omits_bytes = request.omits_bytes](const Status& status,
                                                                                    const Buffer& bytes) {
     const FileResponse response{status, bytes.empty(), {bytes.data(), bytes.data() + (omits_bytes ? 0 : bytes.size())}};
     context_.transport.send_frame(connection, encode_message(response));
   };
-  if ((request.name != kManifestName && !parse_range_file_name(request.name)) ||
-      request.directory.find('\0') != std::string::npos) {
-    return send_response(make_status(StatusCode::kInvalidArgument, "{:?} is not a checkpoint's file", request.name),
-                         {});
-  }
   const StoredFile file{request.directory, request.name};
+  if (!check_file_name(connection, file)) return;
   OpenFile& open_file = open_files_[connection];
   if (open_file.file != file) open_file = {file, store_->read_file(file)};
   open_file.input->read_bytes(send_response);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "checkpoint/file_keeper.h"
 #include "checkpoint/task.h"
 
 namespace chainps {
@@ -29,12 +30,17 @@ class CheckpointService final : public NodeService {
   void handle_message(ConnectionId connection, CheckpointRequest& request);
   void handle_message(ConnectionId connection, const ReadFileRequest& request);
   void handle_message(ConnectionId connection, const RemoveCheckpointRequest& request);
+  void handle_message(ConnectionId connection, const ListFilesRequest& request);
+  void handle_message(ConnectionId connection, const KeepFileRequest& request);
+  /// Answers with an error, and returns false, unless `file` can be part of a checkpoint.
+  bool check_file_name(ConnectionId connection, const StoredFile& file);
   CheckpointResponse answer_request(ConnectionId connection, CheckpointRequest request);
   void release_task();
   void update_worker_exclusion();
 
   CheckpointContext context_;
   std::unique_ptr<CheckpointStore> store_ = make_checkpoint_store(context_.files);
+  FileKeeper keeper_{context_.transport, *store_, context_.limits.window_bytes};
   std::shared_ptr<CheckpointTask> task_;
   ConnectionId coordinator_{};
   /// The open connections that have had a task. A second one would be cut at the barrier of the first.

@@ -15,7 +15,6 @@
 #include "os/direct_file.h"
 #include "os/polling.h"
 #include "wire/admin_messages.h"
-#include "wire/record_file.h"
 
 namespace chainps {
 namespace {
@@ -35,12 +34,6 @@ class FileClient final : private ConnectionHandler {
       response = call_server(encode_message(request));
   }
 
-  bool can_read_file(const ReadFileRequest& request) try {
-    return !call_server(encode_message(request)).bytes.empty();
-  } catch (const Error&) {
-    return false;
-  }
-
   void start_read(const ReadFileRequest& request) { loop_.send_frame(connection_, encode_message(request)); }
 
   Status wait_for_read(TimePoint deadline) try {
@@ -48,23 +41,6 @@ class FileClient final : private ConnectionHandler {
     return {};
   } catch (const Error& error) {
     return error.get_status();
-  }
-
-  /// Reads the whole file.
-  bool has_intact_copy(const ReadFileRequest& request, const RangeFile& file) try {
-    RecordReader reader;
-    uint64_t byte_count = 0;
-    download_file(request, [&](std::span<const std::byte> bytes) {
-      byte_count += bytes.size();
-      reader.supply_bytes(Buffer::copy_from(bytes));
-      while (reader.read_frame()) {
-      }
-      throw_if_error(reader.get_status());
-    });
-    return byte_count == file.byte_count && reader.get_byte_count() == byte_count &&
-           reader.get_checksum() == file.checksum;
-  } catch (const Error&) {
-    return false;
   }
 
   void remove_checkpoint(const std::string& directory) {
@@ -239,47 +215,6 @@ Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::pa
     publish_file(output_directory / kManifestName, {reinterpret_cast<const char*>(content.data()), content.size()},
                  kPrivateFileMode);
     return manifest;
-  }
-}
-
-bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& directory,
-                            const std::vector<ServerInfo>& servers, const std::vector<std::string>& retired_names,
-                            Duration timeout) {
-  Downloader downloader{EventLoop(cluster.read_credentials()), list_reachable_servers(cluster, timeout), directory,
-                        timeout};
-  const CheckpointDirectory checkpoint(directory, downloader.download_newest_manifests().front());
-  const auto make_request = [&](const RangeFile& file) {
-    return ReadFileRequest{directory, checkpoint.get_file_path(file).filename()};
-  };
-  const auto is_retired = [&](const RangeFile& file) {
-    return contains_value(retired_names, file.server_name) ||
-           std::ranges::any_of(downloader.servers, [&](const ServerInfo& server) {
-             return contains_value(retired_names, server.name) &&
-                    FileClient(downloader.loop, server, timeout).can_read_file(make_request(file));
-           });
-  };
-  const auto has_copy = [&](const std::vector<RangeFile>& copies) {
-    const bool loses_copy = std::ranges::any_of(copies, is_retired);
-    for (const bool is_writer : {true, false}) {
-      for (const RangeFile& file : copies) {
-        for (const ServerInfo& server : servers) {
-          if ((server.name == file.server_name) != is_writer) continue;
-          FileClient client(downloader.loop, server, timeout);
-          if (is_writer && !loses_copy ? client.can_read_file(make_request(file))
-                                       : client.has_intact_copy(make_request(file), file))
-            return true;
-        }
-      }
-    }
-    return false;
-  };
-  if (!std::ranges::all_of(checkpoint.get_manifest().ranges, has_copy)) return false;
-  downloader.servers = servers;
-  try {
-    const std::vector<Manifest> manifests = downloader.download_newest_manifests();
-    return find_element(manifests, checkpoint.get_manifest().id, &Manifest::id) != nullptr;
-  } catch (const Error&) {
-    return false;
   }
 }
 

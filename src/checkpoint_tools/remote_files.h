@@ -12,13 +12,6 @@ Manifest download_manifest(const ClusterFile& cluster, const std::string& direct
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                            const std::filesystem::path& output_directory, Duration timeout);
 
-/// Whether `servers` have the manifest and a copy of each range of the checkpoint in `directory`. A copy is read in
-/// full, unless its writer has it and no server of `retired_names` has one of that range. Throws kNotFound if no
-/// reachable server has a manifest.
-bool has_copy_of_each_range(const ClusterFile& cluster, const std::string& directory,
-                            const std::vector<ServerInfo>& servers, const std::vector<std::string>& retired_names,
-                            Duration timeout);
-
 /// Returns kIoError if a writer of `manifest` does not see the file of the first range, so that `directory` is not
 /// shared, and kUnavailable if one cannot be checked within `timeout`. `map` must contain every writer.
 Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map, const std::string& directory,

@@ -30,9 +30,9 @@ Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Du
 
 }  // namespace
 
-Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
-                         Duration timeout, const std::stop_token& stop_token,
-                         const std::function<void()>& before_publication) {
+Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
+                          Duration timeout, const std::stop_token& stop_token,
+                          const std::function<void()>& before_publication) {
   EventLoop loop(cluster.read_credentials());
   const std::string path = std::filesystem::absolute(directory);
   const bool is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared;
@@ -56,6 +56,29 @@ Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path
     // The delay is random, because two coordinators that start together refuse each other.
     std::this_thread::sleep_for(Duration(loop.generate_random() % kMaxAttemptDelay.count()));
   }
+}
+
+// Invariant: only a checkpoint that the catalog lists is reported as saved. A drain hands over no other.
+Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
+                         Duration timeout, const std::stop_token& stop_token,
+                         const std::function<void()>& before_publication) {
+  Manifest manifest = write_checkpoint(cluster, directory, kind, timeout, stop_token, before_publication);
+  if (kind == CheckpointKind::kFinal) return manifest;
+  // One directory has one entry, with or without a trailing slash.
+  const std::filesystem::path path = (std::filesystem::absolute(directory) / "").parent_path();
+  const CatalogRequest request{.manifest = {{.id = manifest.id,
+                                             .unix_time_s = manifest.unix_time_s,
+                                             .ranges = manifest.ranges,
+                                             .source = manifest.source}},
+                               .directory = path,
+                               .is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared};
+  try {
+    call_manager<CatalogResponse>(cluster, request, timeout);
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "the servers have written {:?}, but the managers have not listed it: {}",
+                path.native(), error.what());
+  }
+  return manifest;
 }
 
 std::filesystem::path make_automatic_checkpoint_path(const ClusterFile& cluster) {

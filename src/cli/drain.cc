@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "checkpoint/handover.h"
 #include "client/blocking_calls.h"
 #include "membership/server_actions.h"
 
@@ -23,18 +24,38 @@ uint64_t count_bytes_in_running_copies(const StatusResponse& status) {
   return byte_count;
 }
 
+std::vector<ServerId> list_unreleased_servers(const StatusResponse& status) {
+  std::vector<ServerId> servers;
+  for (const ServerRecord& record : status.map.servers) {
+    if (is_leaving(record) && !contains_value(status.catalog.released_servers, record.info.id))
+      servers.push_back(record.info.id);
+  }
+  return servers;
+}
+
+std::string describe_handover(const StatusResponse& status) {
+  const std::vector<ServerId> servers = list_unreleased_servers(status);
+  if (servers.empty() || status.catalog.handover_error.empty()) return {};
+  return fmt::format("{} may have the last copy of a checkpoint: {}", status.map.format_names(servers),
+                     status.catalog.handover_error);
+}
+
 void wait_for_moves(const ClusterFile& cluster, DrainTimeouts timeouts, std::string_view goal,
                     const std::function<bool(const StatusResponse&)>& is_done) {
   std::pair<MapVersion, uint64_t> last_progress;
+  uint64_t handover_bytes = 0;
   for (TimePoint progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kMovePollInterval)) {
     const StatusResponse status = fetch_status(cluster, timeouts.manager_call);
     if (is_done(status)) return;
     const TimePoint now = std::chrono::steady_clock::now();
     const std::pair progress(status.map.version, count_bytes_in_running_copies(status));
-    if (std::exchange(last_progress, progress) != progress) progress_time = now;
+    if (std::exchange(last_progress, progress) != progress || status.catalog.handover_bytes > handover_bytes)
+      progress_time = now;
+    handover_bytes = std::max(handover_bytes, status.catalog.handover_bytes);  // Each manager has its own count.
     if (now - progress_time >= timeouts.progress) {
-      throw_error(StatusCode::kTimeout, "no progress for {} s while waiting for {}; see 'chainps status'",
-                  to_seconds(timeouts.progress), goal);
+      const std::string handover = describe_handover(status);
+      throw_error(StatusCode::kTimeout, "no progress for {} s while waiting for {}; {}", to_seconds(timeouts.progress),
+                  goal, handover.empty() ? "see 'chainps status'" : handover);
     }
   }
 }
@@ -43,10 +64,12 @@ void drain_servers(const ClusterFile& cluster, const ServerActionRequest& reques
                    const std::function<void(const StatusResponse&)>& check_status) {
   call_manager<ServerActionResponse>(cluster, request, timeouts.manager_call);
   wait_for_moves(cluster, timeouts, "the drain", [&](const StatusResponse& status) {
+    const std::vector<ServerId> unreleased_servers = list_unreleased_servers(status);
     const auto is_drained = [&](ServerId server) {
       // A manager whose map precedes the request may yet give the server a range.
       const ServerRecord* record = status.map.find_server(server);
-      return (record == nullptr || record->is_drain_requested) && count_needed_ranges(status.map, server) == 0;
+      return (record == nullptr || record->is_drain_requested) && count_needed_ranges(status.map, server) == 0 &&
+             !contains_value(unreleased_servers, server);
     };
     if (status.store_status.is_ok() && !status.map.ranges.empty() && std::ranges::all_of(request.servers, is_drained))
       return true;

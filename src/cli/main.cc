@@ -64,6 +64,7 @@ int run_command_line(int argc, char** argv) {
   add_verify_command(app);
   add_forget_workers_command(app);
   add_checkpoint_commands(app);
+  add_catalog_command(app);
   add_import_command(app);
   add_bench_command(app);
   add_value_checks(app);

@@ -62,6 +62,7 @@ ServerOptions& configure_server_command(CLI::App& command) {
   command.callback([cluster_file, options, grace_period] {
     options->cluster = ClusterFile::read(*cluster_file);
     options->cluster.check_checkpoint_directory();
+    options->cluster.check_checkpoint_directory();
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.

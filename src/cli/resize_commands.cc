@@ -3,13 +3,10 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "chainps/client.h"
-#include "checkpoint_tools/remote_files.h"
 #include "cli/commands.h"
 #include "cli/drain.h"
 #include "cli/options.h"
 #include "client/blocking_calls.h"
-#include "manager/checkpoint_scheduler.h"
-#include "os/polling.h"
 
 namespace chainps {
 namespace {
@@ -64,54 +61,6 @@ void check_same_processes(const ClusterMap& map, const std::vector<std::string>&
   }
 }
 
-/// Whether each range of the latest periodic checkpoint has a copy on a server that has not been drained.
-bool is_checkpoint_retained(const ClusterFile& cluster, Duration timeout) try {
-  const StatusResponse status = fetch_status(cluster, timeout);
-  if (cluster.checkpoint_storage == CheckpointStorage::kShared || !status.checkpoint) return true;
-  std::vector<ServerInfo> retained_servers;
-  std::vector<std::string> retired_names;
-  for (const ServerRecord& record : status.map.servers) {
-    if (record.is_available() && !record.is_drain_requested) retained_servers.push_back(record.info);
-    if (record.is_drain_requested) retired_names.push_back(record.info.name);
-  }
-  return has_copy_of_each_range(cluster, status.checkpoint->directory, retained_servers, retired_names, timeout);
-} catch (const Error& error) {
-  if (error.get_code() != StatusCode::kNotFound) throw;
-  return true;  // It was restored from another machine, or no reachable server has any of it.
-}
-
-/// Gives each manager time to read it from etcd, so that the next `status` does not name the retired checkpoint.
-void wait_for_reported_checkpoint(const ClusterFile& cluster, const std::string& directory) {
-  constexpr Duration kReportTimeout = 2s;
-  ClusterFile one_manager = cluster;
-  const auto is_reported = [&] {
-    try {
-      return fetch_status(one_manager, kReportTimeout).checkpoint.value_or(CheckpointStatus{}).directory == directory;
-    } catch (const Error&) {
-      return false;
-    }
-  };
-  for (const std::string& address : cluster.managers) {
-    one_manager.managers = {address};
-    poll_until(is_reported, kReportTimeout, 50ms);
-  }
-}
-
-/// Invariant: a server is reported safe to stop only if it has no last copy of the latest periodic checkpoint.
-void replace_retired_checkpoint(const ClusterFile& cluster, Duration timeout) {
-  if (is_checkpoint_retained(cluster, timeout)) return;
-  try {
-    const std::string directory = make_periodic_checkpoint_path(cluster);
-    take_periodic_checkpoint(cluster, directory, {});
-    wait_for_reported_checkpoint(cluster, directory);
-  } catch (const Error& error) {
-    throw_error(error.get_code(),
-                "the servers hold no replica, but the last copy of the latest periodic checkpoint, and this command "
-                "cannot take a new one: {}. Repeat it on a manager's machine, or after the next periodic checkpoint",
-                error.what());
-  }
-}
-
 void run_server_action(ServerAction action, const ServerArguments& arguments, const ClusterArguments& target) {
   const ClusterFile cluster = ClusterFile::read(target.cluster_file);
   const ClusterMap map = fetch_newest_map(cluster, target.timeout);
@@ -124,7 +73,6 @@ void run_server_action(ServerAction action, const ServerArguments& arguments, co
     fmt::print("Removed {}.\n", map.format_names(request.servers));
   } else {
     drain_servers(cluster, request, {target.timeout});
-    replace_retired_checkpoint(cluster, target.timeout);
     check_same_processes(fetch_newest_map(cluster, target.timeout), arguments.servers);
     fmt::print("Drained and safe to stop: {}.\n", map.format_names(request.servers));
   }

@@ -94,15 +94,20 @@ class StopDrain {
   void check_progress(const StatusResponse& status) {
     const TimePoint now = TimePoint::clock::now();
     const std::pair progress(count_needed_ranges(status.map, process_.get_id()), count_bytes_in_running_copies(status));
-    if (std::exchange(progress_, progress) != progress) progress_time_ = now;
-    if (now - progress_time_ >= kDrainProgressTimeout)
-      throw_error(StatusCode::kTimeout, "no replica has moved for {} s", kDrainProgressTimeout / 1s);
+    if (std::exchange(progress_, progress) != progress || status.catalog.handover_bytes > handover_bytes_)
+      progress_time_ = now;
+    handover_bytes_ = std::max(handover_bytes_, status.catalog.handover_bytes);
+    if (now - progress_time_ < kDrainProgressTimeout) return;
+    const std::string handover = describe_handover(status);
+    throw_error(StatusCode::kTimeout, "no replica has moved for {} s{}{}", kDrainProgressTimeout / 1s,
+                handover.empty() ? "" : "; ", handover);
   }
 
   ServerProcess& process_;
   const TerminationSignals& signals_;
   const TimePoint deadline_;
   std::pair<size_t, uint64_t> progress_;
+  uint64_t handover_bytes_ = 0;
   TimePoint progress_time_ = TimePoint::clock::now();
   std::mutex mutex_;  // Protects the members below.
   bool is_saving_ = false;

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/containers.h"
+#include "cli/drain.h"
 #include "cli/status_report.h"
 #include "membership/ring_decision.h"
 
@@ -77,7 +78,7 @@ Json describe_local_nodes(std::vector<LocalNode> nodes, NodeRole role) {
 std::string format_status_json(const StatusReport& report) {
   const StatusResponse& response = report.response;
   Json document = {{"healthy", response.is_healthy},
-                   {"settled", is_settled(response.map)},
+                   {"settled", is_settled(response.map) && list_unreleased_servers(response).empty()},
                    {"cluster_id", format_id(response.map.cluster_id)},
                    {"map_version", response.map.version},
                    {"etcd_error", response.store_status.is_ok() ? Json() : Json(response.store_status.message)},
@@ -89,6 +90,10 @@ std::string format_status_json(const StatusReport& report) {
   if (const auto& checkpoint = response.checkpoint) {
     document["checkpoint"] = {{"directory", checkpoint->directory}, {"age_s", checkpoint->age / 1s}};
   }
+  const CatalogStatus& catalog = response.catalog;
+  document["awaits_checkpoint"] = response.map.awaits_checkpoint();
+  document["checkpoint_error"] = catalog.periodic_error.empty() ? Json() : Json(catalog.periodic_error);
+  document["handover_error"] = catalog.handover_error.empty() ? Json() : Json(catalog.handover_error);
   if (!report.local_nodes.empty()) {
     document["managers"] = describe_local_nodes(report.local_nodes, NodeRole::kManager);
     document["etcd_members"] = describe_local_nodes(report.local_nodes, NodeRole::kEtcd);

@@ -2,35 +2,13 @@
 
 #include "base/containers.h"
 #include "base/text.h"
+#include "cli/drain.h"
 #include "cli/status_report.h"
+#include "cli/text_table.h"
 #include "membership/cluster_status.h"
 
 namespace chainps {
 namespace {
-
-using Row = std::vector<std::string>;
-
-/// The first row is the heading. A table without other rows is omitted.
-std::string format_table(const std::vector<Row>& rows) {
-  if (rows.size() == 1) return "";
-  std::vector<size_t> widths(rows.front().size());  // The last column is not padded.
-  for (const Row& row : rows) {
-    for (size_t index = 0; index + 1 < row.size(); ++index)
-      widths[index] = std::max(widths[index], row[index].size() + 2);
-  }
-  std::string text = "\n";
-  for (const Row& row : rows) {
-    std::string line;
-    for (size_t index = 0; index < row.size(); ++index) line += fmt::format("{:{}}", row[index], widths[index]);
-    text += replace_control_characters(line) + '\n';
-  }
-  return text;
-}
-
-std::string format_bytes(uint64_t byte_count) {
-  if (byte_count < kGiB) return fmt::format("{} MiB", byte_count / kMiB);
-  return fmt::format("{:.1f} GiB", static_cast<double>(byte_count) / kGiB);
-}
 
 std::string format_progress(const CopyProgress& progress) {
   return fmt::format("{} of {} ({}%)", format_bytes(progress.copied_bytes), format_bytes(progress.total_bytes),
@@ -82,6 +60,8 @@ std::string format_checkpoint(const StatusReport& report) {
   const auto& checkpoint = report.response.checkpoint;
   std::string text =
       checkpoint ? fmt::format("Latest checkpoint: {}, {} s ago\n", checkpoint->directory, checkpoint->age / 1s) : "";
+  if (report.response.map.awaits_checkpoint())
+    text += "The restarted ranges sync each push to disk until the next checkpoint is saved.\n";
   const auto lost_count = std::ranges::count_if(report.response.map.ranges, &RangeConfig::is_lost);
   if (lost_count == 0) return text;
   text += fmt::format("All replicas of {} ranges are lost. ", lost_count);
@@ -89,7 +69,7 @@ std::string format_checkpoint(const StatusReport& report) {
     text += fmt::format("First start servers on the data directories of {}, which may have every push.\n",
                         report.response.map.format_names(servers));
   }
-  if (!checkpoint) return text + "No periodic checkpoint has been saved.\n";
+  if (!checkpoint) return text + "No checkpoint has been saved.\n";
   return text + "A restore drops the pushes since that checkpoint on all ranges:\n" + format_restore_steps(report);
 }
 
@@ -101,6 +81,10 @@ std::string format_warnings(const StatusReport& report) {
     text += fmt::format("Warning: failures cannot be repaired while etcd is unavailable: {}\n",
                         complete_command(store.message, report));
   }
+  if (const std::string& error = report.response.catalog.periodic_error; !error.empty())
+    text += fmt::format("Warning: the last periodic checkpoint failed: {}\n", replace_control_characters(error));
+  if (const std::string handover = describe_handover(report.response); !handover.empty())
+    text += fmt::format("Warning: {}\n", replace_control_characters(handover));
   for (const std::string& endpoint : report.response.silent_etcd_endpoints)
     text += fmt::format("Warning: the etcd member at {} does not answer\n", replace_control_characters(endpoint));
   for (const ServerStatus& server : report.response.servers) {

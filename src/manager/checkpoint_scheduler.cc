@@ -1,139 +1,155 @@
 #include "manager/checkpoint_scheduler.h"
 
 #include "base/containers.h"
+#include "base/error.h"
 #include "base/log.h"
+#include "checkpoint/file_calls.h"
 #include "checkpoint_tools/remote_files.h"
-#include "manager/etcd_records.h"
+#include "net/event_loop.h"
 #include "os/polling.h"
-#include "os/unix_time.h"
 
 namespace chainps {
 namespace {
 
-using enum PeriodicCheckpoint::State;
+using enum CatalogEntry::State;
 
 constexpr Duration kMaxDelayAfterFailure = 1min;
-/// The removal of an expired checkpoint is repeated while it is listed, for the servers that were down at first.
-constexpr size_t kMaxHistoryLength = 32;
+constexpr Duration kOutcomeRetryDelay = 200ms;
+// While the managers need a checkpoint: the delay after one was saved, in which they notice it, and after any other.
+constexpr Duration kUrgentDelayAfterSuccess = 1s;
+constexpr Duration kUrgentRetryDelay = 5s;
 
-bool is_saved(const PeriodicCheckpoint& checkpoint) { return checkpoint.state == kSaved; }
-
-void record_start(CheckpointHistory& history, const std::string& directory) {
-  auto& checkpoints = history.checkpoints;
-  checkpoints.push_back({directory});
-  if (checkpoints.size() > kMaxHistoryLength) checkpoints.erase(std::ranges::find_if_not(checkpoints, is_saved));
+CatalogEntry get_last_periodic_state(const CheckpointCatalog& catalog) {
+  const CatalogEntry* entry = catalog.find_last_periodic();
+  return entry != nullptr ? CatalogEntry{entry->directory, entry->state} : CatalogEntry{.state = kSaved};
 }
 
-/// `manifest` is empty after a failure. A success expires all earlier checkpoints but the retained ones.
-void record_outcome(CheckpointHistory& history, const std::string& directory, const std::optional<Manifest>& manifest) {
-  PeriodicCheckpoint* checkpoint = find_element(history.checkpoints, directory, &PeriodicCheckpoint::directory);
-  if (checkpoint == nullptr || checkpoint->state != kStarted) return;
-  checkpoint->state = manifest ? kSaved : kFailed;
-  if (!manifest) return;
-  history.latest_directory = directory;
-  history.latest_unix_time_s = manifest->unix_time_s;
-  for (size_t saved_count = 1; checkpoint != history.checkpoints.data();) {
-    --checkpoint;
-    if (!is_saved(*checkpoint) || ++saved_count > kRetainedCheckpointCount) checkpoint->state = kExpired;
+bool is_in_directory(const std::filesystem::path& checkpoint, const std::filesystem::path& directory) {
+  std::error_code error;
+  return checkpoint == directory / checkpoint.filename() || equivalent(checkpoint.parent_path(), directory, error);
+}
+
+/// Follows the periodic checkpoints that were moved or copied to `directory`, as with a local cluster's data directory.
+void relocate_checkpoints(CheckpointCatalog& catalog, const std::filesystem::path& directory) {
+  for (CatalogEntry& entry : catalog.checkpoints) {
+    const std::filesystem::path new_path = directory / std::filesystem::path(entry.directory).filename();
+    std::error_code error;
+    if (entry.origin != CheckpointOrigin::kPeriodic || is_in_directory(entry.directory, directory) ||
+        !exists(new_path, error) || find_element(catalog.checkpoints, new_path.native(), &CatalogEntry::directory))
+      continue;
+    if (catalog.latest_directory == entry.directory) catalog.latest_directory = new_path;
+    entry.directory = new_path;
   }
 }
 
-/// Records the outcome, and removes the checkpoints that have failed or expired.
-void finish_checkpoint(const ClusterFile& cluster, EtcdClient& etcd, const std::string& directory,
-                       const std::optional<Manifest>& manifest, const std::stop_token& stop_token) {
-  const auto history = update_record<CheckpointHistory>(
-      etcd, CheckpointHistory::kKey, [&](CheckpointHistory& value) { record_outcome(value, directory, manifest); });
-  const std::filesystem::path latest_path = history.latest_directory;
-  std::vector<std::string> obsolete_directories;
-  for (const PeriodicCheckpoint& checkpoint : history.checkpoints) {
-    // A restore may use a backup that was copied to the path of an expired checkpoint.
-    const bool is_latest = contains_value(latest_path, std::filesystem::path(checkpoint.directory).filename());
-    if ((checkpoint.state == kExpired || checkpoint.state == kFailed) && !is_latest)
-      obsolete_directories.push_back(checkpoint.directory);
-  }
+void remove_obsolete_checkpoints(const ClusterFile& cluster, CatalogStore& store,
+                                 const CheckpointCatalog& catalog) try {
+  std::vector<std::string> directories = catalog.list_obsolete_directories();
+  const std::string restore_location = store.read_restore_location();
+  std::erase_if(directories, [&](const std::string& directory) {
+    // Invariant: on shared storage, a cluster removes nothing outside its checkpoint_directory. It may be a copy of the
+    // cluster that owns those files.
+    return directory == restore_location || (cluster.checkpoint_storage == CheckpointStorage::kShared &&
+                                             !is_in_directory(directory, cluster.checkpoint_directory));
+  });
+  remove_checkpoints(cluster, directories);
+} catch (const Error& error) {  // The next checkpoint repeats the removal.
+  write_warning("cannot remove the failed or expired checkpoints: {}", error.what());
+}
+
+/// Takes the checkpoint whose start the catalog has, records its outcome, and removes the obsolete checkpoints.
+Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, const std::string& directory,
+                           const std::stop_token& stop_token, Duration timeout) {
+  Status status;
+  std::optional<Manifest> manifest;
   try {
-    if (!stop_token.stop_requested()) remove_checkpoints(cluster, obsolete_directories);
-  } catch (const Error& error) {  // The next checkpoint repeats the removal.
-    write_warning("cannot remove the failed or expired checkpoints: {}", error.what());
+    manifest = write_checkpoint(cluster, directory, CheckpointKind::kLive, timeout, stop_token);
+  } catch (const Error& error) {
+    status = error.get_status();
   }
+  const bool is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared;
+  const auto record_outcome = [&](CheckpointCatalog& catalog) {
+    if (manifest) status = catalog.record_saved(directory, CheckpointOrigin::kPeriodic, *manifest, is_shared);
+    if (!status.is_ok()) catalog.record_failure(directory, stop_token.stop_requested() ? "" : status.message);
+  };
+  CheckpointCatalog catalog;
+  for (const TimePoint deadline = TimePoint::clock::now() + timeout;;) {
+    try {
+      catalog = store.update_catalog(record_outcome);
+      break;
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kUnavailable || TimePoint::clock::now() >= deadline ||
+          !sleep_unless_stopped(stop_token, kOutcomeRetryDelay))
+        throw;
+    }
+  }
+  if (!stop_token.stop_requested()) remove_obsolete_checkpoints(cluster, store, catalog);
+  // Only a saved checkpoint that began later expires this one. That removes its files, and holds all that it would.
+  const CatalogEntry* entry = find_element(catalog.checkpoints, directory, &CatalogEntry::directory);
+  if (entry != nullptr && entry->state == kExpired) return {};
+  if (status.is_ok()) write_log("saved checkpoint {:?}: {} bytes", directory, manifest->count_bytes());
+  return status;
 }
 
 }  // namespace
 
-std::filesystem::path make_periodic_checkpoint_path(ClusterFile cluster) {
-  EtcdClient etcd(cluster, kCheckpointTimeout);
-  const auto history = read_record<CheckpointHistory>(etcd, CheckpointHistory::kKey);
-  if (cluster.has_relative_checkpoint_directory && !history.checkpoints.empty())
-    cluster.checkpoint_directory = std::filesystem::path(history.checkpoints.back().directory).parent_path();
-  return make_automatic_checkpoint_path(cluster);
-}
-
 void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
-                              const std::stop_token& stop_token) {
-  EtcdClient etcd(cluster, kCheckpointTimeout);
-  update_record<CheckpointHistory>(etcd, CheckpointHistory::kKey, [&](CheckpointHistory& history) {
-    if (find_element(history.checkpoints, directory, &PeriodicCheckpoint::directory) == nullptr)
-      record_start(history, directory);
+                              const std::stop_token& stop_token, Duration timeout) {
+  CatalogStore store{EtcdClient(cluster, timeout)};
+  store.update_catalog([&](CheckpointCatalog& catalog) { catalog.record_start(directory); });
+  throw_if_error(complete_checkpoint(cluster, store, directory, stop_token, timeout));
+}
+
+CheckpointScheduler::CheckpointScheduler(ClusterFile cluster, CatalogStore& store, StatusQuery query_status)
+    : cluster_(std::move(cluster)), store_(store), query_status_(std::move(query_status)) {
+  thread_ = start_polling_thread("schedule checkpoints", std::bind_front(&CheckpointScheduler::poll_catalog, this));
+}
+
+void CheckpointScheduler::poll_catalog(const std::stop_token& stop_token) {
+  CheckpointCatalog catalog = store_.update_catalog([this](CheckpointCatalog& value) {
+    if (!has_relocated_ && cluster_.checkpoint_storage == CheckpointStorage::kShared)
+      relocate_checkpoints(value, cluster_.checkpoint_directory);
   });
-  std::optional<Manifest> manifest;
-  try {
-    manifest = save_checkpoint(cluster, directory, CheckpointKind::kLive, kCheckpointTimeout, stop_token);
-  } catch (const Error&) {
-    if (stop_token.stop_requested()) throw;
-    finish_checkpoint(cluster, etcd, directory, manifest, stop_token);
-    // Only a saved checkpoint that began later expires this one. That removes its files, and holds all that it would.
-    const auto history = read_record<CheckpointHistory>(etcd, CheckpointHistory::kKey);
-    const PeriodicCheckpoint* own = find_element(history.checkpoints, directory, &PeriodicCheckpoint::directory);
-    if (own == nullptr || own->state != kExpired) throw;
-    return;
+  has_relocated_ = true;
+  const CatalogEntry last_entry = get_last_periodic_state(catalog);
+  if (std::exchange(last_entry_, last_entry) != last_entry) change_time_ = TimePoint::clock::now();
+
+  const auto has_own_start = [&] {
+    const CatalogEntry* own = find_element(catalog.checkpoints, unconfirmed_directory_, &CatalogEntry::directory);
+    return own != nullptr && own->state == kStarted;
+  };
+  if (!has_own_start()) {
+    if (!is_checkpoint_due(query_status_())) return;
+    unconfirmed_directory_ = make_automatic_checkpoint_path(cluster_);
+    catalog = store_.update_catalog([&](CheckpointCatalog& value) {
+      if (get_last_periodic_state(value) == last_entry) value.record_start(unconfirmed_directory_);
+    });
+    if (!has_own_start()) return;
   }
-  finish_checkpoint(cluster, etcd, directory, manifest, stop_token);
+  const std::string directory = std::exchange(unconfirmed_directory_, {});
+  const Status status = complete_checkpoint(cluster_, store_, directory, stop_token, kCheckpointTimeout);
+  if (!status.is_ok()) write_error("cannot save checkpoint {:?}: {}", directory, status.message);
 }
 
-CheckpointScheduler::CheckpointScheduler(ClusterFile cluster, std::shared_ptr<EtcdGeneration> generation,
-                                         StatusHandler status_handler)
-    : cluster_(std::move(cluster)), status_handler_(std::move(status_handler)), etcd_(cluster_) {
-  etcd_.require_generation(std::move(generation));
-  thread_ = start_polling_thread("schedule checkpoints", std::bind_front(&CheckpointScheduler::poll_history, this));
+bool CheckpointScheduler::is_checkpoint_due(const StatusResponse& status) const {
+  if (status.map.ranges.empty() || !status.worker_refusal.empty()) return false;
+  const Duration elapsed = TimePoint::clock::now() - change_time_;
+  if (const Duration interval = cluster_.checkpoint_interval_s * 1s; interval > 0s) {
+    if (elapsed >= (last_entry_.state == kFailed ? std::min(interval, kMaxDelayAfterFailure) : interval)) return true;
+  }
+  if (!status.needs_checkpoint) return false;
+  if (elapsed < (last_entry_.is_saved() ? kUrgentDelayAfterSuccess : kUrgentRetryDelay)) return false;
+  return last_entry_.state != kStarted || !is_checkpoint_running(status);  // Its manager may have crashed.
 }
 
-void CheckpointScheduler::poll_history(const std::stop_token& stop_token) {
-  const StoreResult result = etcd_.read_record(CheckpointHistory::kKey);
-  auto history = parse_record<CheckpointHistory>(CheckpointHistory::kKey, result);
-  const TimePoint now = std::chrono::steady_clock::now();
-  if (std::exchange(stored_history_, result.value) != result.value) change_time_ = now;
-  if (!history.latest_directory.empty()) {
-    status_handler_({history.latest_directory, (get_unix_time_s() - history.latest_unix_time_s) * 1s});
-  }
-
-  // etcd may have applied a swap that it did not confirm. No other manager would take that checkpoint.
-  const PeriodicCheckpoint* own =
-      find_element(history.checkpoints, unconfirmed_directory_, &PeriodicCheckpoint::directory);
-  if (own != nullptr && own->state == kStarted)
-    return take_checkpoint(std::exchange(unconfirmed_directory_, {}), stop_token);
-
-  Duration delay = cluster_.checkpoint_interval_s * 1s;
-  if (!history.checkpoints.empty() && history.checkpoints.back().state == kFailed)
-    delay = std::min(delay, kMaxDelayAfterFailure);
-  if (delay == 0s || now - change_time_ < delay) return;
-  const std::string directory = make_automatic_checkpoint_path(cluster_);
-  record_start(history, directory);
-  if (etcd_.compare_and_swap(CheckpointHistory::kKey, result.value, encode_record(history)).status.is_ok()) {
-    take_checkpoint(directory, stop_token);
-  } else {
-    unconfirmed_directory_ = directory;
-  }
-}
-
-void CheckpointScheduler::take_checkpoint(const std::string& directory, const std::stop_token& stop_token) {
-  std::optional<Manifest> manifest;
-  try {
-    manifest = save_checkpoint(cluster_, directory, CheckpointKind::kLive, kCheckpointTimeout, stop_token);
-    write_log("saved checkpoint {:?}: {} bytes", directory, manifest->count_bytes());
-  } catch (const Error& error) {
-    write_error("cannot save checkpoint {:?}: {}", directory, error.what());
-  }
-  finish_checkpoint(cluster_, etcd_, directory, manifest, stop_token);
+// Every serving server takes part in a checkpoint, so any can tell.
+bool CheckpointScheduler::is_checkpoint_running(const StatusResponse& status) const {
+  const ServerRecord* server = find_element(status.map.servers, ServerState::kServing, &ServerRecord::state);
+  if (server == nullptr) return false;
+  EventLoop loop(cluster_.read_credentials());
+  FileCall call{server->info, encode_message(ListFilesRequest{last_entry_.directory})};
+  for (const FileCallBatch batch(loop, {&call, 1}, kUrgentRetryDelay); !batch.is_done();) loop.run_iteration(100ms);
+  return call.response.is_writing_checkpoint;
 }
 
 }  // namespace chainps

@@ -3,39 +3,36 @@
 #include <functional>
 #include <thread>
 
-#include "manager/checkpoint_records.h"
-#include "manager/etcd_client.h"
-#include "wire/admin_messages.h"
+#include "checkpoint_tools/save.h"
+#include "manager/catalog_store.h"
 
 namespace chainps {
 
-/// Returns a new path in `checkpoint_directory`. If that is relative, the path is beside the last periodic checkpoint,
-/// because `cluster` may be a copy of the managers' file in another directory. Throws Error.
-std::filesystem::path make_periodic_checkpoint_path(ClusterFile cluster);
-
 /// Takes the next periodic checkpoint at once, in the calling thread. Throws Error unless it or a later one is saved.
 void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
-                              const std::stop_token& stop_token);
+                              const std::stop_token& stop_token, Duration timeout = kCheckpointTimeout);
 
-/// Takes the periodic checkpoints, on its own thread. Every manager has one, and there is no leader: once the history
-/// in etcd has been unchanged for the interval, whichever first appends to it takes the next checkpoint.
+/// Takes the periodic checkpoints, on its own thread. Every manager has one, and there is no leader: once the last
+/// periodic entry of the catalog has been unchanged for the interval, whichever first appends one takes the checkpoint.
 class CheckpointScheduler {
  public:
-  /// Called repeatedly on the scheduler's thread, once there is a checkpoint.
-  using StatusHandler = std::function<void(CheckpointStatus)>;
+  /// Returns the manager's status. Called on the scheduler's thread.
+  using StatusQuery = std::function<StatusResponse()>;
 
-  CheckpointScheduler(ClusterFile cluster, std::shared_ptr<EtcdGeneration> generation, StatusHandler status_handler);
+  CheckpointScheduler(ClusterFile cluster, CatalogStore& store, StatusQuery query_status);
 
  private:
-  void poll_history(const std::stop_token& stop_token);
-  void take_checkpoint(const std::string& directory, const std::stop_token& stop_token);
+  void poll_catalog(const std::stop_token& stop_token);
+  [[nodiscard]] bool is_checkpoint_due(const StatusResponse& status) const;
+  [[nodiscard]] bool is_checkpoint_running(const StatusResponse& status) const;
 
   ClusterFile cluster_;
-  StatusHandler status_handler_;
-  EtcdClient etcd_;
-  std::string stored_history_;
-  std::string unconfirmed_directory_;  // Of the last start record whose swap failed or timed out.
-  TimePoint change_time_ = std::chrono::steady_clock::now();
+  CatalogStore& store_;
+  StatusQuery query_status_;
+  bool has_relocated_ = false;
+  CatalogEntry last_entry_;  // Only its directory and state.
+  TimePoint change_time_ = TimePoint::clock::now();
+  std::string unconfirmed_directory_;  // Of the last start, which etcd may have applied without confirming it.
   std::jthread thread_;
 };
 

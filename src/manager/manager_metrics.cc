@@ -42,8 +42,10 @@ std::string format_manager_metrics(const StatusResponse& status) {
   const CopyProgress copies = get_copy_progress(status, map.ranges);
   writer.add_metric("chainps_copy_remaining_bytes", "State that joiners have yet to copy.",
                     copies.total_bytes - copies.copied_bytes);
+  writer.add_metric("chainps_checkpoint_failed", "1 if the last periodic checkpoint has failed.",
+                    status.catalog.periodic_error.empty() ? 0 : 1);
   if (status.checkpoint) {
-    writer.add_metric("chainps_checkpoint_age_seconds", "Age of the latest periodic or restored checkpoint.",
+    writer.add_metric("chainps_checkpoint_age_seconds", "Age of the latest saved or restored checkpoint.",
                       to_seconds(status.checkpoint->age));
   }
   return writer.get_text();

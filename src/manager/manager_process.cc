@@ -2,8 +2,10 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "manager/catalog_service.h"
 #include "manager/checkpoint_scheduler.h"
 #include "manager/etcd_store.h"
+#include "manager/handover_driver.h"
 #include "manager/manager_metrics.h"
 #include "manager/restore_driver.h"
 #include "membership/manager_node.h"
@@ -28,6 +30,7 @@ struct ManagerProcess::State {
       : loop(credentials),
         store(loop, options.cluster, generation),
         node(loop, store, {get_manager_settings(options.cluster), options.cluster.managers, options.manager_index}),
+        catalog(loop, node, options.cluster, generation),
         listener(options.listen_address.empty()
                      ? choose_listen_address(options.cluster.managers[options.manager_index]).to_string()
                      : options.listen_address,
@@ -37,19 +40,24 @@ struct ManagerProcess::State {
             Socket::listen_on(choose_metrics_address(options, listener)),
             {{"/metrics", MetricWriter::kContentType, [this] { return format_manager_metrics(query_status()); }},
              {"/targets", "application/json", [this] { return format_scrape_targets(query_status()); }}}),
-        checkpoints(options.cluster, generation,
-                    [this](const CheckpointStatus& status) {
-                      loop.post([this, status] { node.set_checkpoint_status(status); });
-                    }),
+        checkpoints(options.cluster, catalog.get_store(), std::bind_front(&State::query_status, this)),
+        handovers(options.cluster, catalog.get_store(), std::bind_front(&State::query_draining_map, this)),
         restores(
             options.cluster, generation, std::bind_front(&State::query_unfinished_restore, this),
             [this](const RestoreStatus& status) { loop.post([this, status] { node.set_restore_status(status); }); }) {
-    listener.start({{&loop, &node}});
+    listener.start({{&loop, &catalog}});
     write_log("manager {} listens on {}", options.manager_index, listener.get_address());
   }
 
   StatusResponse query_status() {
     return query_loop(loop, [this] { return node.get_status(); });
+  }
+
+  std::optional<ClusterMap> query_draining_map() {
+    return query_loop(loop, [this] {
+      const ClusterMap& map = node.get_map();
+      return std::ranges::any_of(map.servers, is_leaving) ? std::optional(map) : std::nullopt;
+    });
   }
 
   std::optional<StatusResponse> query_unfinished_restore() {
@@ -80,10 +88,12 @@ struct ManagerProcess::State {
   EventLoop loop;
   EtcdStore store;
   ManagerNode node;
+  CatalogService catalog;
   Listener listener;
   LoopThread thread;
   HttpServer metrics_server;
   CheckpointScheduler checkpoints;
+  HandoverDriver handovers;
   RestoreDriver restores;
 };
 

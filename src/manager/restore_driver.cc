@@ -3,9 +3,9 @@
 #include <fmt/ranges.h>
 
 #include "base/log.h"
+#include "checkpoint/catalog.h"
 #include "checkpoint/loader.h"
 #include "checkpoint_tools/share_coordinator.h"
-#include "manager/checkpoint_records.h"
 #include "manager/etcd_records.h"
 #include "membership/map_record.h"
 #include "os/polling.h"
@@ -29,9 +29,8 @@ void store_tables(EtcdClient& etcd, std::span<const TableRecord> tables) {
 }
 
 void record_restored_checkpoint(EtcdClient& etcd, const RestoreRequest& request) {
-  update_record<CheckpointHistory>(etcd, CheckpointHistory::kKey, [&](CheckpointHistory& history) {
-    history.latest_directory = request.location;
-    history.latest_unix_time_s = request.unix_time_s;
+  update_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey, [&](CheckpointCatalog& catalog) {
+    catalog.record_restored(request.location, request.checkpoint, request.unix_time_s);
   });
 }
 

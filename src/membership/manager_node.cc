@@ -269,6 +269,7 @@ StatusResponse ManagerNode::get_status() const {
     response.checkpoint = checkpoint_;
     response.checkpoint->age = transport_.get_time() - checkpoint_time_;
   }
+  response.catalog = catalog_status_;
   response.needs_checkpoint = needs_checkpoint(get_map(), get_checkpoint_map_version());
   return response;
 }

@@ -43,6 +43,7 @@ class ManagerNode : public ConnectionHandler {
   [[nodiscard]] const ClusterMap& get_successor_map() const { return successor_map_; }
   [[nodiscard]] StatusResponse get_status() const;
   void set_checkpoint_status(CheckpointStatus status);
+  void set_catalog_status(CatalogStatus status) { catalog_status_ = std::move(status); }
   [[nodiscard]] bool is_restore_unfinished() const;
   void set_restore_status(RestoreStatus status) { restore_status_ = std::move(status); }
 
@@ -116,6 +117,7 @@ class ManagerNode : public ConnectionHandler {
   std::deque<OpenedSession> opened_sessions_;
   CheckpointStatus checkpoint_;
   TimePoint checkpoint_time_;
+  CatalogStatus catalog_status_;
   RestoreStatus restore_status_;
   Timer tick_timer_;
   Timer decision_timer_;

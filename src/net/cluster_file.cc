@@ -85,8 +85,6 @@ ClusterFile ClusterFile::read(const Path& path) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
     if (const Status status = validate_file_path(value); !status.is_ok()) reader.reject_value(key, status.message);
     cluster.*member = value.empty() ? Path() : get_directory(path) / value;
-    if (member == &ClusterFile::checkpoint_directory)
-      cluster.has_relative_checkpoint_directory = Path(value).is_relative();
   }
   reader.reject_unknown_keys();
   if (cluster.managers.empty()) reader.reject_value("managers", "expected at least one address");

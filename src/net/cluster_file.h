@@ -48,7 +48,6 @@ struct ClusterFile {
   bool shuffles_tokens = false;                                   // See ManagerSettings.
   uint32_t min_failure_timeout_ms = kDefaultMinFailureTimeoutMs;  // See ManagerSettings.
   std::filesystem::path checkpoint_directory = "checkpoints";     // Of periodic checkpoints.
-  bool has_relative_checkpoint_directory = true;                  // In the file, before read() has resolved it.
   CheckpointStorage checkpoint_storage = CheckpointStorage::kLocal;
   uint32_t checkpoint_interval_s = 600;  // 0: no periodic checkpoints.
 

@@ -25,13 +25,14 @@ bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) 
                                                  [&] { return stop_token.stop_requested(); });
 }
 
-std::jthread start_polling_thread(const char* activity, std::function<void(const std::stop_token&)> poll) {
-  return std::jthread([activity, poll = std::move(poll)](const std::stop_token& stop_token) {
+std::jthread start_polling_thread(const char* activity, std::function<void(const std::stop_token&)> poll,
+                                  Duration interval) {
+  return std::jthread([activity, interval, poll = std::move(poll)](const std::stop_token& stop_token) {
     StatusCode last_code = StatusCode::kOk;
     const auto report_error = [&](StatusCode code, const std::exception& error) {
       if (std::exchange(last_code, code) != code) write_warning("cannot {}: {}", activity, error.what());
     };
-    while (sleep_unless_stopped(stop_token, 500ms)) {
+    while (sleep_unless_stopped(stop_token, interval)) {
       try {
         poll(stop_token);
         last_code = StatusCode::kOk;

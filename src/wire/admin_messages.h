@@ -38,13 +38,21 @@ struct StalledRange {
   std::string reason;
 };
 
-/// The checkpoint that was last saved periodically, or restored.
+/// The checkpoint that was last saved or restored.
 struct CheckpointStatus {
   std::string directory;
   Duration age{};
   // The map in which it began.
   ClusterId cluster_id{};
   MapVersion map_version{};
+};
+
+/// From the checkpoint catalog, and from the answering manager's handover of checkpoints: see checkpoint/handover.h.
+struct CatalogStatus {
+  std::string periodic_error;  // Not empty if the last periodic checkpoint has failed.
+  std::vector<ServerId> released_servers;
+  uint64_t handover_bytes = 0;  // Grows while the handover makes progress.
+  std::string handover_error;
 };
 
 /// A restore that has not finished. See checkpoint/restore_shares.h for its parts.
@@ -89,6 +97,7 @@ struct StatusResponse {
   bool has_healthy_ranges = false;  // Like `is_healthy`, but regardless of `worker_refusal`.
   std::string worker_refusal;       // If not empty, why the cluster admits no worker. It is then not healthy.
   std::optional<RestoreStatus> restore;
+  CatalogStatus catalog;
   bool needs_checkpoint = false;  // The managers are to take one now, whatever the interval.
 
   [[nodiscard]] std::vector<ServerInfo> list_reachable_servers() const {

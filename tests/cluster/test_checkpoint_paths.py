@@ -80,3 +80,12 @@ def test_init_sets_the_checkpoint_keys(tmp_path):
     keys = read_cluster_file(tmp_path / "cluster.toml")
     assert keys["checkpoint_directory"] == "/mnt/checkpoints"
     assert (keys["checkpoint_storage"], keys["checkpoint_interval_s"]) == ("shared", 5)
+
+
+@pytest.mark.parametrize("directory", ["/proc/checkpoints/run", "cluster.secret/checkpoints"])
+def test_server_refuses_a_checkpoint_directory_that_it_cannot_write(tmp_path, directory):
+    run_chainps(
+        "init", "--output", tmp_path, "--managers", "127.0.0.1:1", "--servers", 3, "--checkpoint-dir", directory
+    )
+    error = get_error("server", "--cluster", tmp_path / "cluster.toml", "--listen", "127.0.0.1:0", timeout=20)
+    assert re.search(f"checkpoint_directory.*{directory}.*cannot write", error)

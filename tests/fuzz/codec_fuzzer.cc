@@ -2,6 +2,8 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "checkpoint/catalog.h"
+#include "checkpoint/messages.h"
 #include "fuzz/fuzz_target.h"
 #include "unit/ring/test_maps.h"
 #include "wire/admin_messages.h"
@@ -44,6 +46,10 @@ void for_each_example(const Visitor& visitor) {
                                    ServiceSuspension{},
                                    RegistryRequest{},
                                    RegistryUpdate{},
+                                   CatalogRequest{.manifest = Manifest{.ranges = {{{}}}}},
+                                   CatalogResponse{.catalog = {.checkpoints = {{.holders = {"server"}}}}},
+                                   KeepFileRequest{.source = Endpoint{}},
+                                   FileResponse{.names = {"name"}},
                                    StatusRequest{},
                                    StatusResponse{.map = make_map(2), .servers = {{}}}};
   std::apply([&](const auto&... example) { (visitor(example), ...); }, examples);

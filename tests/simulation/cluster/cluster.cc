@@ -34,7 +34,8 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDis
                                  VirtualDisk& checkpoint_disk, ServerNodeOptions options)
     : VirtualProcess(network, host, options.info.thread_count, options.info.id),
       info(options.info),
-      data_disk(data_disk) {
+      data_disk(data_disk),
+      checkpoint_disk(checkpoint_disk) {
   const DataDirectoryOptions& directory = options.data_directory = list_data_directory(data_disk);
   directory.add_predecessors(info);
   options.info = info;
@@ -191,7 +192,9 @@ SimulatedServer& Cluster::start_server(Host& host, const std::string& address, b
   if (disk.id == DiskId{}) disk.id = DiskId{to_underlying(info.id)};
   if ((options_.durability == Durability::kDisk) != is_misconfigured) info.disk_id = disk.id;
   disk.users.push_back(info.id);
-  SimulatedServer& server = servers_.emplace_back(network_, host, disk, checkpoint_disk,
+  VirtualDisk& checkpoints =
+      options_.has_local_checkpoint_disks ? local_checkpoint_disks_[host.address] : checkpoint_disk;
+  SimulatedServer& server = servers_.emplace_back(network_, host, disk, checkpoints,
                                                   ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
   servers_by_id_[info.id] = current_servers_[host.address] = &server;
   return server;

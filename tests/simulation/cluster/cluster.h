@@ -28,7 +28,8 @@ struct ClusterOptions {
   Durability durability = Durability::kMemory;
   /// How long after the managers need a checkpoint they are told of one. It stands for the CheckpointScheduler.
   Duration checkpoint_delay = 300ms;
-  bool has_explicit_names = false;  // Otherwise a server's name is its address, as without --name.
+  bool has_explicit_names = false;          // Otherwise a server's name is its address, as without --name.
+  bool has_local_checkpoint_disks = false;  // Otherwise all servers use Cluster::checkpoint_disk.
 };
 
 /// Returns what a server that starts on `disk` finds there.
@@ -56,6 +57,7 @@ struct SimulatedServer : VirtualProcess {
   ServerInfo info;
   HeapMemory memory;
   VirtualDisk& data_disk;
+  VirtualDisk& checkpoint_disk;
   std::deque<VirtualFileSystem> data_file_systems;
   std::deque<ServerNode> nodes;  // One per thread.
   std::deque<VirtualFileSystem> checkpoint_file_systems;
@@ -139,7 +141,8 @@ class Cluster {
   std::vector<std::string> manager_addresses_;
   std::deque<SimulatedManager> managers_;
   std::vector<SimulatedManager*> current_managers_;
-  std::map<std::string, VirtualDisk> data_disks_;  // By host.
+  std::map<std::string, VirtualDisk> data_disks_;              // By host.
+  std::map<std::string, VirtualDisk> local_checkpoint_disks_;  // By host.
   std::deque<SimulatedServer> servers_;
   std::map<ServerId, SimulatedServer*> servers_by_id_;
   std::map<std::string, SimulatedServer*> current_servers_;  // By host.

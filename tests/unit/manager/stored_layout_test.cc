@@ -60,7 +60,7 @@ TEST(StoredLayout, Version1) {
   EXPECT_EQ((describe_layout<ClusterMap, ServerRecord, RangeConfig>(1)), "{88[8]4[*][*][8]111}");
   EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(1)), "{*{8[{*1}]}}");
   EXPECT_EQ((describe_layout<Manifest, TableRecord>(1)), "{88[*][{8{88}}][[{48[1]88}]]}");
-  EXPECT_EQ(describe_layout<CheckpointHistory>(1), "{[{[1]4}][1]8}");
+  EXPECT_EQ(describe_layout<CheckpointCatalog>(1), "{[{[1]4}][1]8}");
   EXPECT_EQ(describe_layout<RestoreRecord>(1), "{(8)881}");
 }
 
@@ -71,7 +71,7 @@ TEST(StoredLayout, Version2) {
   EXPECT_EQ((describe_layout<ClusterMap, ServerRecord, RangeConfig>(2)), "{88[8]4[*][*][8]111}");
   EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(2)), "{*{8[{*1}]}{88}}");
   EXPECT_EQ((describe_layout<Manifest, TableRecord>(2)), "{88[*][{8{88}}][[{48[1]88}]]}");
-  EXPECT_EQ(describe_layout<CheckpointHistory>(2), "{[{[1]4}][1]8}");
+  EXPECT_EQ(describe_layout<CheckpointCatalog>(2), "{[{[1]4}][1]8}");
   EXPECT_EQ(describe_layout<RestoreRecord>(2), "{(8)881}");
 }
 
@@ -82,7 +82,7 @@ TEST(StoredLayout, Version3) {
   EXPECT_EQ((describe_layout<ClusterMap, ServerRecord, RangeConfig>(3)), "{88[8]4[*][*][8]111{8[8]}[{881}][8]}");
   EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(3)), "{*{8[{*1}]8}{88}}");
   EXPECT_EQ((describe_layout<Manifest, TableRecord>(3)), "{88[*][{8{88}}][[{48[1]88}]][8]{[[1]]888[{[1][1]}]}}");
-  EXPECT_EQ(describe_layout<CheckpointHistory>(3), "{[{[1]4}][1]8}");
+  EXPECT_EQ(describe_layout<CheckpointCatalog>(3), "{[{[1]4}][1]8}");
   EXPECT_EQ(describe_layout<RestoreRecord>(3), "{(8)881}");
   EXPECT_EQ(describe_layout<StopMarker>(3), "{[{[1]8}]}");
 }

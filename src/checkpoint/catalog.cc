@@ -1,0 +1,166 @@
+#include "checkpoint/catalog.h"
+
+#include <ranges>
+#include <set>
+
+#include "base/containers.h"
+#include "base/error.h"
+#include "wire/codec.h"
+
+namespace chainps {
+namespace {
+
+using enum CatalogEntry::State;
+
+/// The removal of an expired checkpoint is repeated while it is listed, for the servers that were down at first.
+constexpr ptrdiff_t kMaxUnsavedEntryCount = 30;
+/// A swap sends the record twice, and etcd accepts requests of 1.5 MiB.
+constexpr size_t kMaxCatalogBytes = 256 * kKiB;
+constexpr size_t kMaxErrorLength = 1000;
+
+bool is_periodic(const CatalogEntry& entry) { return entry.origin == CheckpointOrigin::kPeriodic; }
+
+CatalogEntry make_saved_entry(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest) {
+  return {.directory = directory,
+          .state = kSaved,
+          .origin = origin,
+          .id = manifest.id,
+          .unix_time_s = manifest.unix_time_s,
+          .byte_count = manifest.count_bytes(),
+          .cluster_id = manifest.source.cluster_id,
+          .map_version = manifest.source.map_version};
+}
+
+std::vector<std::string> list_writers(const Manifest& manifest) {
+  std::set<std::string> names;
+  for (const RangeFile& file : manifest.ranges | std::views::join) names.insert(file.server_name);
+  return {names.begin(), names.end()};
+}
+
+void replace_entry(CheckpointCatalog& catalog, CatalogEntry entry) {
+  std::erase_if(catalog.checkpoints, [&](const CatalogEntry& other) { return other.directory == entry.directory; });
+  catalog.checkpoints.push_back(std::move(entry));
+}
+
+void expire_predecessors(std::span<CatalogEntry> predecessors) {
+  size_t saved_count = 1;
+  for (CatalogEntry& entry : predecessors | std::views::reverse | std::views::filter(is_periodic)) {
+    if (!entry.is_saved() || ++saved_count > kRetainedCheckpointCount) entry = {entry.directory, kExpired};
+  }
+}
+
+}  // namespace
+
+const CatalogEntry* CheckpointCatalog::find_latest() const {
+  return find_element(checkpoints, latest_directory, &CatalogEntry::directory);
+}
+
+const CatalogEntry* CheckpointCatalog::find_last_periodic() const {
+  const auto entry = std::find_if(checkpoints.rbegin(), checkpoints.rend(), is_periodic);
+  return entry == checkpoints.rend() ? nullptr : &*entry;
+}
+
+std::string CheckpointCatalog::get_periodic_error() const {
+  for (const CatalogEntry& entry : checkpoints | std::views::reverse) {
+    if (is_periodic(entry) && (entry.is_saved() || !entry.error.empty())) return entry.error;
+  }
+  return {};
+}
+
+std::vector<CatalogEntry> CheckpointCatalog::list_saved() const {
+  std::vector<CatalogEntry> entries;
+  std::ranges::copy_if(checkpoints, std::back_inserter(entries), &CatalogEntry::is_saved);
+  return entries;
+}
+
+std::vector<std::string> CheckpointCatalog::list_obsolete_directories() const {
+  std::vector<std::string> directories;
+  for (const CatalogEntry& entry : checkpoints) {
+    // A restore may use a backup that was copied to an expired directory, under another spelling of its path.
+    const bool is_latest =
+        contains_value(std::filesystem::path(latest_directory), std::filesystem::path(entry.directory).filename());
+    if ((entry.state == kExpired || entry.state == kFailed) && !is_latest) directories.push_back(entry.directory);
+  }
+  return directories;
+}
+
+void CheckpointCatalog::add_latest_entry() {
+  if (latest_directory.empty()) return;
+  if (const CatalogEntry* latest = find_latest(); latest == nullptr || !latest->is_saved())
+    replace_entry(*this, {latest_directory, kSaved, CheckpointOrigin::kRestored});
+  find_element(checkpoints, latest_directory, &CatalogEntry::directory)->unix_time_s = latest_unix_time_s;
+}
+
+void CheckpointCatalog::record_start(const std::string& directory) {
+  if (find_element(checkpoints, directory, &CatalogEntry::directory) == nullptr) checkpoints.push_back({directory});
+  limit_size();
+}
+
+void CheckpointCatalog::record_failure(const std::string& directory, const std::string& error) {
+  CatalogEntry* entry = find_element(checkpoints, directory, &CatalogEntry::directory);
+  if (entry == nullptr || entry->state != kStarted) return;
+  entry->state = kFailed;
+  entry->error = error.substr(0, kMaxErrorLength);
+}
+
+Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest,
+                                       bool is_shared) {
+  CatalogEntry* old_entry = find_element(checkpoints, directory, &CatalogEntry::directory);
+  if (old_entry != nullptr && old_entry->id == manifest.id) return {};
+  // A periodic checkpoint that began later has been saved, and may have removed the files.
+  if (origin == CheckpointOrigin::kPeriodic && (old_entry == nullptr || old_entry->state != kStarted)) return {};
+  const auto is_released = [&](const RangeFile& file) { return contains_value(released_servers, file.server); };
+  for (const std::vector<RangeFile>& copies : manifest.ranges) {
+    if (is_shared || !std::ranges::all_of(copies, is_released)) continue;
+    return make_status(StatusCode::kConflict, "only drained servers have range {} of {:?}; save another checkpoint",
+                       to_underlying(copies.front().range), directory);
+  }
+  CatalogEntry entry = make_saved_entry(directory, origin, manifest);
+  if (!is_shared) entry.holders = list_writers(manifest);
+  if (origin == CheckpointOrigin::kPeriodic) {
+    *old_entry = std::move(entry);
+    expire_predecessors({checkpoints.data(), old_entry});
+  } else {
+    replace_entry(*this, std::move(entry));
+  }
+  latest_directory = directory;
+  latest_unix_time_s = manifest.unix_time_s;
+  limit_size();
+  return {};
+}
+
+void CheckpointCatalog::record_restored(const std::string& directory, CheckpointId id, int64_t unix_time_s) {
+  latest_directory = directory;
+  latest_unix_time_s = unix_time_s;
+  if (directory.empty()) return;
+  const CatalogEntry* entry = find_latest();
+  if (entry != nullptr && entry->is_saved() && (entry->id == id || entry->id == CheckpointId{})) return;
+  replace_entry(*this, {.directory = directory,
+                        .state = kSaved,
+                        .origin = CheckpointOrigin::kRestored,
+                        .id = id,
+                        .unix_time_s = unix_time_s});
+  limit_size();
+}
+
+// An entry that is dropped loses its protection in drains, so the oldest lose their lists of holders first.
+void CheckpointCatalog::limit_size() {
+  const auto is_unsaved = std::not_fn(&CatalogEntry::is_saved);
+  if (std::ranges::count_if(checkpoints, is_unsaved) > kMaxUnsavedEntryCount)
+    checkpoints.erase(std::ranges::find_if(checkpoints, is_unsaved));
+  const auto has_holders = [](const CatalogEntry& entry) { return !entry.holders.empty(); };
+  const auto may_drop = [&](const CatalogEntry& entry) {
+    return !is_periodic(entry) && entry.directory != latest_directory;
+  };
+  while (get_encoded_size(*this) > kMaxCatalogBytes) {
+    if (const auto entry = std::ranges::find_if(checkpoints, has_holders); entry != checkpoints.end()) {
+      entry->holders.clear();
+    } else if (const auto oldest = std::ranges::find_if(checkpoints, may_drop); oldest != checkpoints.end()) {
+      checkpoints.erase(oldest);
+    } else {
+      return;
+    }
+  }
+}
+
+}  // namespace chainps

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "checkpoint/manifest.h"
+
+// The list of a cluster's checkpoints, which the managers keep in one etcd record. Each change is an idempotent
+// function.
+namespace chainps {
+
+enum class CheckpointOrigin : uint32_t {
+  kPeriodic = 0,  // The managers remove it once it has expired. They never remove another.
+  kManual = 1,
+  kRestored = 2,  // The catalog did not list it before a restore.
+};
+
+inline constexpr std::array<std::string_view, 3> kCheckpointOriginNames = {"periodic", "manual", "restored"};
+
+struct CatalogEntry {
+  enum class State : uint32_t { kStarted = 0, kFailed = 1, kSaved = 2, kExpired = 3 };
+
+  std::string directory;  // Unique in the catalog.
+  State state = State::kStarted;
+  CheckpointOrigin origin = CheckpointOrigin::kPeriodic;
+  std::string error;  // With kFailed. Empty if the attempt was cancelled.
+  // From the manifest. All are 0 until it is saved, and if 0.3.0 or an earlier release saved it.
+  CheckpointId id{};
+  CheckpointId parent{};  // The checkpoint whose rows it builds on, or 0 if it holds all rows itself, as all do now.
+  int64_t unix_time_s = 0;
+  uint64_t byte_count = 0;
+  ClusterId cluster_id{};
+  MapVersion map_version{};
+  /// The names of the servers that have files of it on their own disks, sorted. Empty with shared storage.
+  std::vector<std::string> holders;
+
+  static constexpr std::array kEarlierFieldCounts = {2, 2, 2};
+
+  [[nodiscard]] bool is_saved() const { return state == State::kSaved; }
+
+  bool operator==(const CatalogEntry&) const = default;
+};
+
+inline constexpr size_t kRetainedCheckpointCount = 2;
+
+struct CheckpointCatalog {
+  static constexpr const char* kKey = "checkpoints";
+
+  std::vector<CatalogEntry> checkpoints;  // Oldest first.
+  // The checkpoint that was last saved or restored. The directory is empty if there is none.
+  std::string latest_directory;
+  int64_t latest_unix_time_s = 0;
+  /// Invariant: no saved checkpoint has the last copy of a file on these drained servers, so they may exit for good.
+  std::vector<ServerId> released_servers;
+
+  static constexpr std::array kEarlierFieldCounts = {3, 3, 3};
+
+  [[nodiscard]] const CatalogEntry* find_latest() const;
+  [[nodiscard]] const CatalogEntry* find_last_periodic() const;
+  /// Returns the error of the last periodic checkpoint that has ended, if that has failed.
+  [[nodiscard]] std::string get_periodic_error() const;
+  [[nodiscard]] std::vector<CatalogEntry> list_saved() const;
+  /// Returns the directories of the periodic checkpoints that have failed or expired.
+  [[nodiscard]] std::vector<std::string> list_obsolete_directories() const;
+
+  /// Call it after decoding. Earlier releases kept a restored checkpoint only in `latest_directory`.
+  void add_latest_entry();
+  /// Begins a periodic checkpoint.
+  void record_start(const std::string& directory);
+  void record_failure(const std::string& directory, const std::string& error);
+  /// Adds a manual checkpoint, or ends a periodic one, which expires all earlier periodic ones but the retained.
+  /// Returns kConflict, and changes nothing, if only released servers have some range.
+  [[nodiscard]] Status record_saved(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest,
+                                    bool is_shared);
+  /// `directory` is empty after the restore of an empty model.
+  void record_restored(const std::string& directory, CheckpointId id, int64_t unix_time_s);
+
+  bool operator==(const CheckpointCatalog&) const = default;
+
+ private:
+  void limit_size();
+};
+
+/// A call to any manager, after the conventions of wire/manager_messages.h.
+struct CatalogRequest {
+  static constexpr FrameType kType = FrameType::kCatalogRequest;
+  uint64_t call_id = 0;
+  // If set, a manual checkpoint to add. The tables and workers of its manifest are not needed.
+  std::optional<Manifest> manifest;
+  std::string directory;
+  bool is_shared = false;
+};
+
+struct CatalogResponse {
+  static constexpr FrameType kType = FrameType::kCatalogResponse;
+  uint64_t call_id = 0;
+  Status status;
+  CheckpointCatalog catalog;  // As etcd had it during the call.
+};
+
+}  // namespace chainps

@@ -1,0 +1,47 @@
+#include "manager/catalog_store.h"
+
+#include "manager/etcd_records.h"
+#include "manager/restore_records.h"
+#include "os/unix_time.h"
+
+namespace chainps {
+
+CheckpointCatalog CatalogStore::update_catalog(const std::function<void(CheckpointCatalog&)>& edit) {
+  const std::scoped_lock lock(mutex_);
+  for (StoreResult result = etcd_.read_record(CheckpointCatalog::kKey);;) {
+    catalog_ = parse_record<CheckpointCatalog>(CheckpointCatalog::kKey, result);
+    catalog_.add_latest_entry();
+    CheckpointCatalog edited = catalog_;
+    edit(edited);
+    if (edited == catalog_) break;
+    result = etcd_.compare_and_swap(CheckpointCatalog::kKey, result.value, encode_record(edited));
+    if (!result.status.is_ok()) continue;
+    catalog_ = std::move(edited);
+    etcd_.compact_history();
+    break;
+  }
+  report_status();
+  return catalog_;
+}
+
+std::string CatalogStore::read_restore_location() {
+  const std::scoped_lock lock(mutex_);
+  return read_record<RestoreRequest>(etcd_, RestoreRequest::kKey).location;
+}
+
+void CatalogStore::report_handover(uint64_t progress_bytes, std::string error) {
+  const std::scoped_lock lock(mutex_);
+  handover_bytes_ = progress_bytes;
+  handover_error_ = std::move(error);
+  report_status();
+}
+
+void CatalogStore::report_status() {
+  if (!status_handler_) return;
+  CheckpointStatus latest;
+  if (const CatalogEntry* entry = catalog_.find_latest())
+    latest = {entry->directory, (get_unix_time_s() - entry->unix_time_s) * 1s, entry->cluster_id, entry->map_version};
+  status_handler_(latest, {catalog_.get_periodic_error(), catalog_.released_servers, handover_bytes_, handover_error_});
+}
+
+}  // namespace chainps

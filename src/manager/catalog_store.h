@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "checkpoint/catalog.h"
+#include "manager/etcd_client.h"
+#include "wire/admin_messages.h"
+
+namespace chainps {
+
+/// Blocking access to the checkpoint catalog in etcd. Thread-safe. The methods throw Error.
+class CatalogStore {
+ public:
+  /// Receives the result of each operation, in their order. The directory is empty if there is no checkpoint.
+  using StatusHandler = std::function<void(CheckpointStatus, CatalogStatus)>;
+
+  explicit CatalogStore(EtcdClient etcd, StatusHandler status_handler = {})
+      : etcd_(std::move(etcd)), status_handler_(std::move(status_handler)) {}
+
+  CheckpointCatalog read_catalog() {
+    return update_catalog([](CheckpointCatalog&) {});
+  }
+  /// Atomically applies `edit`, which must be idempotent. Writes nothing if that changes nothing.
+  CheckpointCatalog update_catalog(const std::function<void(CheckpointCatalog&)>& edit);
+  /// Returns the checkpoint that was last requested for a restore, or an empty string.
+  std::string read_restore_location();
+
+  /// Only adds to the status.
+  void report_handover(uint64_t progress_bytes, std::string error);
+
+ private:
+  void report_status();
+
+  std::mutex mutex_;
+  EtcdClient etcd_;
+  StatusHandler status_handler_;
+  CheckpointCatalog catalog_;  // As last read.
+  uint64_t handover_bytes_ = 0;
+  std::string handover_error_;
+};
+
+}  // namespace chainps

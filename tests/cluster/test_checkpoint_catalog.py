@@ -1,0 +1,58 @@
+"""The managers list every checkpoint, and report a periodic one that fails."""
+
+import shutil
+from pathlib import Path
+
+from harness import read_metrics, wait_until
+from test_command_outcomes import OWN_DISK
+from test_etcd_members import run_trainer
+from test_safe_drain import list_checkpoints
+
+
+def list_locations(cluster, origin):
+    return [entry["location"] for entry in list_checkpoints(cluster) if entry["origin"] == origin]
+
+
+def test_catalog_lists_periodic_and_manual_checkpoints(cluster, tmp_path):
+    cluster.start("--checkpoint-interval", 1)
+    run_trainer(cluster, 3)
+    manual_directory = tmp_path / "manual\tcheckpoint"
+    cluster.run_command("checkpoint", "--output", f"{manual_directory}/")
+    (entry,) = (entry for entry in list_checkpoints(cluster) if entry["origin"] == "manual")
+    assert entry["location"] == str(manual_directory) and entry["parent"] is None and entry["holders"] == []
+    assert entry["bytes"] == sum(path.stat().st_size for path in manual_directory.glob("range-*"))
+    assert all(entry["id"] in path.name for path in manual_directory.glob("range-*"))
+
+    expired = Path(wait_until(lambda: list_locations(cluster, "periodic"))[-1])
+    wait_until(lambda: not expired.exists())
+    checkpoints = list_checkpoints(cluster)
+    assert [entry["origin"] for entry in checkpoints] == ["manual", "periodic", "periodic"]
+    assert [entry["latest"] for entry in checkpoints] == [False, False, True]
+    assert (manual_directory / "manifest.chainps").exists()
+    text = cluster.run_command("checkpoints", "list").stdout
+    assert "manual" in text and "periodic" in text and "\t" not in text
+
+
+def test_manual_checkpoint_becomes_the_latest(cluster, tmp_path):
+    cluster.start()
+    assert cluster.run_command("checkpoints", "list").stdout == "No checkpoint has been saved.\n"
+    for _ in range(2):  # The second replaces the entry of the first.
+        shutil.rmtree(tmp_path / "manual", ignore_errors=True)
+        cluster.run_command("checkpoint", "--output", tmp_path / "manual")
+    assert list_locations(cluster, "manual") == [str(tmp_path / "manual")]
+    cluster.wait_for_status(lambda status: status.get("checkpoint", {}).get("directory") == str(tmp_path / "manual"))
+
+
+def test_status_shows_a_failing_periodic_checkpoint(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start("--checkpoint-dir", f"{OWN_DISK}/volume/checkpoints", "--checkpoint-interval", 1, ranges=3)
+    cluster.wait_for_status(lambda status: status.get("checkpoint") and status["checkpoint_error"] is None)
+    host = cluster.hosts["server-1"]
+    host.run_command("mount", "-t", "tmpfs", "-o", "ro", "tmpfs", host.directory / "volume")
+    status = cluster.wait_for_status(lambda status: status["checkpoint_error"])
+    assert "server-1" in status["checkpoint_error"] and "Read-only" in status["checkpoint_error"]
+    assert status["healthy"]
+    wait_until(lambda: "the last periodic checkpoint failed" in cluster.run_command("status").stdout)
+    wait_until(lambda: read_metrics("manager-0:7101")["chainps_checkpoint_failed"] == 1)
+    host.run_command("umount", host.directory / "volume")
+    cluster.wait_for_status(lambda status: status["checkpoint_error"] is None)

@@ -1,0 +1,124 @@
+#include "checkpoint/catalog.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "wire/codec.h"
+
+namespace chainps {
+namespace {
+
+using enum CheckpointOrigin;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// One range, with a copy on each of `servers`.
+Manifest make_catalog_manifest(uint64_t id, const std::vector<uint64_t>& servers = {1, 2, 3}) {
+  Manifest manifest{.id = CheckpointId{id}, .unix_time_s = static_cast<int64_t>(id), .ranges = {{}}};
+  for (const uint64_t server : servers)
+    manifest.ranges[0].push_back({RangeId{}, ServerId{server}, fmt::format("server-{}", server), 100});
+  return manifest;
+}
+
+void save_in_catalog(CheckpointCatalog& catalog, const std::string& directory, CheckpointOrigin origin, uint64_t id) {
+  if (origin == kPeriodic) catalog.record_start(directory);
+  throw_if_error(catalog.record_saved(directory, origin, make_catalog_manifest(id), /*is_shared=*/false));
+}
+
+std::vector<std::string> list_saved_directories(const CheckpointCatalog& catalog) {
+  std::vector<std::string> directories;
+  for (const CatalogEntry& entry : catalog.list_saved()) directories.push_back(entry.directory);
+  return directories;
+}
+
+TEST(CheckpointCatalog, RetainsTwoPeriodicCheckpointsAndAllOthers) {
+  CheckpointCatalog catalog;
+  save_in_catalog(catalog, "/a", kPeriodic, 1);
+  save_in_catalog(catalog, "/manual", kManual, 2);
+  catalog.record_restored("/restored", CheckpointId{3}, 3);
+  save_in_catalog(catalog, "/b", kPeriodic, 4);
+  EXPECT_THAT(catalog.list_obsolete_directories(), IsEmpty());
+  save_in_catalog(catalog, "/c", kPeriodic, 5);
+  EXPECT_THAT(list_saved_directories(catalog), ElementsAre("/manual", "/restored", "/b", "/c"));
+  EXPECT_THAT(catalog.list_obsolete_directories(), ElementsAre("/a"));
+  EXPECT_THAT(catalog.find_latest()->holders, ElementsAre("server-1", "server-2", "server-3"));
+}
+
+TEST(CheckpointCatalog, NeverRemovesAnExpiredDirectoryThatIsUsedAgain) {
+  CheckpointCatalog catalog;
+  for (const uint64_t id : {1, 2, 3, 4}) save_in_catalog(catalog, fmt::format("/auto-{}", id), kPeriodic, id);
+  save_in_catalog(catalog, "/auto-1", kManual, 5);
+  catalog.record_restored("/auto-2", CheckpointId{2}, 2);
+  save_in_catalog(catalog, "/auto-6", kPeriodic, 6);
+  EXPECT_THAT(catalog.list_obsolete_directories(), ElementsAre("/auto-3"));
+}
+
+TEST(CheckpointCatalog, ARepeatedRequestChangesNothing) {
+  CheckpointCatalog catalog;
+  save_in_catalog(catalog, "/first", kManual, 1);
+  save_in_catalog(catalog, "/second", kManual, 2);
+  const CheckpointCatalog expected = catalog;
+  save_in_catalog(catalog, "/first", kManual, 1);
+  EXPECT_EQ(catalog, expected);
+}
+
+TEST(CheckpointCatalog, RefusesACheckpointOfReleasedServers) {
+  CheckpointCatalog catalog{.released_servers = {ServerId{1}, ServerId{2}}};
+  EXPECT_EQ(catalog.record_saved("/a", kManual, make_catalog_manifest(1, {1, 2}), false).code, StatusCode::kConflict);
+  EXPECT_THAT(catalog.checkpoints, IsEmpty());
+  EXPECT_TRUE(catalog.record_saved("/b", kManual, make_catalog_manifest(2, {1, 2, 3}), false).is_ok());
+  EXPECT_TRUE(catalog.record_saved("/c", kManual, make_catalog_manifest(3, {1}), /*is_shared=*/true).is_ok());
+}
+
+TEST(CheckpointCatalog, ReportsAFailureUntilAPeriodicCheckpointIsSaved) {
+  CheckpointCatalog catalog;
+  catalog.record_start("/a");
+  catalog.record_failure("/a", "no space");
+  catalog.record_start("/cancelled");
+  catalog.record_failure("/cancelled", "");
+  save_in_catalog(catalog, "/manual", kManual, 1);
+  catalog.record_start("/b");
+  EXPECT_EQ(catalog.get_periodic_error(), "no space");
+  save_in_catalog(catalog, "/b", kPeriodic, 2);
+  EXPECT_EQ(catalog.get_periodic_error(), "");
+}
+
+TEST(CheckpointCatalog, FitsAnEtcdRequest) {
+  CheckpointCatalog catalog;
+  save_in_catalog(catalog, "/periodic", kPeriodic, 1);
+  for (uint64_t id = 2; id < 3000; ++id) {
+    save_in_catalog(catalog, fmt::format("/{:0100}", id), kManual, id);
+    catalog.record_start(fmt::format("/failed-{}", id));
+  }
+  EXPECT_LE(get_encoded_size(catalog), 256 * kKiB);
+  EXPECT_GT(catalog.list_saved().size(), 1000);
+  EXPECT_EQ(catalog.checkpoints.front().directory, "/periodic");
+  EXPECT_EQ(catalog.find_latest()->id, CheckpointId{2999});
+}
+
+TEST(CheckpointCatalog, ListsTheRestoredCheckpointOfAnEarlierFormat) {
+  struct EarlierEntry {
+    std::string directory;
+    uint32_t state = 0;
+  };
+  struct EarlierCatalog {
+    std::vector<EarlierEntry> checkpoints;
+    std::string latest_directory;
+    int64_t latest_unix_time_s = 0;
+  };
+  const EarlierCatalog stored{{{"/expired", 3}, {"/saved", 2}}, "/restored", 7};
+  std::vector<std::byte> bytes(get_encoded_size(stored));
+  encode_value(stored, bytes.data());
+  for (const uint32_t format_version : {1, 2, 3}) {
+    CheckpointCatalog catalog = decode_value<CheckpointCatalog>(bytes, format_version).value();
+    catalog.add_latest_entry();
+    EXPECT_THAT(list_saved_directories(catalog), ElementsAre("/saved", "/restored"));
+    EXPECT_THAT(catalog.list_obsolete_directories(), ElementsAre("/expired"));
+    EXPECT_EQ(catalog.find_latest()->origin, kRestored);
+    EXPECT_EQ(catalog.find_latest()->unix_time_s, 7);
+  }
+}
+
+}  // namespace
+}  // namespace chainps
