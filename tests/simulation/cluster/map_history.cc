@@ -68,7 +68,12 @@ bool MapHistory::must_survive(RangeId range, const ServerPredicate& is_dead) con
     return std::ranges::all_of(servers, is_removed);
   };
   const RangeConfig* config = get_latest_map().find_range(range);
-  const bool is_on_disk = config != nullptr && config->awaits_checkpoint();
+  // A rebuild from files may also have read a log that a joiner had only in memory.
+  const auto has_lost_log = [&](const EpochJoiners& entry) {
+    return entry.synced_members.empty() && std::ranges::any_of(entry.joiners, has_failed);
+  };
+  const bool is_on_disk =
+      config != nullptr && config->awaits_checkpoint() && std::ranges::none_of(config->joiner_history, has_lost_log);
   return std::ranges::count_if(repair.participants, is_on_disk ? ServerPredicate(is_removed) : has_failed) <
              get_latest_map().replica_count &&
          std::ranges::none_of(repair.synced_epochs, are_removed);
