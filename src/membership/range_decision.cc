@@ -72,9 +72,11 @@ class RangePlanner {
   }
 
   [[nodiscard]] std::optional<RangeDecision> plan_serving_epoch(RangeConfig next) const {
-    const bool is_copying = !next.joiners.empty();
+    bool is_copying = !next.joiners.empty();
     converge_members(next.members);
     add_joiners(next);
+    // A second participant that has abandoned its copy keeps logging. A new epoch would only repeat that copy.
+    is_copying = is_copying || (!next.joiners.empty() && next.joiners == current_.joiners);
     if (!has_enough_participants(next)) return std::nullopt;
 
     // Every new epoch restarts the copies, so only a repair may interrupt one.

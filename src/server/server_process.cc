@@ -22,6 +22,7 @@
 #include "os/resources.h"
 #include "server/capacity.h"
 #include "server/data_directory_lock.h"
+#include "server/former_replicas.h"
 #include "server/page_pool.h"
 #include "server/readiness.h"
 #include "server/server_metrics.h"
@@ -219,7 +220,7 @@ class ServerProcess::State {
   }
 
   std::optional<ServerOptions> get_successor_options() {
-    if (!is_replaced_) return std::nullopt;
+    if (!is_replaced_) return needs_restart_ ? std::optional(successor_options_) : std::nullopt;
     ClusterMap map;  // A thread that has adopted no map may adopt that of the new cluster at any time.
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
@@ -237,13 +238,20 @@ class ServerProcess::State {
  private:
   void update_capacity() {
     DiskDemand total;
+    FormerReplicas former_replicas;
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
+        former_replicas.add_thread(thread.node, id_);
         const DiskDemand demand = measure_disk_demand(thread.node, info_);
         total = {std::max(total.server_count, demand.server_count), total.unsaved_bytes + demand.unsaved_bytes};
       });
     }
     capacity_->update_limits(total);
+    // The managers may need a moment to let a server that has just returned catch up.
+    constexpr int kMinBlockedPollCount = 3;
+    blocked_poll_count_ = former_replicas.needs_restart(memory_.get_usage()) ? blocked_poll_count_ + 1 : 0;
+    if (blocked_poll_count_ >= kMinBlockedPollCount && !needs_restart_.exchange(true))
+      write_warning("the former replicas leave no memory for their new copies");
   }
 
   /// Ends all roles, and moves the save if the data directory has changed. Returns false while no directory can take
@@ -300,6 +308,8 @@ class ServerProcess::State {
   ServerInfo info_;
   ServerOptions successor_options_;  // With the ports that this one has bound.
   std::atomic<bool> is_replaced_ = false;
+  std::atomic<bool> needs_restart_ = false;  // See FormerReplicas.
+  int blocked_poll_count_ = 0;               // Only for `capacity_thread_`.
   std::optional<ShareWorker> share_worker_;
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;

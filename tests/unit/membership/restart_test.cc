@@ -60,6 +60,21 @@ TEST_F(RestartTest, AFullServerStandsInForStoppedMembersOnlyOnceTheyAreRemoved) 
   EXPECT_THAT(decide_range(map, range, observations_, budget).range.joiners, testing::SizeIs(1));
 }
 
+TEST_F(RestartTest, ASecondParticipantWithoutMemoryCopiesAgainOnlyOnceItHasSome) {
+  ClusterMap& map = decision_.map;
+  for (const uint64_t number : {2, 3, 7}) get_record(number).state = ServerState::kStopped;
+  RangeConfig& range = map.ranges[0];
+  range.members = {ServerId{1}};
+  range.joiners = {ServerId{4}};
+  observations_.reports = {{range.id, range.epoch, ServerId{4}, ReplicaPhase::kOutOfMemory}};
+  for (uint64_t number = 1; number <= 6; ++number) observations_.share_limits[ServerId{number}] = 0.6;
+  MoveBudget budget(map, observations_.share_limits);
+  budget.remove_range(range);
+  EXPECT_EQ(decide_range(map, range, observations_, budget).cause, std::nullopt);
+  observations_.share_limits[ServerId{4}] = 1;
+  EXPECT_EQ(decide_range(map, range, observations_, budget).cause, EpochCause::kJoinerOutOfMemory);
+}
+
 TEST_F(RestartTest, TheFirstRebuildShowsHowMuchMemoryAShareNeeds) {
   ClusterMap& map = decision_.map;
   for (RangeConfig& range : map.ranges) range.members.clear();

@@ -26,6 +26,32 @@ TEST(FileJobPool, RunsTheJobsOfEachPathInOrderBeforeItIsDestroyed) {
   for (const std::vector<int>& order : orders) EXPECT_EQ(order, expected_order);
 }
 
+TEST(FileJobPool, TheServiceTimeIncludesEarlierJobsOfThePathButNoWaitForAThread) {
+  constexpr int kJobCount = 50;
+  constexpr Duration kJobDuration = 2ms;
+  for (const bool has_one_path : {false, true}) {
+    std::promise<void> submission;
+    std::promise<void> completion;
+    FileJobPool pool(1);
+    const TimePoint start_time = TimePoint::clock::now();
+    pool.submit_job("first", [&] { submission.get_future().wait(); });
+    for (int index = 1; index <= kJobCount; ++index) {
+      pool.submit_job(std::to_string(has_one_path ? 0 : index), [&, index] {
+        std::this_thread::sleep_for(kJobDuration);
+        if (index == kJobCount) completion.set_value();
+      });
+    }
+    submission.set_value();
+    completion.get_future().wait();
+    const Duration service_time = pool.take_longest_service_time();
+    if (has_one_path) {
+      EXPECT_GE(service_time, kJobCount * kJobDuration);
+    } else {
+      EXPECT_LE(service_time, TimePoint::clock::now() - start_time - (kJobCount - 2) * kJobDuration);
+    }
+  }
+}
+
 TEST(FileJobPool, BlockedPathsDoNotDelayAnother) {
   std::promise<void> last_job;
   const std::shared_future<void> last_job_done = last_job.get_future();
