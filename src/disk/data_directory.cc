@@ -292,6 +292,18 @@ void DataDirectory::remove_obsolete_inherited_files() {
   update_stop_markers();
 }
 
+// Invariant: these files are the way back until the restore has finished. Afterwards they would take the space that the
+// restored model needs for its own save.
+void DataDirectory::remove_replaced_cluster_files() {
+  const size_t removed_count = std::erase_if(inherited_files_, [this](const DataFileName& name) {
+    if (!contains_value(map_.origin.replaced_clusters, name.cluster)) return false;
+    CHAINPS_CHECK(name.cluster != map_.cluster_id);
+    file_system_.remove_file(get_path(name));
+    return true;
+  });
+  if (removed_count > 0) update_stop_markers();
+}
+
 void DataDirectory::remove_superseded_files(const Arc& arc) {
   std::erase_if(inherited_files_, [&](const DataFileName& name) {
     const bool is_superseded =

@@ -106,6 +106,8 @@ class DataDirectory {
   void remove_released_files();
   /// Removes the inherited files of the servers that their ranges no longer name. Another cluster's files stay.
   void remove_obsolete_inherited_files();
+  /// Removes the files of the clusters that restores have replaced by this one. Call it once the restore has finished.
+  void remove_replaced_cluster_files();
 
   /// Call it once this process has a durable replica of `arc`. Removes the inherited snapshots of just that arc and,
   /// with durability = "disk", the logs that no stop marker can list. A listed log must stay readable.

@@ -324,6 +324,8 @@ void ServerNode::handle_tick() {
   gateway_.handle_tick();
   peer_survey_.handle_tick();
   directory_.remove_released_files();
+  // The first owner number ends a restore. Only thread 0 receives it.
+  if (!is_map_inherited_ && registry_.get_highest_owner() != 0) directory_.remove_replaced_cluster_files();
   directory_.update_budget();
   const bool has_new_registry = registry_.get_version() != inherited_registry_version_;
   if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{} || has_new_registry)) {

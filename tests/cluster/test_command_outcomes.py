@@ -9,8 +9,10 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 from harness import TIMEOUT_S, get_error, run_chainps, wait_until
 from test_lifecycle import push_row
+from test_replaced_clusters import leave_restore_unfinished
 from test_worker_ids import push_step, read_last_step
 
 import chainps
@@ -51,22 +53,20 @@ def test_stop_does_not_trust_the_first_answer_of_a_resumed_manager(namespace_clu
     assert stop.wait(TIMEOUT_S) == 1
 
 
-def test_status_is_not_healthy_during_an_unfinished_restore(namespace_cluster, start_process, tmp_path):
+def test_status_is_not_healthy_during_an_unfinished_restore(namespace_cluster, tmp_path):
     cluster = namespace_cluster
     cluster.start()
     cluster.run_command("checkpoint", "--output", tmp_path / "saved")
     cluster.kill_nodes(*cluster.servers)
-    arguments = ["restore", tmp_path / "saved", "--cluster", cluster.source_file]
-    restore = start_process("chainps", *arguments)
-    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
-    restore.kill()
-    cluster.start_nodes(*cluster.servers)
+    location = leave_restore_unfinished(cluster, tmp_path / "saved")
     status = cluster.wait_for_status(
         lambda status: status["ranges"] and not any(entry["stall_reason"] for entry in status["ranges"])
     )
     assert not status["healthy"]
     assert "restore of a checkpoint has not finished" in cluster.run_command("status").stdout
-    run_chainps(*arguments)
+    with pytest.raises(chainps.TimeoutError, match="restore"):
+        chainps.connect(cluster.file, timeout=2)
+    run_chainps("restore", location, "--cluster", cluster.source_file, cwd=cluster.hosts["client"].directory)
     cluster.wait_for_status(lambda status: status["healthy"])
 
 
@@ -149,13 +149,15 @@ def test_printed_restore_steps_discard_nothing_before_the_verification(cluster):
     cluster.control_nodes("pause", *managers)  # Otherwise the last servers could sync their ranges between the crashes.
     cluster.control_nodes("kill", "server-0", "server-1", "server-2")
     cluster.control_nodes("resume", *managers)
-    text = wait_until(lambda: cluster.run_command("status").stdout, lambda text: "--restore" in text)
-    script = "\n".join(line for line in text.splitlines() if line.startswith("  chainps ")) + " --detach"
+    text = wait_until(lambda: cluster.run_command("status").stdout, lambda text: "chainps restore" in text)
+    script = "\n".join(line for line in text.splitlines() if line.startswith("  chainps "))
+    cluster.control_nodes("restart", "server-0", "server-1", "server-2")
+    cluster_id = cluster.get_status()["cluster_id"]
     path = next(cluster.data_directory.glob("checkpoints/*/range-*"))
     content = path.read_bytes()
     os.truncate(path, 8)
     assert subprocess.run(["sh", "-c", script], timeout=TIMEOUT_S).returncode != 0
-    assert (cluster.data_directory / "model.json").exists()
+    assert cluster.get_status()["cluster_id"] == cluster_id
     path.write_bytes(content)
     subprocess.run(["sh", "-c", script], timeout=2 * TIMEOUT_S, check=True)
     assert push_row(cluster) == 2

@@ -232,7 +232,7 @@ def test_restore_from_the_servers_own_disks_after_all_of_them_crashed(deployment
         acknowledged_steps = list(steps)
         deployment.run_command("checkpoint", "--output", directory)
     assert len(list(tmp_path.glob("server-*/checkpoint/range-*"))) == 3 * 8
-    assert "chainps gather" in get_error(
+    assert "intact copy of range" in get_error(
         "restore", tmp_path / "server-0/checkpoint", "--cluster", deployment.source_file
     )
 
@@ -246,16 +246,13 @@ def test_restore_from_the_servers_own_disks_after_all_of_them_crashed(deployment
     )
     deployment.run_command("gather", directory, "--output", tmp_path / "gathered")
     restore_arguments = ["restore", tmp_path / "gathered", "--cluster", deployment.source_file]
-    assert "stop all servers" in get_error(*restore_arguments)
 
     deployment.kill_servers()
-    interrupted_restore = deployment.start_process("chainps", *restore_arguments)
+    assert "--assume-stopped" in get_error(*restore_arguments, "--timeout", 2)
+    interrupted_restore = deployment.start_process("chainps", *restore_arguments, "--assume-stopped")
     wait_until(lambda: "Start the servers" in interrupted_restore.log_file.read_text())
     interrupted_restore.kill()
     deployment.start_servers()
-    status = deployment.wait_for_status(lambda status: status["ranges"] and not status["etcd_error"])
-    assert not status["healthy"]
-    with pytest.raises(chainps.TimeoutError, match="restore"):
-        chainps.connect(deployment.file, timeout=2)
-    run_chainps(*restore_arguments)
+    assert (check_counts(deployment) >= acknowledged_steps).all()
+    run_chainps("restore", directory, "--cluster", deployment.source_file)
     assert (check_counts(deployment) >= acknowledged_steps).all()

@@ -1,11 +1,10 @@
 """Managers, servers and etcd backups that outlive the cluster to which they belong."""
 
-import contextlib
 import shutil
 import time
 
 import pytest
-from harness import list_servers, run_chainps, wait_until
+from harness import get_error, list_servers, wait_until
 from test_etcd_members import back_up_directories, restore_directories, run_trainer, wait_for_log, wipe_directories
 
 import chainps
@@ -33,6 +32,21 @@ def restore_checkpoint(cluster, checkpoint, servers, *options):
     restore = start_restore(cluster, checkpoint, *options)
     cluster.start_nodes(*servers)
     assert restore.wait(120) == 0
+
+
+def leave_restore_unfinished(cluster, checkpoint):
+    """Kills a restore whose files no server can read, and returns its location. The servers must not be running."""
+    shutil.copytree(checkpoint, cluster.hosts["client"].directory / "private")
+    location = "/proc/self/cwd/private"  # Each host has its own working directory.
+    restore = start_restore(cluster, location, "--assume-stopped")
+    restore.kill()
+    cluster.start_nodes(*cluster.servers)
+    wait_until(lambda: "no reachable server has an intact copy" in cluster.run_command("status").stdout)
+    return location
+
+
+def get_refusal(cluster, checkpoint):
+    return get_error("restore", checkpoint, "--cluster", cluster.source_file, "--timeout", 10)
 
 
 def add_servers(cluster):
@@ -65,7 +79,7 @@ def test_manager_that_was_paused_during_a_restore_gives_new_servers_no_map(names
     checkpoint = start_and_save(cluster)
     cluster.pause_nodes("manager-2")
     cluster.kill_nodes(*cluster.servers)
-    restore = start_restore(cluster, checkpoint)
+    restore = start_restore(cluster, checkpoint, "--assume-stopped")
     cluster.pause_nodes("manager-0", "manager-1")
     cluster.start_nodes(*cluster.servers)
     cluster.resume_nodes("manager-2")
@@ -120,7 +134,7 @@ def test_restore_refuses_while_silent_servers_may_serve_a_worker(namespace_clust
         table = survivor.get_table("table")
         table.push([0], [[-1.0]])
         cluster.network.partition_hosts("worker", *cluster.servers)
-        error = run_chainps("restore", checkpoint, "--cluster", cluster.source_file, expect_success=False).stderr
+        error = get_refusal(cluster, checkpoint)
         assert all(text in error for text in [*cluster.servers, "--assume-stopped"])
         cluster.network.heal_links()
         table.push([0], [[-1.0]])
@@ -140,7 +154,7 @@ def test_restore_refuses_while_servers_are_silent_after_etcd_was_wiped(namespace
     cluster.kill_nodes(*cluster.managers)
     wipe_directories(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers)
-    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+    assert "--assume-stopped" in get_refusal(cluster, checkpoint)
 
 
 def test_restore_into_a_wiped_etcd_needs_the_exit_of_every_server_of_the_checkpoint(namespace_cluster):
@@ -150,7 +164,7 @@ def test_restore_into_a_wiped_etcd_needs_the_exit_of_every_server_of_the_checkpo
     assert run_trainer(cluster, 5) == 10  # The other two serve without it.
     cluster.network.partition_hosts("server-1", "server-2")
     wipe_etcd(cluster)
-    assert "[server-1, server-2] do not answer" in start_restore(cluster, checkpoint).log_file.read_text()
+    assert "server-1, server-2] do not answer" in get_refusal(cluster, checkpoint)
     restore_checkpoint(cluster, checkpoint, add_servers(cluster), "--assume-stopped")
     assert run_trainer(cluster) == 5
 
@@ -177,25 +191,26 @@ def test_restore_refuses_while_servers_are_silent_that_a_rolled_back_etcd_does_n
     cluster.kill_nodes(*cluster.managers)
     restore_directories(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers)
-    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+    assert "--assume-stopped" in get_refusal(cluster, checkpoint)
 
 
-@pytest.mark.xfail(reason="neither etcd nor the checkpoint lists the silent servers", raises=AssertionError)
 def test_restore_into_a_wiped_etcd_refuses_while_servers_newer_than_the_checkpoint_are_silent(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)
     cluster.network.partition_hosts(*replace_all_servers(cluster))
     wipe_etcd(cluster)
-    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+    assert "--assume-stopped" in get_refusal(cluster, checkpoint)
 
 
-def test_restore_proceeds_if_one_member_of_each_range_has_exited(namespace_cluster):
+def test_restore_proceeds_once_one_member_of_each_range_has_a_successor(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)
     cluster.network.cut_links(cluster.managers, cluster.servers)  # All three remain members.
     cluster.network.power_off_hosts("server-0", "server-1")
     cluster.kill_nodes("server-2")
-    restore_checkpoint(cluster, checkpoint, add_servers(cluster))
+    cluster.network.heal_links()
+    assert "--assume-stopped" in get_refusal(cluster, checkpoint)  # Its port refuses connections.
+    restore_checkpoint(cluster, checkpoint, ["server-2", *add_servers(cluster)])
     assert run_trainer(cluster) == 5
 
 
@@ -213,7 +228,7 @@ def test_restore_into_a_rolled_back_etcd_needs_the_exit_of_every_server(namespac
     cluster.kill_nodes(*cluster.managers)
     restore_directories(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers)
-    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+    assert "--assume-stopped" in get_refusal(cluster, checkpoint)
     restore_checkpoint(cluster, checkpoint, add_servers(cluster), "--assume-stopped")
     assert run_trainer(cluster) == 5
 
@@ -232,22 +247,24 @@ def test_restore_into_a_rolled_back_etcd_trusts_no_recorded_stop(namespace_clust
     cluster.kill_nodes(*cluster.managers)
     restore_directories(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers)
-    assert "--assume-stopped" in start_restore(cluster, checkpoint).log_file.read_text()
+    assert "--assume-stopped" in get_refusal(cluster, checkpoint)
 
 
-@pytest.mark.xfail(reason="a firewall that resets connections looks like the exit of the servers, which hold no lease")
-def test_replaced_servers_behind_a_resetting_firewall_serve_no_worker(namespace_cluster):
+def test_restore_refuses_while_a_firewall_resets_the_connections_to_the_servers(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster)
     with cluster.network.add_host("worker").enter_namespaces():
-        survivor = chainps.connect(cluster.file)
-    with contextlib.suppress(chainps.Error), survivor:
+        survivor = chainps.connect(cluster.file, "trainer")
+    with survivor:
         table = survivor.get_table("table")
         table.pull([0])
         cluster.network.partition_hosts("worker", *cluster.servers, verdict="reset")
-        restore_checkpoint(cluster, checkpoint, add_servers(cluster))
-        table.pull([0], timeout=10)
-        pytest.fail("the replaced cluster has answered")
+        cluster.start_nodes(*add_servers(cluster))
+        cluster.wait_for_status(lambda status: list_servers(status, "serving") == cluster.servers[3:])
+        assert "[server-0, server-1, server-2] do not answer" in get_refusal(cluster, checkpoint)
+        table.push([0], [[-1.0]])
+        cluster.network.heal_links()
+    assert run_trainer(cluster) == 6
 
 
 def test_etcd_backup_from_before_a_restore_yields_to_the_restored_cluster(namespace_cluster):
@@ -257,7 +274,7 @@ def test_etcd_backup_from_before_a_restore_yields_to_the_restored_cluster(namesp
     back_up_directories(cluster, *cluster.managers)
     cluster.kill_nodes(*cluster.servers)
     wipe_directories(cluster, *cluster.servers)
-    restore_checkpoint(cluster, checkpoint, cluster.servers)
+    restore_checkpoint(cluster, checkpoint, cluster.servers, "--assume-stopped")
     assert run_trainer(cluster, 5) == 10
 
     cluster.kill_nodes(*cluster.processes)
@@ -298,14 +315,15 @@ def test_saved_servers_keep_their_model_if_new_servers_start_a_cluster_in_a_wipe
     assert run_trainer(cluster, timeout=60) == 5
 
 
-def test_servers_keep_the_map_of_a_cluster_that_a_restore_has_replaced(namespace_cluster):
+def test_servers_keep_the_files_of_a_replaced_cluster_while_the_restore_is_unfinished(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster, "--durability", "disk")
     assert run_trainer(cluster, 5) == 10
     cluster_id = cluster.wait_for_map()["cluster_id"].lstrip("0")
     cluster.kill_nodes(*cluster.servers)
-    restore_checkpoint(cluster, checkpoint, cluster.servers)
-    assert run_trainer(cluster) == 5
+    leave_restore_unfinished(cluster, checkpoint)
+    for name in cluster.servers:
+        wait_until((cluster.get_data_directory(name) / f"configuration-0.{cluster_id}").exists)
 
     cluster.kill_nodes(*cluster.processes)
     wipe_directories(cluster, *cluster.managers)
@@ -314,6 +332,17 @@ def test_servers_keep_the_map_of_a_cluster_that_a_restore_has_replaced(namespace
         (directory / f"configuration-0.{cluster_id}").rename(directory / "configuration-0")
     cluster.start_nodes(*cluster.node_commands)
     assert run_trainer(cluster, timeout=60) == 10
+
+
+def test_servers_remove_the_files_of_a_replaced_cluster_once_the_restore_has_finished(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster, "--durability", "disk")
+    pattern = f"server-*/servers/*/*{cluster.wait_for_map()['cluster_id'].lstrip('0')}-*"
+    assert list(cluster.directory.glob(pattern))
+    restore_checkpoint(cluster, checkpoint, [])
+    wait_until(lambda: not list(cluster.directory.glob(pattern)))
+    cluster.restart_nodes(*cluster.processes)
+    assert run_trainer(cluster, timeout=60) == 5
 
 
 def roll_back_etcd_and_last_old_server(cluster):

@@ -217,11 +217,11 @@ def test_restored_cluster_stays_closed_until_a_member_of_each_replaced_range_has
     cluster = namespace_cluster
     location = start_cluster(cluster, thread_count=1)
     save_step_5_and_train_to_10(cluster, location)
-    old_servers = list(cluster.servers)
+    # The managers start again in the new generation, and then cannot tell the old servers of the restore.
+    addresses = ", ".join(cluster.hosts[name].address for name in cluster.servers)
+    rule = f"add rule ip faults forward ip saddr {{ {addresses} }} tcp dport 7100 tcp flags syn drop"
+    cluster.network.router.run_command("nft", rule)
     new_servers = [cluster.add_server(thread_count=1) for _ in range(3)]
-    # The command reaches the old servers, but no manager can tell them of the restore.
-    for name in old_servers:
-        cluster.network.cut_links(cluster.managers, name, is_one_way=True)
     restore = start_restore(cluster, location)
     wait_until(lambda: "The checkpoint is intact" in restore.log_file.read_text())
     cluster.start_nodes(*new_servers)
