@@ -7,7 +7,7 @@
 #include "wire/file_system.h"
 #include "wire/frame.h"
 
-// The container format of range files and manifests (docs/checkpoints.md):
+// The container format of range files and manifests (docs/checkpoint-format.md):
 //
 //     file   = "chainps\n", 64-bit format version, record...
 //     record = frame, 64-bit XXH3 of the frame, seeded with the previous record's checksum
