@@ -1,6 +1,5 @@
 """Tests which tables, pushes and writes a restart attributes to a saved job."""
 
-import contextlib
 import gc
 from concurrent.futures import ThreadPoolExecutor
 
@@ -117,29 +116,6 @@ def test_job_resumes_after_it_has_replaced_its_only_table(cluster, name):
             assert model[0].weight.flatten().tolist() == [1] * 4
 
 
-def test_new_job_applies_or_refuses_a_copy_after_a_failed_start(cluster, name):
-    for is_restart in (False, True):
-        with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
-            model = Embedding(4, 1, client=client, name=name)
-            torch.nn.init.normal_(model.weight)
-            client.flush()
-            if resume(client, {"model": model}).is_new and is_restart:
-                model.weight.data.copy_(torch.full((4, 1), 7.0))
-                assert model(torch.arange(4)).flatten().tolist() == [7] * 4
-
-
-def test_first_scaling_of_a_trained_dense_is_applied_or_refused(cluster, name):
-    for is_restart in (False, True):
-        with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
-            layer = torch.nn.Embedding.from_pretrained(torch.zeros(4, 1), freeze=False)
-            model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
-            if is_restart:
-                layer.weight.data.mul_(0.5)
-                assert model(torch.tensor(0)).item() == 0.5
-            else:
-                train_epoch(resume(client, {}), model, Optimizer(model))
-
-
 @pytest.mark.parametrize("is_cleared_first", [False, True])
 def test_restart_may_discard_an_applied_gradient_with_fill(cluster, name, is_cleared_first):
     for is_restart in (False, True):
@@ -155,58 +131,6 @@ def test_restart_may_discard_an_applied_gradient_with_fill(cluster, name, is_cle
                     model.weight.grad.fill_(0)
                 if index == 1 and not is_restart:
                     break
-
-
-@pytest.mark.parametrize("history", ["failed start", "other worker", "push", "assignment", "saved job"])
-def test_copy_in_a_new_job_replaces_only_an_unused_initialization_of_its_worker(cluster, name, history):
-    with cluster.connect(f"{name} other" if history == "other worker" else name) as client:
-        model = Embedding(4, 1, client=client, name=name)
-        torch.nn.init.normal_(model.weight)
-        if history in ("push", "assignment"):
-            (model.table.push if history == "push" else model.table.assign)([0], [[1]])
-        if history == "saved job":
-            next(resume(client, {}, name=f"{name} other").iterate_batches(range(1)))
-        old_rows = model.weight.tolist()
-    with cluster.connect(name) as client:
-        model = Embedding(4, 1, client=client, name=name)
-        torch.nn.init.normal_(model.weight)
-        assert resume(client, {"model": model}).is_new
-        model.weight.data.copy_(torch.full((4, 1), 7.0))
-        assert model.weight.tolist() == ([[7]] * 4 if history == "failed start" else old_rows)
-
-
-@pytest.mark.parametrize(
-    "read_rows",
-    [
-        pytest.param(lambda model: model.weight.data, id="data"),
-        pytest.param(lambda model: model.weight.data[torch.arange(4)], id="index"),
-        pytest.param(lambda model: model.state_dict()["weight"], id="state"),
-        pytest.param(
-            lambda model: torch.from_numpy(model.table.pull(range(4))),
-            id="pull",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the module does not record a pull"),
-        ),
-    ],
-)
-def test_failed_starts_scale_the_initial_rows_once(cluster, name, read_rows):
-    for _ in range(3):
-        with cluster.connect(name) as client:
-            model = Embedding(4, 1, client=client, name=name)
-            torch.nn.init.constant_(model.weight, 8)
-            assert resume(client, {"model": model}).is_new
-            model.weight.data.copy_(read_rows(model) * 0.5)
-            assert model.weight.tolist() == [[4]] * 4
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Dense cannot tell copy_ from nn.init")
-def test_new_job_applies_or_refuses_a_copy_to_a_dense_after_a_failed_start(cluster, name):
-    for is_restart in (False, True):
-        with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
-            model = Dense(layer := torch.nn.Embedding(4, 1), client=client, name=name)
-            torch.nn.init.normal_(layer.weight)
-            if resume(client, {"model": model}).is_new and is_restart:
-                layer.weight.data.copy_(torch.full((4, 1), 7.0))
-                assert model(torch.arange(4)).flatten().tolist() == [7] * 4
 
 
 def train_dense(cluster, name, initialize):
@@ -236,13 +160,6 @@ def test_restart_may_repeat_the_initialization_of_a_dense(cluster, name, initial
 def test_refused_scaling_of_a_trained_dense_changes_nothing(cluster, name):
     train_dense(cluster, name, lambda _: None)
     for _ in range(2):
-        with pytest.raises(chainps.ConflictError, match="is trained"):
+        with pytest.raises(chainps.ConflictError, match="is initialized"):
             train_dense(cluster, name, lambda layer: layer.weight.data.mul_(0.3))
     assert train_dense(cluster, name, lambda _: None)[0] == [2, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Dense sees only the result of an initial write")
-def test_first_addition_to_a_trained_dense_is_applied_or_refused(cluster, name):
-    train_dense(cluster, name, lambda _: None)
-    with contextlib.suppress(chainps.ConflictError):
-        assert train_dense(cluster, name, lambda layer: layer.weight.data.add_(torch.arange(2)))[0] == [2, 3]

@@ -300,16 +300,6 @@ def test_batch_that_a_helper_returns_from_its_loop_stays_open(cluster, name):
     assert read_counts(cluster, name, 1) == [1]
 
 
-def test_batch_may_write_to_several_entries_of_a_state(cluster, name):
-    with cluster.connect(name) as client, chainps.torch.overwrite_server_rows():
-        model = torch.nn.ModuleList(Embedding(1, 1, client=client, name=f"{name} {index}") for index in range(2))
-        for _ in resume(client, {}).iterate_batches(range(1)):
-            client.push({})
-            for entry in model.state_dict().values():
-                entry.fill_(7)
-        assert [module([0]).item() for module in model] == [7, 7]
-
-
 @pytest.mark.parametrize("is_dense", [False, True])
 def test_write_before_the_backward_pass_is_applied_in_the_first_batch_after_a_restart(cluster, name, is_dense):
     for batch_count in (2, 3):
@@ -603,7 +593,7 @@ def test_unsent_dense_write_of_an_interrupted_batch_is_applied_once(cluster, nam
         with contextlib.suppress(SimulatedCrashError):
             for batch in iterators[-1] if keeps_iterator else iterators.pop():
                 increment_counter(model)
-                layer.weight.detach().add_(10)
+                layer.weight.detach().numpy()[:] += 10
                 if batch == crash_index:
                     raise SimulatedCrashError
 
@@ -622,10 +612,10 @@ def test_resume_sends_the_unsent_write_of_a_batch_whose_push_has_timed_out(clust
         for is_retry in (False, True):
             for _ in resume(client, {"model": model}).iterate_batches(range(1)):
                 increment_counter(model)
-                alias = layer.weight.detach()
+                alias = layer.weight.detach().numpy()  # No parameter reports a write to it.
                 with contextlib.suppress(chainps.PushTimeoutError):
                     client.push({}, timeout=None if is_retry else 0)
-                alias.add_(10)
+                alias += 10
                 if not is_retry:
                     break
     assert read_counts(cluster, f"{name}.weight", 1) == [11]

@@ -1,34 +1,18 @@
-"""A restart neither undoes a write nor hides it."""
+"""A restart neither undoes a write nor hides it, also if the program swaps values or recreates a table."""
 
-import contextlib
 import copy
+import functools
 
 import pytest
 import torch
-
-pytest.importorskip("torch", minversion="2.3")
+from job_support import SimulatedCrashError, crash_if, open_attempt
 
 import chainps
-from chainps.torch import Dense, Embedding, Optimizer, resume
+from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows, resume
 
 IDS = torch.arange(2)
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
-
-
-class SimulatedCrashError(Exception):
-    pass
-
-
-@contextlib.contextmanager
-def open_attempt(cluster, worker_id):
-    with contextlib.suppress(SimulatedCrashError), cluster.connect(worker_id) as client:
-        yield client
-
-
-def crash_if(condition):
-    if condition:
-        raise SimulatedCrashError
 
 
 def build_counter(client, name, is_dense=False):
@@ -50,28 +34,19 @@ def read_counts(cluster, name, is_dense=False):
         return build_counter(client, name, is_dense)(IDS).flatten().tolist()
 
 
-@pytest.mark.xfail(strict=True, reason="the only copy of the trained values ends with the process")
-def test_crash_while_other_values_are_swapped_in_keeps_the_trained_ones(cluster, name):
-    for crash_index in (1, None):
-        with open_attempt(cluster, name) as client:
-            model = build_counter(client, name)
-            for batch in resume(client, {}).iterate_batches(range(3)):
-                increment_counter(model)
-                backup = model.weight.detach().clone()
-                model.weight.data.fill_(100)
-                crash_if(batch == crash_index)
-                model.weight.data.copy_(backup)
-    assert read_counts(cluster, name) == [3, 3]
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_swap_in_a_batch_is_refused(cluster, name, is_dense):
+    with cluster.connect(name) as client:
+        model = build_counter(client, name, is_dense)
+        for _ in resume(client, {}).iterate_batches(range(3)):
+            increment_counter(model)
+            with pytest.raises(chainps.UnsupportedOperationError, match="deepcopy"):
+                next(model.parameters()).data.fill_(100)
+    assert read_counts(cluster, name, is_dense) == [3, 3]
 
 
 @pytest.mark.parametrize("is_dense", [False, True])
-@pytest.mark.parametrize("is_in_loop", [False, True])
-def test_restart_keeps_a_write_that_it_does_not_repeat(cluster, name, is_dense, is_in_loop):
-    def copy_and_write(model):
-        model.state_dict()
-        next(model.parameters()).data.fill_(10)
-        raise SimulatedCrashError
-
+def test_restart_keeps_a_write_that_it_does_not_repeat(cluster, name, is_dense):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
             model = build_counter(client, name, is_dense)
@@ -79,10 +54,10 @@ def test_restart_keeps_a_write_that_it_does_not_repeat(cluster, name, is_dense, 
             for epoch in range(2):
                 for _ in job.iterate_batches(range(1), epoch=epoch):
                     increment_counter(model)
-                    if is_in_loop and not is_restart:
-                        copy_and_write(model)
-                if not is_restart:
-                    copy_and_write(model)
+                    if not is_restart:
+                        with overwrite_server_rows():
+                            next(model.parameters()).data.fill_(10)
+                        raise SimulatedCrashError
             assert next(model.parameters()).flatten().tolist() == [11, 11]
     assert read_counts(cluster, name, is_dense) == [11, 11]
 
@@ -93,28 +68,12 @@ def test_restart_does_not_erase_a_push_that_follows_the_write(cluster, name):
             model = build_counter(client, name)
             for _ in resume(client, {}).iterate_batches(range(1)):
                 increment_counter(model)
-                model.weight.data.copy_(model.weight.detach().clone() * 10)
+                with overwrite_server_rows():
+                    model.weight.data.copy_(model.weight.detach().clone() * 10)
                 crash_if(not is_restart)
         with cluster.connect() as other_client:
             other_client.get_table(name).push([0], [[-1]])
     assert read_counts(cluster, name) == [12, 10]
-
-
-@pytest.mark.parametrize("is_dense", [False, True])
-def test_state_of_a_restarted_job_has_the_values_that_were_loaded_before_the_crash(cluster, name, is_dense):
-    for is_restart in (False, True):
-        with open_attempt(cluster, name) as client:
-            model = build_counter(client, name, is_dense)
-            for _ in resume(client, {"model": model}).iterate_batches(range(3)):
-                increment_counter(model)
-            state = model.state_dict()
-            ((key, values),) = state.items()
-            if not is_restart:
-                state[key] = torch.ones(2, 1)
-                with chainps.torch.overwrite_server_rows():
-                    model.load_state_dict(state)
-                raise SimulatedCrashError
-            assert values.flatten().tolist() == model(IDS).flatten().tolist() == [1, 1]
 
 
 @pytest.mark.parametrize("is_own_drop", [False, True])
@@ -122,7 +81,9 @@ def test_table_that_is_recreated_after_a_complete_job_gets_its_whole_initializat
     for _ in range(2):
         with cluster.connect(name) as client, cluster.connect() as other_client:
             model = Embedding(2, 4, padding_idx=0, client=client, name=name)
-            for _batch in resume(client, {"model": model}).iterate_batches(range(2)):
+            with keep_server_rows():  # The restart finds the second table.
+                job = resume(client, {"model": model})
+            for _batch in job.iterate_batches(range(2)):
                 increment_counter(model)
             (client if is_own_drop else other_client).drop_table(name)
             model = Embedding(2, 4, padding_idx=0, client=client, name=name)
@@ -181,21 +142,21 @@ def test_write_to_a_table_that_another_client_has_recreated_is_not_skipped(clust
 
 
 def test_interrupted_write_to_a_dropped_table_does_not_block_its_successor(client, name, monkeypatch):
-    def build_loaded_counter():
+    def build_trained_counter():
         model = build_counter(client, name)
-        model.load_state_dict({"weight": torch.ones(2, 1)})
+        increment_counter(model)
         return model
 
     def raise_interrupt(*_, **__):
         raise KeyboardInterrupt
 
-    model = build_loaded_counter()
+    model = build_trained_counter()
     with monkeypatch.context() as patch:
         patch.setattr(client, "_send_write", raise_interrupt)
         with pytest.raises(KeyboardInterrupt):
             model.weight.data.mul_(10)
     client.drop_table(name)
-    assert build_loaded_counter().weight.data.mul_(10).flatten().tolist() == [10, 10]
+    assert build_trained_counter().weight.data.mul_(10).flatten().tolist() == [10, 10]
 
 
 @pytest.mark.parametrize("is_new_job", [False, True])
@@ -207,7 +168,7 @@ def test_scaling_of_trained_rows_before_new_batches_is_refused(cluster, name, is
     for _ in range(2):
         with cluster.connect(name) as client:
             model, job = build_counter(client, name), resume(client, {}, name=f"{name} next" if is_new_job else None)
-            with pytest.raises(chainps.ConflictError, match=r"Table\.assign"):
+            with pytest.raises(chainps.ConflictError, match="is initialized"):
                 model.weight.data.mul_(0.5)
                 next(job.iterate_batches(range(2), epoch=1))
     assert read_counts(cluster, name) == [2, 2]
@@ -220,24 +181,8 @@ def test_scaling_of_rows_that_an_anonymous_worker_has_trained_is_refused_after_a
         client.save_checkpoint(tmp_path / "checkpoint")
     with chainps.LocalCluster(restore=tmp_path / "checkpoint") as cluster, cluster.connect() as client:
         model = build_counter(client, "counter")
-        with pytest.raises(chainps.ConflictError, match="is trained"):
+        with pytest.raises(chainps.ConflictError, match="is initialized"):
             model.weight.data.mul_(2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load outside the loop saves no local state")
-def test_restart_after_a_load_that_follows_the_loop_has_matching_rows_and_local_layers(cluster, name):
-    for is_restart in (False, True):
-        with open_attempt(cluster, name) as client:
-            local_layer = torch.nn.Embedding.from_pretrained(torch.zeros(2, 1), freeze=False)
-            model = torch.nn.ModuleList([build_counter(client, name), local_layer])
-            for _ in resume(client, {"model": model}).iterate_batches(range(2)):
-                increment_counter(model[0])
-                local_layer.weight.data.add_(1)
-            if not is_restart:
-                with chainps.torch.overwrite_server_rows():
-                    model.load_state_dict({"0.weight": torch.ones(2, 1), "1.weight": torch.ones(2, 1)})
-                raise SimulatedCrashError
-            assert model[0](IDS).tolist() == local_layer(IDS).tolist()
 
 
 def load_layers_in_turn(model):
@@ -245,19 +190,15 @@ def load_layers_in_turn(model):
         layer.load_state_dict({key: torch.full((2, 1), 7.0) for key in layer.state_dict()})
 
 
-def load_local_layer(model):
-    model[1].load_state_dict({"weight": torch.full((2, 1), 7.0)})
+def load_and_crash(model):
+    load_layers_in_turn(model)
+    raise SimulatedCrashError
 
 
 def swap_by_loads(model):
     backup = copy.deepcopy(model.state_dict())
     load_layers_in_turn(model)
     model.load_state_dict(backup)
-
-
-def scale_and_swap(model):
-    model[1].weight.data.mul_(3)  # The restart repeats it.
-    swap_by_loads(model)
 
 
 def swap_back_by_copies(model):
@@ -267,44 +208,35 @@ def swap_back_by_copies(model):
         parameter.data.copy_(backup)
 
 
-def swap_back_through_entries(model):
-    backup = copy.deepcopy(model.state_dict())
-    load_layers_in_turn(model)
-    for key, entry in model.state_dict().items():
-        entry.copy_(backup[key])
-    model[0](IDS)
-
-
 @pytest.mark.parametrize("is_dense", [False, True])
-@pytest.mark.parametrize(
-    "epilogue", [load_local_layer, swap_by_loads, scale_and_swap, swap_back_by_copies, swap_back_through_entries]
-)
-def test_temporary_load_after_the_loop_keeps_the_saved_local_layers(cluster, name, is_dense, epilogue):
+@pytest.mark.parametrize("swap", [swap_by_loads, swap_back_by_copies, load_and_crash])
+def test_swap_in_run_once_keeps_the_trained_values(cluster, name, is_dense, swap):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
             local_layer = torch.nn.Embedding.from_pretrained(torch.zeros(2, 1), freeze=False)
             model = torch.nn.ModuleList([build_counter(client, name, is_dense), local_layer])
-            for _ in resume(client, {"model": model}).iterate_batches(range(2)):
+            for _ in (job := resume(client, {"model": model})).iterate_batches(range(2)):
                 increment_counter(model[0])
                 local_layer.weight.data.add_(1)
             if not is_restart:
-                with chainps.torch.overwrite_server_rows():
-                    epilogue(model)
+                with overwrite_server_rows():
+                    job.run_once("swap", functools.partial(swap, model))
                 raise SimulatedCrashError
             assert [layer(IDS).flatten().tolist() for layer in model] == [[2, 2]] * 2
 
 
-def test_load_of_an_edited_state_after_the_loop_changes_local_layers_once(cluster, name):
+def test_load_of_an_edited_state_in_run_once_changes_local_layers_once(cluster, name):
+    def load_edited_state():
+        state = model.state_dict()
+        model.load_state_dict({"0.weight": state["0.weight"].clamp(max=1), "1.weight": state["1.weight"] / 2})
+
     for _ in range(2):
         with open_attempt(cluster, name) as client:
             local_layer = torch.nn.Embedding.from_pretrained(torch.full((2, 1), 8.0), freeze=False)
             model = torch.nn.ModuleList([build_counter(client, name), local_layer])
-            for _ in resume(client, {"model": model}).iterate_batches(range(2)):
+            for _ in (job := resume(client, {"model": model})).iterate_batches(range(2)):
                 increment_counter(model[0])
-            state = model.state_dict()
-            state["0.weight"], state["1.weight"] = state["0.weight"].clamp(max=1), state["1.weight"] / 2
-            with chainps.torch.overwrite_server_rows():
-                model.load_state_dict(state)
+            job.run_once("edit", load_edited_state)
             assert [layer(IDS).flatten().tolist() for layer in model] == [[1, 1], [4, 4]]
             raise SimulatedCrashError
 

@@ -1,0 +1,280 @@
+"""Outside its batches, a job writes to the servers only in `run_once`, which is atomic."""
+
+import copy
+import itertools
+
+import numpy as np
+import pytest
+import torch
+from job_support import (
+    CounterPair,
+    Holder,
+    SimulatedCrashError,
+    build_counter,
+    crash_if,
+    create_counters,
+    increment_counter,
+    load_counter,
+    open_attempt,
+    read_counts,
+)
+
+import chainps
+from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows, resume
+from chainps.torch.job_store import JobStore
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+
+@pytest.fixture(params=[False, True], ids=["embedding", "dense"])
+def is_dense(request):
+    return request.param
+
+
+def train_epoch(job, model, epoch=0, batch_count=2):
+    for _ in job.iterate_batches(range(batch_count), epoch=epoch):
+        model.increment_weights()
+
+
+@pytest.mark.parametrize("is_restart", [False, True])
+@pytest.mark.parametrize("follows_epoch", [False, True])
+def test_write_outside_the_batches_is_refused(cluster, name, is_dense, is_restart, follows_epoch):
+    for is_last_run in (False, True) if is_restart else (True,):
+        with cluster.connect(name) as client:
+            job = resume(client, {"model": (model := CounterPair(client, name, is_dense))})
+            if follows_epoch or not is_last_run:
+                train_epoch(job, model)
+            if is_last_run:
+                expected = model()[0]
+                with (
+                    pytest.raises(chainps.UnsupportedOperationError, match=r"add_ of .* outside the batches.*run_once"),
+                    overwrite_server_rows(),
+                ):
+                    next(model.parameters()).data.add_(10)
+                    model()
+                assert model()[0] == expected
+
+
+def test_resume_after_a_write_without_a_job_is_refused(cluster, name, is_dense):
+    with cluster.connect(name) as client:
+        model, layer = build_counter(client, name, is_dense)
+        increment_counter(model)
+        layer.weight.data.mul_(2)
+        with pytest.raises(chainps.UnsupportedOperationError, match=r"mul_ of .* has preceded resume"):
+            resume(client, {})
+
+
+@pytest.mark.parametrize("starts_at_zero", [False, True])
+def test_crash_at_any_request_of_a_job_with_writes_between_epochs_repeats_nothing(
+    cluster, name, is_dense, starts_at_zero, monkeypatch
+):
+    def run_program(job_name):
+        with open_attempt(cluster, job_name) as client:
+            job = resume(client, {"model": (model := CounterPair(client, job_name, is_dense))})
+            for epoch in range(0 if starts_at_zero else job.epoch, 2):
+                job.run_once(f"before {epoch}", lambda: model.scale_weights(2))
+                train_epoch(job, model, epoch, 1)
+                job.run_once(f"after {epoch}", lambda: [model.scale_weights(factor) for factor in (3, 5)])
+            assert not [table for table in client.list_tables() if ".staging" in table.name]
+            return model()
+
+    def count_calls(function):
+        def call_or_crash(*arguments):
+            crash_if(next(call_numbers) == crash_number)
+            return function(*arguments)
+
+        return call_or_crash
+
+    monkeypatch.setattr(JobStore, "_write_region", count_calls(JobStore._write_region))
+    monkeypatch.setattr(np, "load", count_calls(np.load))  # Precedes each staged write.
+    monkeypatch.setattr(chainps.Client, "drop_table", count_calls(chainps.Client.drop_table))
+    for crash_number in itertools.count():
+        call_numbers = itertools.count()
+        if run_program(f"{name} {crash_number}") is not None:
+            break
+        assert run_program(f"{name} {crash_number}") == [465, 465]
+    assert crash_number > 30
+
+
+def test_function_reads_its_writes_and_other_workers_do_not(cluster, name, is_dense):
+    def evaluate_other_values():
+        backup = copy.deepcopy(model.state_dict())
+        model.scale_weights(4)
+        next(model.parameters()).data.clamp_(max=7)
+        assert model() == [7, 8]
+        assert [entry.item() for entry in model.state_dict().values()] == [7, 8]
+        assert read_counts(cluster, next(model.parameters()).table.name, 1) == [2]
+        model.load_state_dict(backup)
+        model.scale_weights(0.5)
+
+    with cluster.connect(name) as client:
+        job = resume(client, {"model": (model := CounterPair(client, name, is_dense))})
+        train_epoch(job, model)
+        assert job.run_once("evaluate", evaluate_other_values)
+        assert not job.run_once("evaluate", evaluate_other_values)
+        assert model() == [1, 1]
+
+
+def test_error_in_the_function_changes_nothing(cluster, name, is_dense):
+    with cluster.connect(name) as client:
+        job = resume(client, {"model": (model := CounterPair(client, name, is_dense))})
+        train_epoch(job, model)
+        with pytest.raises(SimulatedCrashError):
+            job.run_once("scale", lambda: (model.scale_weights(10), crash_if(True)))
+        assert model() == [2, 2]
+        assert job.run_once("scale", lambda: model.scale_weights(3))
+        assert model() == [6, 6]
+
+
+def test_scaling_keeps_a_simultaneous_push_of_another_worker(cluster, client, name):
+    with cluster.connect(name) as job_client:
+        job = resume(job_client, {"model": (model := CounterPair(job_client, name, is_dense=False))})
+        train_epoch(job, model)
+        job.run_once("scale", lambda: (model.scale_weights(10), client.get_table(name).push([0], [[-1]])))
+        assert model() == [30, 20]
+
+
+def test_assignments_are_buffered_and_pushes_are_refused(cluster, name):
+    def assign_values():
+        table.assign([3, 1, 3], [[9], [1], [3]])
+        table.assign_optimizer_state([1], [[5]])
+        tensor.assign(None, np.arange(5000))
+        assert (table.list_ids().tolist(), table.count_rows()) == ([1, 3], 2)
+        check_values()
+        with pytest.raises(chainps.InvalidArgumentError, match="finite"):
+            table.assign([0], [[np.nan]])
+        with pytest.raises(chainps.UnsupportedOperationError, match="cannot push gradients"):
+            table.push([0], [[1]])
+
+    def check_values():
+        assert table.pull_async([[3, 0], [1, 3]]).result().ravel().tolist() == [3, 0, 1, 3]
+        assert table.pull_optimizer_state([1, 3]).ravel().tolist() == [5, 0]
+        assert tensor.pull().tolist() == list(range(5000))
+
+    with cluster.connect(name) as client:
+        table, tensor = client.create_table(name, 1, chainps.Adagrad()), client.create_tensor(f"{name} tensor", 5000)
+        assert resume(client, {}).run_once("assign", assign_values)
+        check_values()
+
+
+def test_write_of_several_requests_is_completed_by_resume(cluster, name, monkeypatch):
+    def load_or_crash(file):
+        crash_if(next(call_numbers) == 2)
+        return load_arrays(file)
+
+    load_arrays, call_numbers = np.load, itertools.count()
+    monkeypatch.setattr(np, "load", load_or_crash)
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            model = Embedding(5000, 1024, client=client, name=name, initializer=chainps.Zeros())
+            assert resume(client, {}).run_once("add", lambda: model.weight.data.add_(1)) != is_restart  # noqa: B023
+            assert is_restart
+    assert read_counts(cluster, name, 5000) == [1] * (5000 * 1024)
+
+
+def test_buffers_and_optimizer_state_are_loaded_once(cluster, name):
+    with cluster.connect(name) as client:
+        model = Dense(torch.nn.BatchNorm1d(1), client=client, name=name, optimizer=chainps.Adam())
+        optimizer, states = Optimizer(model), []
+        for _ in (job := resume(client, {"model": model, "optimizer": optimizer})).iterate_batches(range(2)):
+            optimizer.step(lambda: model(torch.tensor([[1.0], [3.0]])).sum().backward())
+            states.append(copy.deepcopy([model.state_dict(), optimizer.state_dict()]))
+        job.run_once("best", lambda: (model.load_state_dict(states[0][0]), optimizer.load_state_dict(states[0][1])))
+        torch.testing.assert_close(model.state_dict(), states[0][0], rtol=0, atol=0)
+        assert torch.equal(optimizer.state_dict()["state"][1]["rows"].values, states[0][1]["state"][1]["rows"].values)
+
+
+@pytest.mark.parametrize("is_middle_stage_complete", [False, True])
+@pytest.mark.parametrize("has_new_worker_ids", [False, True])
+def test_write_between_stages_is_applied_once(cluster, name, is_dense, is_middle_stage_complete, has_new_worker_ids):
+    for attempt, crash_point in enumerate(["between stages", 1, 2, None]):
+        with open_attempt(cluster, f"{name} {attempt * has_new_worker_ids}") as client:
+            model, layer = build_counter(client, name, is_dense)
+            for stage in range(2):
+                for batch in (job := resume(client, {}, name=f"{name} {stage}")).iterate_batches(range(3)):
+                    increment_counter(model)
+                    if batch == 1 and not (stage == 1 and is_middle_stage_complete):
+                        break
+                crash_if(crash_point == "between stages")
+                job.run_once("scale", lambda: layer.weight.data.mul_(10))  # noqa: B023
+            for batch in (job := resume(client, {}, name=name)).iterate_batches(range(3)):
+                increment_counter(model)
+                crash_if(batch == crash_point)
+            job.run_once("negate", lambda: layer.weight.data.neg_())  # noqa: B023
+    assert read_counts(cluster, layer.weight.table.name, 1) == [-233 if is_middle_stage_complete else -223]
+
+
+def test_retry_with_the_same_modules_does_not_repeat_the_writes_after_complete_epochs(cluster, name):
+    with cluster.connect(name) as client:
+        model = CounterPair(client, name, is_dense=False)
+        for epoch_count in (2, 3):
+            job = resume(client, {"model": model})
+            for epoch in range(epoch_count):
+                train_epoch(job, model, epoch)
+                if epoch < epoch_count - 1:
+                    job.run_once(f"double {epoch}", lambda: model.scale_weights(2))
+        assert model() == [14, 14]
+
+
+def test_call_after_break_saves_the_objects_and_ends_the_epoch(cluster, name):
+    for is_restart in (False, True):
+        with cluster.connect(name) as client:
+            job = resume(client, {"model": (model := CounterPair(client, name, is_dense=False))})
+            for _ in (batches := job.iterate_batches(range(5))):
+                assert not is_restart
+                model.increment_weights()
+                break
+            job.run_once("scale", lambda: model.scale_weights(10))
+            if not is_restart:
+                with pytest.raises(chainps.UnsupportedOperationError, match="run_once"):
+                    next(batches)
+            assert model() == [10, 10]
+
+
+def test_call_in_a_batch_or_in_another_call_is_refused(cluster, name):
+    with cluster.connect(name) as client:
+        job = resume(client, {})
+        with pytest.raises(chainps.UnsupportedOperationError, match="has not returned"):
+            job.run_once("outer", lambda: job.run_once("inner", print))
+        with pytest.raises(chainps.ArgumentTypeError, match="function"):
+            job.run_once("result", None)
+        for _ in job.iterate_batches(range(1)):
+            client.push({})
+            with pytest.raises(chainps.UnsupportedOperationError, match="inside a batch"):
+                job.run_once("in batch", print)
+
+
+def test_restart_that_omits_the_saved_call_is_refused(cluster, name):
+    with cluster.connect(name) as client:
+        resume(client, {}).run_once("prune", lambda: None)
+        with pytest.raises(chainps.ConflictError, match=r"saved in run_once\('prune'\).*unconditionally"):
+            next(resume(client, {}).iterate_batches(range(1)))
+
+
+def test_new_call_before_the_position_keeps_that_position(cluster, name):
+    for attempt in range(3):
+        with open_attempt(cluster, name) as client:
+            table, holder = create_counters(client, name), Holder(0)
+            job = resume(client, {"holder": holder}, save_interval=2)
+            if attempt > 0:
+                job.run_once("new", lambda: holder.load_state_dict({"value": holder.value + 100}))  # noqa: B023
+            for batch in job.iterate_batches(range(6)):
+                table.push([batch], [[-1]])
+                holder.value += 1
+                crash_if((attempt, batch) in [(0, 2), (1, 3)])
+    assert (holder.value, read_counts(cluster, name, 6)) == (106, [1] * 6)
+
+
+def test_batches_that_are_repeated_after_a_new_load_push_to_the_loaded_table_again(cluster, name, is_dense):
+    for attempt in range(3):
+        with open_attempt(cluster, name) as client:
+            table, model = create_counters(client, f"{name} other"), CounterPair(client, name, is_dense)
+            job = resume(client, {"model": model})
+            if attempt > 0:
+                job.run_once("roll back", lambda: load_counter(model, 10.0))  # noqa: B023
+            for batch in job.iterate_batches(range(5)):
+                table.push([batch], [[-1]])
+                model.increment_weights()
+                crash_if((attempt, batch) in [(0, 3), (1, 1)])
+            assert model() == [15, 15]
+    assert read_counts(cluster, f"{name} other", 5) == [1] * 5
