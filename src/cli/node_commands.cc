@@ -95,6 +95,11 @@ void add_server_command(CLI::App& app) {
       ->type_name("DIR");
   command.add_flag("--spare", options.is_spare, "Stay idle until a server fails");
   add_server_resource_options(command, options.thread_count, options.memory_limit_bytes);
+  add_disk_limit_option(command, options.capacity.disk_limit_bytes);
+  command
+      .add_flag_callback("--no-save", [&options] { options.capacity.saves_replicas = false; },
+                         "Do not bound the memory limit by the disk. A stop then saves nothing, and counts as a crash")
+      ->excludes("--disk-limit");
 }
 
 /// The arguments of `manager` and `etcd`.
@@ -162,6 +167,9 @@ void add_manager_command(CLI::App& app) {
                      "Address to listen on (default: derived from its address in the cluster file)");
   command.add_option("--metrics-port", options->metrics_port, "Port of /metrics (default: its own port plus 1)")
       ->type_name("PORT");
+  command.add_flag(
+      "--allow-unsaved-model", options->allows_unsaved_model,
+      "After a restart from files, stop syncing pushes without a checkpoint; three crashes can then lose the model");
   const CLI::Option* no_etcd =
       command.add_flag("--no-etcd")->description("Leave the etcd member to a separate 'chainps etcd'");
   command.callback([=] { run_manager(*arguments, *options, no_etcd->empty()); });

@@ -29,7 +29,9 @@ struct ManagerProcess::State {
   State(const ManagerOptions& options, const Credentials& credentials)
       : loop(credentials),
         store(loop, options.cluster, generation),
-        node(loop, store, {get_manager_settings(options.cluster), options.cluster.managers, options.manager_index}),
+        node(loop, store,
+             {get_manager_settings(options.cluster, options.allows_unsaved_model), options.cluster.managers,
+              options.manager_index}),
         catalog(loop, node, options.cluster, generation),
         listener(options.listen_address.empty()
                      ? choose_listen_address(options.cluster.managers[options.manager_index]).to_string()

@@ -14,18 +14,20 @@ class EtcdClient;
 
 struct ManagerOptions {
   ClusterFile cluster;
-  uint32_t manager_index = 0;  // This manager's index among the cluster file's manager addresses.
-  std::string listen_address;  // Empty: derived from its address in the cluster file.
-  uint16_t metrics_port = 0;   // 0: the port after that of `listen_address`.
+  uint32_t manager_index = 0;         // This manager's index among the cluster file's manager addresses.
+  std::string listen_address;         // Empty: derived from its address in the cluster file.
+  uint16_t metrics_port = 0;          // 0: the port after that of `listen_address`.
+  bool allows_unsaved_model = false;  // See ManagerSettings.
 };
 
-inline ManagerSettings get_manager_settings(const ClusterFile& cluster) {
+inline ManagerSettings get_manager_settings(const ClusterFile& cluster, bool allows_unsaved_model = false) {
   return {.server_count = cluster.server_count,
           .range_count = cluster.range_count,
           .replica_count = cluster.replica_count,
           .durability = cluster.durability,
           .shuffles_tokens = cluster.shuffles_tokens,
-          .min_failure_timeout = cluster.min_failure_timeout_ms * 1ms};
+          .min_failure_timeout = cluster.min_failure_timeout_ms * 1ms,
+          .allows_unsaved_model = allows_unsaved_model};
 }
 
 /// Runs a manager on background threads until it is destroyed. etcd need not be up yet.

@@ -24,7 +24,7 @@ struct ManagerSettings {
   /// Lets a range that was rebuilt from files stop syncing without a checkpoint, which restores the latency of memory
   /// durability. It is off because a crash of three servers then loses the model of the stop. Turn it on only if no
   /// checkpoint can be written. See journal/synced-until-checkpoint.md.
-  bool allows_unsaved_model = true;
+  bool allows_unsaved_model = false;
 
   /// Returns these settings with the counts that a restore has chosen.
   [[nodiscard]] ManagerSettings apply_origin(const ClusterOrigin& origin) const {

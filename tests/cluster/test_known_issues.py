@@ -87,7 +87,6 @@ def test_connect_is_prompt_while_a_disk_server_is_cut_from_the_managers(namespac
     chainps.connect(cluster.file, timeout=2).close()
 
 
-@pytest.mark.xfail(reason="its former replicas leave no memory for a new copy", strict=False)
 def test_paused_server_with_two_large_ranges_rejoins_them(namespace_cluster):
     cluster = namespace_cluster
     cluster.start("--durability", "disk", ranges=2, memory_limit="110MB")
@@ -103,18 +102,21 @@ def test_paused_server_with_two_large_ranges_rejoins_them(namespace_cluster):
     cluster.wait_for_status(lambda status: status["healthy"])
 
 
-@pytest.mark.xfail(reason="the rebuild plan lists no missing server", raises=AssertionError, strict=False)
 def test_status_names_the_stopped_members_of_a_range(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(servers=6, ranges=6, thread_count=1)
     with chainps.connect(cluster.file) as client:
         assign_rows(client.create_table("item", DIM), 100)
     names = cluster.get_chain()
+    others = set(cluster.servers) - set(names)
+    cluster.pause_nodes(*others)  # They could otherwise copy the range between two of the signals.
     cluster.signal_nodes(signal.SIGINT, *names)
     for name in names:
         cluster.processes[name].wait(TIMEOUT_S)
-    status = cluster.wait_for_status(lambda status: status["ranges"][0]["stall_reason"])
-    assert any(name in status["ranges"][0]["stall_reason"] for name in names)
+    cluster.resume_nodes(*others)
+    status = cluster.wait_for_status(lambda status: list_servers(status, "stopped") == sorted(names))
+    assert "start servers on the data directories of" in status["ranges"][0]["stall_reason"]
+    assert all(name in status["ranges"][0]["stall_reason"] for name in names)
 
 
 @pytest.mark.xfail(reason="down deletes the link with the servers' files", raises=AssertionError, strict=False)
