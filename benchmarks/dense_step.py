@@ -1,4 +1,4 @@
-"""Times one worker's step of a perceptron whose parameters are on the servers. See docs/pytorch.md."""
+"""Times one worker's step of a perceptron whose parameters are on the servers. See docs/performance.md."""
 
 import argparse
 

@@ -1,4 +1,4 @@
-"""Times one worker's step with 26 categorical features, for each way to write the model. See docs/pytorch.md."""
+"""Times one worker's step with 26 categorical features, for each way to write the model. See docs/performance.md."""
 
 import argparse
 from collections.abc import Callable, Iterable

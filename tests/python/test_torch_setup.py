@@ -246,6 +246,22 @@ def test_evaluator_without_writes_leaves_the_table_uninitialized(cluster, client
     assert run_program(cluster, name, False, lambda layer: nn.init.ones_(layer.weight)) == [1, 1]
 
 
+@pytest.mark.parametrize("is_pushed", [False, True])
+def test_values_of_a_dense_constructor_initialize_its_tensors_only_once_they_are_trained(
+    cluster, client, name, is_pushed
+):
+    model, layer = build_model(client, name, is_dense=True)
+    nn.init.ones_(layer.weight)
+    with cluster.connect() as other_client:
+        with pytest.raises(chainps.NotFoundError, match="no values yet"):
+            build_model(other_client, name, is_dense=True, create=False)
+        table = other_client.get_table(f"{name}.weight")
+        assert table.pull().tolist() == [[8], [8]]
+        if is_pushed:
+            table.push(None, [[-1], [-1]])
+    assert read_values(model) == [9 if is_pushed else 1] * 2
+
+
 def test_rows_without_a_record_adopt_the_first_setup_with_writes(cluster, client, name, is_dense, caplog):
     if is_dense:
         client.create_tensor(f"{name}.weight", (2, 1), chainps.SGD(1)).assign(None, [[3], [3]])

@@ -25,6 +25,7 @@ from chainps.torch.loads import Changes, apply_load, can_propose_load, check_loa
 from chainps.torch.module import run_eagerly
 from chainps.torch.module_setup import UNTRACKED_WRITE, ModuleSetup
 from chainps.torch.parameter import ServerParameter
+from chainps.torch.proposals import store_placeholders
 from chainps.torch.sessions import get_auxiliary_client, rebind_table
 from chainps.torch.state_copies import StateCopies
 from chainps.torch.tables import TableSettings
@@ -55,9 +56,7 @@ class DenseStore:
         self._stepped_keys: set[str] = set()  # Of the parameters that were pushed since their last pull.
         self._updating_keys: set[str] = set()  # Of the tensors whose update by a pull has begun, but not ended.
         self._abandoned_windows: dict[str, PushWindow] = {}  # For each parameter, the last whose writes are published.
-        self._shared_write_keys: set[str] = (
-            set()
-        )  # Of those that this rank has written since its step, and another sends.
+        self._shared_write_keys: set[str] = set()  # Of those that this rank has written, and the first rank sends.
         self._step_sync_count: int | None = None  # The client's, at the last step.
         self._module = module
         self._name = name
@@ -76,10 +75,16 @@ class DenseStore:
         auxiliary_client = get_auxiliary_client(self._client)
         self._auxiliary_tables = {key: rebind_table(table, auxiliary_client) for key, table in self.tables.items()}
         self._proposal = {key: self._known_values[key] for key in self.tables}  # Only in setup.
-        row_counts = {table: len(self._split_blocks(key, self._proposal[key])[0]) for key, table in self.tables.items()}
+        blocks = {self.tables[key]: self._split_blocks(key, values) for key, values in self._proposal.items()}
+        row_counts = {table: len(ids) for table, (ids, _) in blocks.items()}
         # An embedding may have the same name, and must not fence this module's initializer session.
         self.setup = ModuleSetup(f"{name}.*", row_counts, self._get_proposal, self._drop_proposal)
         self.setup.is_sparse, self.setup.can_adopt = False, settings.create
+        self.setup.finish_rivals()
+        if names := [table.name for table, status in self.setup.get_statuses().items() if not status.is_initialized]:
+            if not settings.create:
+                raise NotFoundError(f"tensor {names[0]!r} has no values yet, because no worker has finished its setup")
+            store_placeholders(f"{name}.*", blocks, lambda table: table.count_rows() == 0)
         self.setup.begin_proposal()
         for key, parameter in module.named_parameters():
             self.adopt_parameter(key, parameter)
@@ -188,7 +193,7 @@ class DenseStore:
         return proposal | self._pull(self._auxiliary_tables, [key for key in keys if key not in proposal])
 
     def invalidate_parameters(self, parameters: Iterable[DenseParameter]) -> None:
-        """Makes their next use pull, unless several ranks must start an equal write from equal values."""
+        """Makes their next use pull, unless this rank must keep its replica."""
         for parameter in parameters:
             if not self._is_written_by_other_rank(parameter.key) or not self._keeps_replica(parameter.key):
                 parameter.__class__ = StaleParameter
@@ -494,10 +499,8 @@ class DenseStore:
                     values[key] = self._pull(self._auxiliary_tables, [key])[key]
                     self._restore_tensor(key, values[key])
             except BaseException as error:
-                if (
-                    operator_name is None and window is None and is_interruption(error)
-                ):  # An assignment is safe to repeat.
-                    self._known_values[key] = known_values
+                if operator_name is None and window is None and is_interruption(error):
+                    self._known_values[key] = known_values  # An assignment is safe to repeat.
                 self.parameters[key].__class__ = StaleParameter
                 self.write_count += 1
                 raise

@@ -1,5 +1,6 @@
 """Loads the values or the optimizer state of rows, without erasing the training of other workers."""
 
+import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -103,9 +104,15 @@ def _write_changes(all_changes: list[Changes]) -> None:
             )
         old_rows = None if is_overwriting_rows() else changes.old_rows
         overwrite_rows(table, changes.ids, changes.rows, old_rows=old_rows, is_state=changes.is_state)
-        if old_rows is not None and count_other_trainers(table):
-            raise ConflictError(
-                f"another worker began to train {table.name!r} during load_state_dict(), which has left the rows of "
-                "its pushes unchanged; give independent workers pretrained rows with from_pretrained(), or load those "
-                "before they start"
-            )
+        if old_rows is not None:
+            _check_simultaneous_pushes(table)
+        if old_rows is not None and job_gate.is_buffering(client):
+            job_gate.get_gate(client).commit_checks.append(functools.partial(_check_simultaneous_pushes, table))
+
+
+def _check_simultaneous_pushes(table: Table) -> None:
+    if count_other_trainers(table):
+        raise ConflictError(
+            f"another worker began to train {table.name!r} during load_state_dict(), which may therefore be partial; "
+            "give independent workers pretrained rows with from_pretrained(), or load those before they start"
+        )

@@ -11,18 +11,16 @@ import torch
 from numpy.typing import NDArray
 
 from chainps._arguments import convert_timeout
-from chainps.client import Client
 from chainps.errors import UnsupportedOperationError
 from chainps.table import Rows, Table
 from chainps.torch import job_gate
 from chainps.torch.load_policy import check_whole_load, is_keeping_rows, is_loading, is_overwriting_rows
 from chainps.torch.loads import Changes, apply_load, can_propose_load, propose_load
 from chainps.torch.module_setup import ModuleSetup
-from chainps.torch.proposals import run_exclusively
+from chainps.torch.proposals import store_placeholders
 from chainps.torch.ranks import await_rank_pushes
 from chainps.torch.sessions import compute_initial_rows, get_auxiliary_client, pull_rows, rebind_table, split_requests
 from chainps.torch.state_copies import StateCopies
-from chainps.torch.table_record import encode_padding, write_records
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
 from chainps.torch.writes import EditKind, edit_rows, load_once, overwrite_rows
 
@@ -53,17 +51,11 @@ class TableMatrix:
     def initialize_padding(self, padding_id: int) -> None:
         """Stores zeros in the row, unless something else has replaced its initial value."""
         self._padding_id, ids = padding_id, np.array([padding_id])
-        initial_row = compute_initial_rows(self.table, ids)
-
-        def assign_zeros(session: Client) -> None:
-            if np.array_equal((table := rebind_table(self.table, session)).pull(ids), initial_row):
-                push = table._make_push((ids, np.zeros_like(initial_row)), "values", None)
-                write_records(session, {table: encode_padding(padding_id)}, [push])
-
-        def is_due() -> bool:
-            return bool(initial_row.any()) and np.array_equal(self._auxiliary_table.pull(ids), initial_row)
-
-        run_exclusively(self.table.client, self.table.name, is_due, assign_zeros)
+        if (initial_row := compute_initial_rows(self.table, ids)).any():
+            placeholders = {self.table: (ids, np.zeros_like(initial_row))}
+            store_placeholders(
+                self.table.name, placeholders, lambda table: np.array_equal(table.pull(ids), initial_row)
+            )
 
     def reset_rows(self) -> None:
         """Returns to the table's initializer."""

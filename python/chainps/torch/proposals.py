@@ -20,8 +20,16 @@ from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import SupersededError, TimeoutError
 from chainps.table import Rows, Table
-from chainps.torch.sessions import REQUEST_ELEMENT_COUNT, compute_initial_rows, rebind_table, split_requests
-from chainps.torch.table_record import TableRecord, read_records, write_records
+from chainps.torch.sessions import (
+    REQUEST_ELEMENT_COUNT,
+    compute_checksum,
+    compute_initial_rows,
+    get_auxiliary_client,
+    pull_rows,
+    rebind_table,
+    split_requests,
+)
+from chainps.torch.table_record import TableRecord, encode_placeholder, read_records, write_records
 
 CLAIM_TIMEOUT_S = 10.0  # A claim only orders the proposals, so taking it over too early loses no training.
 _FIRST_BACKOFF_S = 0.05
@@ -36,7 +44,7 @@ class TableStatus:
 
     record: TableRecord
     row_count: int
-    stored_ids: NDArray[np.int64]  # From `record.row_count` on, without the zeros of a padding row.
+    stored_ids: NDArray[np.int64]  # From `record.row_count` on, without a placeholder.
 
     def __post_init__(self) -> None:
         record, has_rows = self.record, len(self.stored_ids) > 0
@@ -55,18 +63,41 @@ class TableStatus:
 
 def read_statuses(client: Client, row_counts: Mapping[Table, int]) -> dict[Table, TableStatus]:
     records = read_records(client, row_counts)
-    stored_ids = dict.fromkeys(row_counts, np.empty(0, np.uint64))
+    stored_ids = dict.fromkeys(row_counts, np.empty(0, np.int64))
     for table, row_count in row_counts.items():
         if records[table].row_count < row_count:
-            ids = client._native.list_ids(table._native, convert_timeout(None))
+            ids = client._native.list_ids(table._native, convert_timeout(None)).view(np.int64)
             stored_ids[table] = ids[(ids < row_count) & (ids >= records[table].row_count)]
     client._native.sync(convert_timeout(None))  # All ranges then have each push that the above have shown in part.
     if any(map(len, stored_ids.values())):
         records = read_records(client, row_counts)
-    return {
-        table: TableStatus(records[table], row_counts[table], ids[ids != records[table].padding_id].view(np.int64))
-        for table, ids in stored_ids.items()
-    }
+    statuses = {}
+    for table, record in records.items():
+        ids, placeholder_ids = stored_ids[table], record.get_placeholder_ids()
+        if np.isin(placeholder_ids, ids).any():
+            exact_table = rebind_table(table, client if client._is_auxiliary else get_auxiliary_client(client))
+            if compute_checksum(pull_rows(exact_table, placeholder_ids)) == record.placeholder_checksum:
+                ids = np.setdiff1d(ids, placeholder_ids)
+        statuses[table] = TableStatus(record, row_counts[table], ids)
+    return statuses
+
+
+def store_placeholders(
+    name: str, placeholders: Mapping[Table, tuple[NDArray[np.int64], Rows]], is_unwritten: Callable[[Table], bool]
+) -> None:
+    """Assigns consecutive rows to each table for which `is_unwritten` holds, without initializing it."""
+    client = next(iter(placeholders)).client
+
+    def select_tables(session: Client) -> dict[Table, tuple[NDArray[np.int64], Rows]]:
+        tables = {rebind_table(table, session): rows for table, rows in placeholders.items()}
+        return {table: rows for table, rows in tables.items() if is_unwritten(table)}
+
+    def assign_rows(session: Client) -> None:
+        for table, (ids, rows) in select_tables(session).items():
+            fields = encode_placeholder(int(ids[0]), len(ids), compute_checksum(rows))
+            write_records(session, {table: fields}, [table._make_push((ids, rows), "initial values", None)])
+
+    run_exclusively(client, name, lambda: bool(select_tables(get_auxiliary_client(client))), assign_rows)
 
 
 def await_claims(client: Client, row_counts: Mapping[Table, int], *, has_claim: bool) -> dict[Table, TableRecord]:
@@ -126,7 +157,7 @@ def _select_rows(
 ) -> Iterator[tuple[Table, NDArray[np.int64]]]:
     for table, status in statuses.items():
         new_ids = np.flatnonzero(~status.test_initialized(np.arange(len(rows[table]))))
-        is_stored = np.isin(new_ids, status.stored_ids) | (new_ids == status.record.padding_id)
+        is_stored = np.isin(new_ids, status.stored_ids) | np.isin(new_ids, status.record.get_placeholder_ids())
         for part in split_requests(len(new_ids), table.dim):
             ids = new_ids[part]
             if is_sparse:

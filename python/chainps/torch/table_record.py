@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TypeAlias, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chainps import _native
 from chainps._arguments import convert_timeout
@@ -18,14 +19,14 @@ Fields: TypeAlias = Mapping[int, bytes]  # By the index of their first row.
 _Result = TypeVar("_Result")
 
 # The prefix keeps it out of exports. A row's id is `table id << 32 | index`, and each value is one byte, which survives
-# bfloat16. Only the holder of the table's initializer session writes the rows _HEADER_ROW, PADDING_ROW and those from
-# _SIGNATURE_ROW on. Any worker assigns the others, each of which holds one 64-bit integer.
+# bfloat16. Any worker assigns CLAIM_ROW, ORIGIN_ROW and the trainers' rows, each of which holds one 64-bit integer.
+# Only the holder of the table's initializer session writes the others.
 _TABLE_NAME = "chainps.job/.tables"
 _ROW_BYTES = 32
-_HEADER_ROW, CLAIM_ROW, ORIGIN_ROW, PADDING_ROW, _TRAINER_ROW, _SIGNATURE_ROW = 0, 1, 2, 3, 64, 128
+_HEADER_ROW, CLAIM_ROW, ORIGIN_ROW, _PLACEHOLDER_ROW, _TRAINER_ROW, _SIGNATURE_ROW = 0, 1, 2, 3, 64, 128
 _TRAINER_ROW_COUNT = _SIGNATURE_ROW - _TRAINER_ROW
 _HEADER = struct.Struct("<???QI")  # True, is_partial, keeps_stored_rows, row_count, and the signature's length.
-_FIRST_ROWS = struct.Struct(f"{_HEADER.format}17xQ24xQ24x?Q23x")
+_FIRST_ROWS = struct.Struct(f"{_HEADER.format}17xQ24xQ24xqQI12x")
 
 _system_tables: weakref.WeakKeyDictionary[Client, _native.Table] = weakref.WeakKeyDictionary()
 
@@ -39,7 +40,14 @@ class TableRecord:
     signature: set[int]  # The hashes of the setup's writes.
     claim: int  # Nonzero if a worker is about to store its proposal. It changes while that worker makes progress.
     origin_row_count: int  # Nonzero if a module has created or trained the table: that module's number of rows.
-    padding_id: int | None  # The row in which a module's constructor has stored zeros.
+    # A constructor stores a zero padding row, or all rows of a tensor, for raw pulls and pushes. Such a placeholder
+    # counts as unwritten while the rows from `placeholder_id` on have this checksum.
+    placeholder_id: int
+    placeholder_row_count: int
+    placeholder_checksum: int
+
+    def get_placeholder_ids(self) -> NDArray[np.int64]:
+        return self.placeholder_id + np.arange(self.placeholder_row_count)
 
     def encode_setup(self) -> Fields:
         header = _HEADER.pack(True, self.is_partial, self.keeps_stored_rows, self.row_count, len(self.signature))
@@ -51,8 +59,8 @@ def encode_integer(index: int, value: int) -> dict[int, bytes]:
     return {index: (value % 2**64).to_bytes(8, "little")}
 
 
-def encode_padding(padding_id: int) -> Fields:
-    return {PADDING_ROW: struct.pack("<?Q", True, padding_id % 2**64)}
+def encode_placeholder(first_id: int, row_count: int, checksum: int) -> Fields:
+    return {_PLACEHOLDER_ROW: struct.pack("<qQI", first_id, row_count, checksum)}
 
 
 def encode_trainer(worker_hash: int) -> dict[int, bytes]:
@@ -68,14 +76,13 @@ def read_trainers(table: Table) -> set[int]:
 
 
 def read_records(client: Client, tables: Iterable[Table]) -> dict[Table, TableRecord]:
-    ranges = dict.fromkeys(tables, range(PADDING_ROW + 1))
+    ranges = dict.fromkeys(tables, range(_PLACEHOLDER_ROW + 1))
     fields = dict(zip(ranges, map(_FIRST_ROWS.unpack, _read_rows(client, ranges)), strict=True))
     ranges = {table: range(_SIGNATURE_ROW, _SIGNATURE_ROW - 4 * -fields[table][4] // _ROW_BYTES) for table in fields}
     records = {}
     for table, content in zip(ranges, _read_rows(client, ranges), strict=True):
-        has_setup, is_partial, keeps_rows, row_count, length, claim, origin, has_padding, padding_id = fields[table]
-        signature, padding_id = set(np.frombuffer(content, "<u4", length).tolist()), padding_id if has_padding else None
-        records[table] = TableRecord(has_setup, is_partial, keeps_rows, row_count, signature, claim, origin, padding_id)
+        signature = set(np.frombuffer(content, "<u4", fields[table][4]).tolist())
+        records[table] = dataclasses.replace(TableRecord(*fields[table]), signature=signature)
     return records
 
 
