@@ -47,6 +47,9 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDis
   if (inherits_configuration && !is_bug_seeded("no_stored_configuration")) {
     options.inherited_configuration = read_configuration(data_disk);
   }
+  options.on_replacement = [this] {
+    if (const auto callback = std::exchange(on_replacement, nullptr)) callback();
+  };
   options.post_batch = [this](uint32_t thread_index, const FrameBatch& batch) {
     get_loop(thread_index).post_task([this, thread_index, batch] { nodes[thread_index].handle_sibling_frames(batch); });
   };
@@ -173,12 +176,14 @@ void Cluster::restore_addresses() {
   for (const auto& [address, hosts] : hosts_by_address) network_.assign_address(address, hosts);
 }
 
-SimulatedServer& Cluster::restart_server(SimulatedServer& server) {
+SimulatedServer& Cluster::restart_server(SimulatedServer& server, uint64_t min_restore_generation) {
   current_servers_.at(server.get_host().address)->crash();
-  return start_server(server.get_host(), server.info.address, server.info.starts_as_spare);
+  return start_server(server.get_host(), server.info.address, server.info.starts_as_spare, /*is_misconfigured=*/false,
+                      min_restore_generation);
 }
 
-SimulatedServer& Cluster::start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured) {
+SimulatedServer& Cluster::start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured,
+                                       uint64_t min_restore_generation) {
   Random& random = network_.get_scheduler().get_random();
   ServerInfo info{.id = ServerId{random.draw_bits()},
                   .name = options_.has_explicit_names ? "named-" + address : address,
@@ -195,7 +200,10 @@ SimulatedServer& Cluster::start_server(Host& host, const std::string& address, b
   VirtualDisk& checkpoints =
       options_.has_local_checkpoint_disks ? local_checkpoint_disks_[host.address] : checkpoint_disk;
   SimulatedServer& server = servers_.emplace_back(network_, host, disk, checkpoints,
-                                                  ServerNodeOptions{info, 0, manager_addresses_, options_.limits});
+                                                  ServerNodeOptions{.info = info,
+                                                                    .manager_addresses = manager_addresses_,
+                                                                    .limits = options_.limits,
+                                                                    .min_restore_generation = min_restore_generation});
   servers_by_id_[info.id] = current_servers_[host.address] = &server;
   return server;
 }

@@ -50,10 +50,11 @@ struct SimulatedServer : VirtualProcess {
   /// Whether it has ended without saving its data.
   [[nodiscard]] bool has_crashed() const { return !is_alive() && !has_stopped; }
 
-  std::optional<TimePoint> stop_time;  // When it was asked to stop.
-  bool has_stopped = false;            // It has written its stop marker.
-  bool has_lost_files = false;         // Its disk has since returned old or empty.
-  bool is_replaced = false;            // A restore has replaced its cluster, so Cluster does not list it.
+  std::optional<TimePoint> stop_time;    // When it was asked to stop.
+  bool has_stopped = false;              // It has written its stop marker.
+  bool has_lost_files = false;           // Its disk has since returned old or empty.
+  bool is_replaced = false;              // A restore has replaced its cluster, so Cluster does not list it.
+  std::function<void()> on_replacement;  // Called once, when a manager tells it of that.
   ServerInfo info;
   HeapMemory memory;
   VirtualDisk& data_disk;
@@ -95,7 +96,7 @@ class Cluster {
   SimulatedServer& move_disk(SimulatedServer& server);
   void end_disk_faults();
   /// Crashes the process at the address of `server` if it is alive, and starts an empty one there.
-  SimulatedServer& restart_server(SimulatedServer& server);
+  SimulatedServer& restart_server(SimulatedServer& server, uint64_t min_restore_generation = 0);
   /// Starts a server on a new host under the name and the address of `server`, which keeps running.
   SimulatedServer& clone_server(const SimulatedServer& server);
   /// Makes each address lead to all hosts that use it.
@@ -106,7 +107,7 @@ class Cluster {
   void restart_managers();
   /// Tells the managers of a saved checkpoint that began in `map_version`.
   void record_checkpoint(ClusterId cluster_id, MapVersion map_version);
-  /// Stores the records of a new cluster that waits for the rows of `manifest`, as prepare_restore() does. The
+  /// Stores the records of a new cluster that waits for the rows of `manifest`, as a restore does. The
   /// processes keep running. Each manager starts again once it notices the new generation.
   void replace_cluster(const Manifest& manifest);
 
@@ -126,7 +127,8 @@ class Cluster {
   VirtualDisk checkpoint_disk;  // Shared by all servers.
 
  private:
-  SimulatedServer& start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured = false);
+  SimulatedServer& start_server(Host& host, const std::string& address, bool is_spare, bool is_misconfigured = false,
+                                uint64_t min_restore_generation = 0);
   Host& add_host() { return network_.get_host(fmt::format("s{}", current_servers_.size())); }
   void store_initial_records();
   void schedule_checkpoints();

@@ -1,5 +1,6 @@
 #include "faults/checkpoint_restore.h"
 
+#include "base/error.h"
 #include "base/test_hooks.h"
 #include "checkers/checkers.h"
 #include "checkpoint/loader.h"
@@ -32,6 +33,12 @@ void CheckpointRestore::replace_cluster() {
   const std::string directory = context_.random.draw_element(checkpoints)->options.directory;
   const std::vector<SimulatedServer*> old_servers = list_machines_with_own_address(context_.cluster);
   silence_old_cluster();
+  awaited_groups_ = list_awaited_groups(context_.cluster.get_map(), /*may_be_outdated=*/false);
+  std::vector<ServerInfo> old_infos(old_servers.size());
+  std::ranges::transform(old_servers, old_infos.begin(), &SimulatedServer::info);
+  const auto has_old_files = [](const SimulatedServer* server) { return server->has_lost_files; };
+  assumes_stopped_ = context_.random.draw_boolean() || !list_silent_names(awaited_groups_, old_infos).empty() ||
+                     std::ranges::any_of(old_servers, has_old_files);
   simulation_.replace_cluster(directory);
   workload.get_history().private_tables[kReplacedTableName] = {&workload.get_history().calls.front()};
   for (Worker* worker : replaced_workers_) schedule_replaced_call(*worker, 30);
@@ -44,10 +51,25 @@ void CheckpointRestore::replace_cluster() {
   do {
     load_checkpoint(directory);
   } while (context_.random.draw_boolean(20));
+  if (!assumes_stopped_) {
+    record_probe("restore_acknowledged");
+    simulation_.wait_until("the acknowledgements of the restore", [this] { return awaited_groups_.empty(); });
+  }
   VirtualStore::Records& records = context_.cluster.get_store().records;
   if (records[kOwnersKey] != encode_record(kOwnerDuringRestore)) throw Violation("restore: a manager has ended it");
   records[kOwnersKey] = encode_record(kRestoreOwner);
   context_.store_snapshots = {records};
+  if (context_.random.draw_boolean(80)) return;
+
+  // A loader that was paused resumes while the workers train.
+  simulation_.scheduler.run_for(context_.random.draw_duration(1ms, 300ms));
+  const Manifest manifest = read_manifest(context_.cluster.checkpoint_disk, directory);
+  try {
+    load_part(directory, manifest, context_.random.draw_integer(0, count_parts(manifest) - 1), "restore",
+              /*has_faults=*/false);
+  } catch (const Error&) {
+    record_probe("late_load_refused");
+  }
 }
 
 void CheckpointRestore::silence_old_cluster() {
@@ -81,17 +103,18 @@ void CheckpointRestore::silence_old_cluster() {
   if (!cut.sources.empty()) context_.add_temporary_rule(cut);
 }
 
-// A machine of the replaced cluster returns with its data directory, a surviving one only later.
+// A machine of the replaced cluster returns with its data directory, a surviving one once a manager reaches it.
 void CheckpointRestore::start_new_servers(const std::vector<SimulatedServer*>& old_servers) {
   Cluster& cluster = context_.cluster;
   for (SimulatedServer* server : old_servers) {
-    if (context_.random.draw_boolean(30)) continue;
     if (server->is_alive()) {
-      context_.schedule_undo([this, &cluster, server] {
-        context_.schedule_undo([&cluster, server] { cluster.restart_server(*server); });
-      });
-    } else {
-      cluster.restart_server(*server);
+      server->on_replacement = [this, server] {
+        record_probe("restart_in_place");
+        simulation_.scheduler.schedule_task(context_.random.draw_duration(1ms, 100ms),
+                                            [this, server] { start_successor(*server); });
+      };
+    } else if (!assumes_stopped_ || context_.random.draw_boolean(70)) {
+      start_successor(*server);
     }
   }
   const auto is_serving = [](const SimulatedServer* server) { return !server->info.starts_as_spare; };
@@ -99,29 +122,54 @@ void CheckpointRestore::start_new_servers(const std::vector<SimulatedServer*>& o
     cluster.add_server();
 }
 
+void CheckpointRestore::start_successor(SimulatedServer& server) {
+  const uint64_t min_generation = server.is_alive() ? server.nodes.front().get_map().origin.restore_generation + 1 : 0;
+  remove_ended_groups(awaited_groups_, {context_.cluster.restart_server(server, min_generation).info});
+}
+
+// Each share has its own loader. The command loads the parts that no server has.
 void CheckpointRestore::load_checkpoint(const std::string& directory) {
   Cluster& cluster = context_.cluster;
-  if (!tool_) tool_.emplace(simulation_.network, simulation_.network.get_host("restore"));
   const Manifest manifest = read_manifest(cluster.checkpoint_disk, directory);
-  const auto run_loop = [this](const ManagerCaller& /*managers*/, const Condition& condition) {
-    if (context_.random.draw_boolean(10)) inject_load_fault();
+  ShareResponses responses;
+  for (const SimulatedServer* server : cluster.list_live_servers()) {
+    ShareResponse& response = responses[server->info.id] = {.has_listed_files = true};
+    for (PartIndex part = 0; part < count_parts(manifest); ++part) {
+      if (context_.random.draw_boolean(30)) response.held_parts.push_back(part);
+    }
+  }
+  const SharePlan plan = plan_shares(count_parts(manifest), {}, responses);
+  for (const auto& [server, share] : plan.shares) {
+    for (const PartIndex part : share)
+      load_part(directory, manifest, part, "loader-" + cluster.get_server(server).get_host().address,
+                /*has_faults=*/true);
+  }
+  for (const PartIndex part : plan.unheld_parts) load_part(directory, manifest, part, "restore", /*has_faults=*/true);
+}
+
+void CheckpointRestore::load_part(const std::string& directory, const Manifest& manifest, PartIndex part,
+                                  const std::string& host, bool has_faults) {
+  Cluster& cluster = context_.cluster;
+  VirtualProcess& process =
+      loaders_.try_emplace(host, simulation_.network, simulation_.network.get_host(host)).first->second;
+  const auto run_loop = [&](const ManagerCaller& /*managers*/, const Condition& condition) {
+    if (has_faults && context_.random.draw_boolean(10)) inject_load_fault(process.get_host());
     simulation_.wait_until("the replies to the restore", condition);
   };
-  CheckpointLoader loader(tool_->get_loop(), cluster.get_manager_addresses(), cluster.get_map(), run_loop);
-  for (const std::vector<RangeFile>& copies : manifest.ranges) {
-    open_range_file(cluster.checkpoint_disk, directory, manifest, context_.random.draw_element(copies))
-        .read_rows(std::bind_front(&CheckpointLoader::load_records, &loader));
-    loader.flush_requests();
-  }
-  loader.load_sessions(manifest);
+  const ClusterMap map = cluster.get_map();
+  CheckpointLoader loader(process.get_loop(), cluster.get_manager_addresses(), map, run_loop);
+  if (part == manifest.ranges.size()) return loader.load_sessions(manifest);
+  open_range_file(cluster.checkpoint_disk, directory, manifest, context_.random.draw_element(manifest.ranges[part]))
+      .read_rows(std::bind_front(&CheckpointLoader::load_records, &loader));
+  loader.flush_requests();
 }
 
 // These faults end by themselves and lose no range, so the load must complete.
-void CheckpointRestore::inject_load_fault() {
+void CheckpointRestore::inject_load_fault(const Host& loader_host) {
   Random& random = context_.random;
   Cluster& cluster = context_.cluster;
   simulation_.scheduler.run_for(random.draw_duration(20us, 5ms));
-  context_.set_focus_host(random.draw_boolean() ? &tool_->get_host() : nullptr);
+  context_.set_focus_host(random.draw_boolean() ? &loader_host : nullptr);
   if (cluster.get_options().replica_count == 3 && cluster.is_repaired() && random.draw_boolean(20)) {
     SimulatedServer& server = context_.draw_server();
     if (context_.try_crash_server(server)) cluster.restart_server(server);
@@ -147,7 +195,10 @@ void CheckpointRestore::schedule_replaced_call(Worker& worker, int remaining_cou
     Random& random = context_.random;
     const auto ignore_result = [](const auto&... /*result*/) {};
     if (random.draw_boolean(80)) {
-      overwrite_rows(worker, ignore_result);
+      overwrite_rows(worker, [&worker, is_late = !assumes_stopped_ && awaited_groups_.empty()](const Status& status) {
+        if (is_late && status.is_ok())
+          throw Violation("restore: {} has pushed after the last acknowledgement", worker.get_record().address);
+      });
     } else if (random.draw_boolean()) {
       worker.get_session().request_tables(TableAction::kCreate, {kReplacedTableName, 1}, ignore_result);
     } else {

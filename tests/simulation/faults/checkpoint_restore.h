@@ -1,6 +1,8 @@
 #pragma once
 
+#include "checkpoint/restore_shares.h"
 #include "faults/fault.h"
+#include "membership/restore_acknowledgements.h"
 
 namespace chainps::simulation {
 
@@ -21,15 +23,21 @@ class CheckpointRestore {
   /// Ends the servers or makes them unreachable, and likewise some managers and workers.
   void silence_old_cluster();
   void start_new_servers(const std::vector<SimulatedServer*>& old_servers);
+  /// Restarts `server`, and counts its successor as an acknowledgement.
+  void start_successor(SimulatedServer& server);
   void load_checkpoint(const std::string& directory);
-  void inject_load_fault();
+  void load_part(const std::string& directory, const Manifest& manifest, PartIndex part, const std::string& host,
+                 bool has_faults);
+  void inject_load_fault(const Host& loader_host);
   void overwrite_rows(Worker& worker, Completion completion);
   void schedule_replaced_call(Worker& worker, int remaining_count);
 
   FaultContext& context_;
   Simulation& simulation_;
   std::vector<Worker*> replaced_workers_;
-  std::optional<VirtualProcess> tool_;
+  std::vector<AwaitedGroup> awaited_groups_;
+  bool assumes_stopped_ = false;
+  std::map<std::string, VirtualProcess> loaders_;  // By host, because a simulated host has one process.
 };
 
 }  // namespace chainps::simulation
