@@ -84,7 +84,6 @@ void Joiner::record_frame(const Buffer& frame) {
     };
     log_file_ =
         std::make_unique<LogWriter>(server_.transport, server_.directory, joiner_log_.add_file(config_), handle_sync);
-    log_file_->leave_free_space();  // No compaction bounds this file.
   }
   log_file_->append_frame(frame);
 }
@@ -170,7 +169,31 @@ void Joiner::abandon_copy() {
   server_.report_timer.fire_within(0s);
 }
 
+uint64_t Joiner::get_push_limit() const {
+  if (const LogPersistence* persistence = get_log()->get_persistence()) return persistence->get_push_limit();
+  if (!log_file_) return UINT64_MAX;
+  // With disk durability, the copy ends with a snapshot that releases no file, so the second must fit beside it.
+  const uint64_t live_bytes = std::max(count_live_bytes(*get_log()), former_log_ ? count_live_bytes(*former_log_) : 0);
+  return server_.directory.get_budget().get_push_limit(server_.is_durable() ? 2 * live_bytes : 0,
+                                                       /*awaits_snapshot=*/server_.is_durable());
+}
+
+void Joiner::report_push_limit() {
+  const uint64_t limit_bytes = get_push_limit();
+  if (std::exchange(reported_limit_bytes_, limit_bytes) == limit_bytes) return;
+  tail_->send_frame(
+      ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kPushLimit, LogIndex{limit_bytes}));
+}
+
+void Joiner::handle_tick() {
+  if (get_log() == nullptr) return;
+  report_push_limit();
+  // The end of a copy releases the joiner log.
+  if (reported_limit_bytes_ == 0) server_.directory.await_free_space(/*awaits_snapshot=*/!is_copy_abandoned_);
+}
+
 void Joiner::send_echo() {
+  report_push_limit();
   if (!has_all_rows_ && !is_copy_abandoned_) check_memory();
   echoed_index_ = std::max(echoed_index_, get_safe_index());
 

@@ -9,6 +9,7 @@ namespace chainps {
 
 /// A replica that is being filled from the tail's CopyStream. It echoes each entry before the tail may apply it, so
 /// it is in the acknowledgement path from the start. It echoes an entry that it writes to disk only after the sync.
+/// No compaction bounds its joiner log, so it reports a push limit like a member: see DiskAdmission.
 /// If its joiner log cannot be written, it echoes no further entry, and the range answers RETRY until the copy ends.
 /// If its rows do not fit in memory, it abandons the copy and asks to be replaced.
 ///
@@ -23,6 +24,7 @@ class Joiner final : public Role {
   Joiner& operator=(const Joiner&) = delete;
 
   void handle_link_frame(Link& link, Buffer frame) override;
+  void handle_tick() override;
   [[nodiscard]] ReplicaPhase get_phase() const override;
   [[nodiscard]] RangeLog* get_log() const override { return uses_former_member_ ? former_log_.get() : copy_.get(); }
   std::unique_ptr<RangeLog> release_log() override;
@@ -39,6 +41,8 @@ class Joiner final : public Role {
   /// Lets the tail send more chunks if there is memory for them.
   void check_memory();
   void abandon_copy();
+  [[nodiscard]] uint64_t get_push_limit() const;
+  void report_push_limit();
   void send_echo();
   void log_copy_end(std::string_view outcome) const;
 
@@ -56,6 +60,7 @@ class Joiner final : public Role {
   bool uses_former_member_ = false;
   std::unique_ptr<LogWriter> log_file_;  // This epoch's part of the joiner log, once that is on disk.
   LogIndex echoed_index_{};
+  uint64_t reported_limit_bytes_ = UINT64_MAX;
   uint64_t received_chunk_number_ = 0;
   uint64_t echoed_chunk_number_ = 0;
   std::optional<TimePoint> memory_deadline_;  // Set while the copy waits for memory.

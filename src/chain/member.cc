@@ -161,6 +161,14 @@ void Member::handle_link_frame(Link& link, Buffer frame) {
     handle_successor_frame(std::move(frame));
   } else if (get_frame_type(frame) == FrameType::kReplayRefusal) {
     log_->set_replay_log(nullptr);  // So that the next epoch copies the rows.
+  } else if (get_frame_type(frame) == FrameType::kPushLimit && is_tail()) {
+    uint64_t limit_bytes = DiskAdmission::kNoLimit;
+    for (CopyStream& stream : streams_) {
+      if (stream.uses_link(link)) stream.set_push_limit(to_underlying(get_header<ChainHeader>(frame).index));
+      limit_bytes = std::min(limit_bytes, stream.get_push_limit());
+    }
+    admission_.get_disk_admission().set_downstream_limit(limit_bytes);
+    report_push_limit();
   } else if (get_frame_type(frame) == FrameType::kStreamEcho) {
     for (CopyStream& stream : streams_) {
       if (stream.uses_link(link)) stream.handle_echo(frame);

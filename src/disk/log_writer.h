@@ -27,8 +27,6 @@ class LogWriter {
   /// a delay that paces the caller's retries.
   LogWriter(Transport& transport, DataDirectory& directory, DataFile file, std::function<void(LogWriter&)> on_sync);
 
-  /// See OutputFile::leave_free_space().
-  void leave_free_space() { records_.get_file().leave_free_space(); }
   void append_frame(Buffer frame);
   /// get_synced_index() returns at least `index` once all frames appended so far are durable.
   void request_sync(LogIndex index);

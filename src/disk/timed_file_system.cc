@@ -30,7 +30,6 @@ class TimedFileSystem::Output final : public OutputFile {
   Output(TimedFileSystem& parent, const std::string& path)
       : parent_(parent), file_(parent.file_system_.create_file(path)) {}
 
-  void leave_free_space() override { file_->leave_free_space(); }
   void append_bytes(Buffer bytes) override { file_->append_bytes(std::move(bytes)); }
   void sync_bytes(std::function<void(const Status&)> callback) override {
     file_->sync_bytes(parent_.measure_operation(std::move(callback)));

@@ -23,6 +23,21 @@ Status catch_file_error(const std::function<void()>& operation) {
   }
 }
 
+void check_free_space(const std::string& path, size_t byte_count, const SpaceReservation* reservation) {
+  // etcd allocates its log in files of 64 MB, and three members may share the disk.
+  constexpr uint64_t kMaxReservedBytes = 256 * kMiB;
+  const std::filesystem::space_info space = std::filesystem::space(path);
+  uint64_t reserved_bytes = std::min<uint64_t>(kMaxReservedBytes, space.capacity / 20);
+  if (struct stat status{};
+      reservation != nullptr && stat(path.c_str(), &status) == 0 && status.st_dev == reservation->get_device())
+    reserved_bytes += reservation->get_byte_count();
+  if (space.capacity == 0 || space.available >= reserved_bytes + byte_count) return;
+  throw_error(StatusCode::kIoError,
+              "cannot write {}: No space left on device, apart from {} bytes that are kept for other files, such as "
+              "the save of a stop",
+              path, reserved_bytes);
+}
+
 void write_content(decltype(write_file_atomically)* write_file, const std::string& path, const Buffer& content) {
   create_parent_directories(path);
   write_file(path, {reinterpret_cast<const char*>(content.data()), content.size()}, kPrivateFileMode);
@@ -102,10 +117,9 @@ class ThreadedFileSystem::Output final : public OutputFile {
     const size_t byte_count = std::exchange(batch_bytes_, 0);
     state_->queued_bytes += byte_count;
     if (leaves_free_space_) {
-      parent_.submit_job(
-          path_, [&parent = parent_, directory = parent_.find_directory(), state = state_, path = path_, byte_count] {
-            state->run_unless_failed([&] { parent.check_free_space(directory.get(), path, byte_count); });
-          });
+      parent_.submit_job(path_, [reservation = parent_.reservation_, state = state_, path = path_, byte_count] {
+        state->run_unless_failed([&] { check_free_space(path, byte_count, reservation); });
+      });
     }
     parent_.submit_job(path_, [state = state_, batch = std::exchange(batch_, {}), byte_count] {
       state->run_unless_failed([&] { state->file->append_buffers(batch); });
@@ -233,31 +247,6 @@ void ThreadedFileSystem::measure_free_bytes(const std::string& path, const std::
 uint64_t ThreadedFileSystem::subtract_reservation(uint64_t free_bytes) const {
   if (reservation_ == nullptr || !get_directory_ || free_bytes == UINT64_MAX) return free_bytes;
   return free_bytes - std::min(free_bytes, reservation_->get_byte_count());
-}
-
-void ThreadedFileSystem::check_free_space(const LockedDirectory* directory, const std::string& path,
-                                          size_t byte_count) const {
-  uint64_t free_bytes = 0;
-  uint64_t kept_bytes = 0;
-  bool has_reservation = reservation_ != nullptr;
-  if (directory != nullptr) {
-    free_bytes = directory->get_free_bytes();
-  } else {
-    // etcd allocates its log in files of 64 MB, and three members may share the disk.
-    constexpr uint64_t kMaxKeptBytes = 256 * kMiB;
-    const std::filesystem::space_info space = std::filesystem::space(path);
-    free_bytes = space.capacity > 0 ? space.available : UINT64_MAX;
-    kept_bytes = std::min<uint64_t>(kMaxKeptBytes, space.capacity / 20);
-    struct stat status{};
-    has_reservation =
-        has_reservation && stat(path.c_str(), &status) == 0 && status.st_dev == reservation_->get_device();
-  }
-  if (has_reservation) kept_bytes += reservation_->get_byte_count();
-  if (free_bytes >= kept_bytes + byte_count) return;
-  throw_error(StatusCode::kIoError,
-              "cannot write {}: No space left on device, apart from {} bytes that are kept for other files, such as "
-              "the save of a stop",
-              path, kept_bytes);
 }
 
 }  // namespace chainps

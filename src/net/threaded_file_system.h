@@ -48,8 +48,6 @@ class ThreadedFileSystem final : public FileSystem {
 
   /// `free_bytes` is that of the file system of the directory provider, or UINT64_MAX.
   [[nodiscard]] uint64_t subtract_reservation(uint64_t free_bytes) const;
-  /// Throws unless `byte_count` more bytes in `path` leave the space that other files need. It blocks.
-  void check_free_space(const LockedDirectory* directory, const std::string& path, size_t byte_count) const;
 
   EventLoop& loop_;
   DirectoryProvider get_directory_;

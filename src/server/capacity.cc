@@ -7,36 +7,77 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/log.h"
+#include "checkpoint/catalog.h"
+#include "checkpoint_tools/save.h"
 
 namespace chainps {
 namespace {
 
+namespace fs = std::filesystem;
+
 /// Of a file system that states no size, such as a ramfs. No sum or product with it overflows.
 constexpr uint64_t kUnlimitedDiskBytes = uint64_t{1} << 60;
 
-/// With disk durability, a replica's file doubles before its next snapshot, and a recovery keeps the earlier files.
-uint64_t get_disk_to_memory_ratio(Durability durability) { return durability == Durability::kDisk ? 5 : 2; }
-
-dev_t read_device(const std::string& path) {
+/// Returns the device of `path`, or of the directory in which it would be created.
+dev_t read_device(fs::path path) {
   struct stat status{};
-  if (stat(path.c_str(), &status) != 0) throw_errno("cannot stat {}", path);
+  for (path = fs::absolute(path); stat(path.c_str(), &status) != 0; path = path.parent_path()) {
+    if (!path.has_relative_path()) throw_errno("cannot stat {}", path.string());
+  }
   return status.st_dev;
+}
+
+bool has_periodic_checkpoints_on(dev_t device, const ClusterFile& cluster) {
+  return cluster.checkpoint_interval_s > 0 && read_device(cluster.checkpoint_directory) == device;
+}
+
+uint64_t compute_disk_to_memory_ratio(const ClusterFile& cluster, dev_t device) {
+  // With disk durability, a replica's file doubles before its next snapshot, and a recovery keeps the earlier files.
+  const uint64_t ratio = cluster.durability == Durability::kDisk ? 5 : 2;
+  if (!has_periodic_checkpoints_on(device, cluster)) return ratio;
+  const uint64_t checkpoint_count = kRetainedCheckpointCount + 1;
+  const uint64_t replicas_per_copy =
+      cluster.checkpoint_storage == CheckpointStorage::kShared ? cluster.replica_count : 1;
+  return ratio + (checkpoint_count + replicas_per_copy - 1) / replicas_per_copy;
 }
 
 uint64_t read_available_bytes(const DataDirectoryLock& directory) {
   return std::min(directory.get_directory()->get_free_bytes(), kUnlimitedDiskBytes);
 }
 
-uint64_t count_cluster_file_bytes(const DataDirectoryLock& directory) {
-  const ClusterId cluster = directory.get_configuration().map.cluster_id;
+/// Sums `count_bytes` over the entries of `directory`. Other processes change them meanwhile, so errors count as 0.
+uint64_t sum_entry_bytes(const fs::path& directory, const std::function<uint64_t(const fs::path&)>& count_bytes) {
   uint64_t byte_count = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(directory.get_options().path)) {
-    const auto name = DataFileName::parse_text(entry.path().filename().string());
-    std::error_code error;  // A rebuild reports an unreadable file.
-    const uint64_t file_bytes = name && name->cluster == cluster ? entry.file_size(error) : 0;
-    if (!error) byte_count += file_bytes;
-  }
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error))
+    byte_count += count_bytes(entry->path());
   return byte_count;
+}
+
+uint64_t read_file_bytes_on(dev_t device, const fs::path& path) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 && status.st_dev == device ? status.st_size : 0;
+}
+
+/// A server that has not joined a cluster yet has the id 0, and counts the files of any.
+uint64_t count_data_file_bytes(const fs::path& directory, ClusterId cluster, dev_t device) {
+  return sum_entry_bytes(directory, [&](const fs::path& path) {
+    const auto name = DataFileName::parse_text(path.filename().string());
+    return name && (name->cluster == cluster || cluster == ClusterId{}) ? read_file_bytes_on(device, path) : 0;
+  });
+}
+
+/// Counts the periodic checkpoints on `device`, and the files of the other servers in their default directories.
+uint64_t count_other_file_bytes(const ClusterFile& cluster, const DataDirectoryLock& directory, dev_t device) {
+  const uint64_t server_bytes = sum_entry_bytes(cluster.servers_directory, [&](const fs::path& path) {
+    const bool is_own = directory.get_directory()->is_at_path(path);
+    return is_own ? 0 : count_data_file_bytes(path, directory.get_configuration().map.cluster_id, device);
+  });
+  if (!has_periodic_checkpoints_on(device, cluster)) return server_bytes;
+  return server_bytes + sum_entry_bytes(cluster.checkpoint_directory, [&](const fs::path& path) {
+           const bool is_periodic = path.filename().string().starts_with(kAutomaticCheckpointPrefix);
+           return is_periodic ? sum_entry_bytes(path, std::bind_front(read_file_bytes_on, device)) : 0;
+         });
 }
 
 }  // namespace
@@ -64,26 +105,28 @@ DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server)
   return demand;
 }
 
-Capacity::Capacity(const CapacityOptions& options, const DataDirectoryLock& directory, Durability durability,
+Capacity::Capacity(const CapacityOptions& options, const ClusterFile& cluster, const DataDirectoryLock& directory,
                    MemorySource& memory)
     : options_(options),
-      durability_(durability),
+      durability_(cluster.durability),
       memory_(memory),
       directory_(directory),
       reservation_(read_device(directory.get_options().path)),
-      inherited_bytes_(count_cluster_file_bytes(directory)),
-      initial_free_bytes_(read_available_bytes(directory_)),
-      max_free_bytes_(initial_free_bytes_),
+      disk_to_memory_ratio_(compute_disk_to_memory_ratio(cluster, reservation_.get_device())),
+      inherited_bytes_(count_data_file_bytes(directory.get_options().path, directory.get_configuration().map.cluster_id,
+                                             reservation_.get_device())),
+      initial_free_bytes_(read_available_bytes(directory)),
+      available_bytes_(initial_free_bytes_ + inherited_bytes_ +
+                       count_other_file_bytes(cluster, directory, reservation_.get_device())),
       logged_limit_bytes_(memory.get_limit_bytes()) {
   if (!options.saves_replicas) {
-    if (durability == Durability::kDisk)
+    if (durability_ == Durability::kDisk)
       throw_error(StatusCode::kInvalidArgument, "--no-save needs durability \"memory\", but the cluster has \"disk\"");
     return;
   }
-  if (const uint64_t available_bytes = initial_free_bytes_ + inherited_bytes_;
-      options.disk_limit_bytes > available_bytes) {
+  if (options.disk_limit_bytes > available_bytes_) {
     write_warning("--disk-limit is {} bytes, but {:?} has space for {}, so a save may not fit",
-                  options.disk_limit_bytes, directory.get_options().path, available_bytes);
+                  options.disk_limit_bytes, directory.get_options().path, available_bytes_);
   }
   apply_disk_limit();
 }
@@ -99,29 +142,25 @@ void Capacity::update_limits(const DiskDemand& demand) {
   // Rows are hashed evenly, so the other servers of the file system need about as much.
   reservation_.set_byte_count(demand.unsaved_bytes * demand.server_count);
   max_server_count_ = std::max(max_server_count_, demand.server_count);
-  max_free_bytes_ = std::max(max_free_bytes_, read_available_bytes(directory_));
+  available_bytes_ = std::max(available_bytes_, read_available_bytes(directory_));
   apply_disk_limit();
 }
 
 uint64_t Capacity::get_disk_limit_bytes() const {
   if (options_.disk_limit_bytes > 0) return options_.disk_limit_bytes;
-  // With disk durability, the other servers' files stay too. Otherwise all files are deleted after the repair, and the
-  // space that they leave belongs to all servers.
-  const uint64_t initial_limit_bytes = durability_ == Durability::kDisk
-                                           ? inherited_bytes_ + initial_free_bytes_ / max_server_count_
-                                           : (inherited_bytes_ + initial_free_bytes_) / max_server_count_;
-  return std::max(initial_limit_bytes, max_free_bytes_ / max_server_count_);
+  // With disk durability the other servers always have files, which may be in directories that this one does not know.
+  const uint64_t own_bytes = durability_ == Durability::kDisk ? inherited_bytes_ : 0;
+  return std::max(available_bytes_ / max_server_count_, own_bytes + initial_free_bytes_ / max_server_count_);
 }
 
 void Capacity::apply_disk_limit() {
-  const uint64_t ratio = get_disk_to_memory_ratio(durability_);
-  memory_.set_savable_bytes(get_disk_limit_bytes() / ratio);
+  memory_.set_savable_bytes(get_disk_limit_bytes() / disk_to_memory_ratio_);
   const uint64_t limit_bytes = memory_.get_usage().limit_bytes;
   const auto [smaller, larger] = std::minmax(limit_bytes, logged_limit_bytes_);
   if (larger - smaller <= larger / 16) return;
   logged_limit_bytes_ = limit_bytes;
   write_log("the memory limit is {} bytes: the lower of --memory-limit {} and 1/{} of --disk-limit {}{}", limit_bytes,
-            memory_.get_limit_bytes(), ratio, get_disk_limit_bytes(),
+            memory_.get_limit_bytes(), disk_to_memory_ratio_, get_disk_limit_bytes(),
             options_.disk_limit_bytes == 0 && max_server_count_ > 1
                 ? fmt::format(", its share of a file system with {} servers", max_server_count_)
                 : "");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/cluster_file.h"
 #include "node/server_node.h"
 #include "os/space_reservation.h"
 #include "server/capacity_options.h"
@@ -23,15 +24,15 @@ DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server)
 ///
 /// Invariant: a server holds only what it can save, whatever made it take a replica. Every push, copy and restore
 /// already respects the memory limit, so that limit is lowered to a fraction of the disk limit, and the managers need
-/// not know about disks. The rest of the disk is for the margin of copies, joiner logs, synced entries and the snapshot
-/// that replaces another. Files that can grow without a bound, such as checkpoints, leave get_reservation() unused.
+/// not know about disks. The rest of the disk is for the margin of copies, joiner logs, synced entries, the snapshot
+/// that replaces another, and periodic checkpoints. Checkpoints and pushes leave get_reservation() unused.
 ///
-/// The default disk limit never falls when the disk fills, because the server's own checkpoints and synced files would
-/// then stop repairs. It rises when space is freed, as when the servers of a file system delete the files of a stop.
+/// The default disk limit counts the cluster's files as available, so that a restart does not lower it. It does not
+/// fall when the disk fills, which would stop repairs, but it rises when space is freed.
 class Capacity {
  public:
-  /// Lowers the limit of `memory`. The files of the directory's cluster count as available space.
-  Capacity(const CapacityOptions& options, const DataDirectoryLock& directory, Durability durability,
+  /// Lowers the limit of `memory`.
+  Capacity(const CapacityOptions& options, const ClusterFile& cluster, const DataDirectoryLock& directory,
            MemorySource& memory);
 
   /// See ServerInfo::file_system_id.
@@ -50,9 +51,10 @@ class Capacity {
   MemorySource& memory_;
   const DataDirectoryLock& directory_;
   SpaceReservation reservation_;
-  uint64_t inherited_bytes_;
+  uint64_t disk_to_memory_ratio_;
+  uint64_t inherited_bytes_;  // Of the files in the server's own directory.
   uint64_t initial_free_bytes_;
-  uint64_t max_free_bytes_;
+  uint64_t available_bytes_;  // To all servers of the file system together.
   /// Never falls: a server that has stopped leaves its files, although the map no longer lists it.
   uint32_t max_server_count_ = 1;
   uint64_t logged_limit_bytes_;

@@ -117,7 +117,7 @@ class ServerProcess::State {
     directory_.emplace(data_directory, options.cluster.durability, info.id);
     info.disk_id = directory_->get_disk_id();
     directory_->get_options().add_predecessors(info);
-    capacity_.emplace(options.capacity, *directory_, options.cluster.durability, memory_);
+    capacity_.emplace(options.capacity, options.cluster, *directory_, memory_);
     info.file_system_id = capacity_->get_file_system_id();
     id_ = info.id;
     info_ = info;

@@ -36,7 +36,7 @@ inline constexpr LogIndex kNextBatch{1};
 ///     kSync              successor       last entry
 ///     kDurable           successor       last entry that the sender and all members before it have synced
 ///     kAcknowledge       predecessor     last applied entry     as in kLogOffer
-///     kPushLimit         predecessor     bytes; see chain/disk_admission.h
+///     kPushLimit         predecessor     bytes; see chain/disk_admission.h. A joiner sends it to the tail
 ///     kRelayedReply      either side     GatewayAddress         a kReply frame
 ///     kCachedEntry       successor       request number         the entry's RequestHeader; see chain/relay_cache.h
 ///     kStreamBegin       joiner          last applied entry     RangeSnapshot
