@@ -27,6 +27,7 @@ CatalogEntry make_saved_entry(const std::string& directory, CheckpointOrigin ori
           .id = manifest.id,
           .unix_time_s = manifest.unix_time_s,
           .byte_count = manifest.count_bytes(),
+          .range_count = static_cast<uint32_t>(manifest.ranges.size()),
           .cluster_id = manifest.source.cluster_id,
           .map_version = manifest.source.map_version};
 }
@@ -50,6 +51,10 @@ void expire_predecessors(std::span<CatalogEntry> predecessors) {
 }
 
 }  // namespace
+
+bool CheckpointCatalog::is_released(ServerId server) const {
+  return find_element(released_servers, server, &ServerRelease::server) != nullptr;
+}
 
 const CatalogEntry* CheckpointCatalog::find_latest() const {
   return find_element(checkpoints, latest_directory, &CatalogEntry::directory);
@@ -109,11 +114,19 @@ Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointO
   if (old_entry != nullptr && old_entry->id == manifest.id) return {};
   // A periodic checkpoint that began later has been saved, and may have removed the files.
   if (origin == CheckpointOrigin::kPeriodic && (old_entry == nullptr || old_entry->state != kStarted)) return {};
-  const auto is_released = [&](const RangeFile& file) { return contains_value(released_servers, file.server); };
+  const auto may_have_left = [&](const RangeFile& file) {
+    const ServerRelease* release = find_element(released_servers, file.server, &ServerRelease::server);
+    return release != nullptr && release->map_version > manifest.source.map_version;
+  };
   for (const std::vector<RangeFile>& copies : manifest.ranges) {
-    if (is_shared || !std::ranges::all_of(copies, is_released)) continue;
+    if (is_shared || !std::ranges::all_of(copies, may_have_left)) continue;
     return make_status(StatusCode::kConflict, "only drained servers have range {} of {:?}; save another checkpoint",
                        to_underlying(copies.front().range), directory);
+  }
+  // After failures, a repair may use a drained server again. Its next exit needs another handover.
+  for (const RangeFile& file : manifest.ranges | std::views::join) {
+    if (!may_have_left(file))
+      std::erase_if(released_servers, [&](const ServerRelease& release) { return release.server == file.server; });
   }
   CatalogEntry entry = make_saved_entry(directory, origin, manifest);
   if (!is_shared) entry.holders = list_writers(manifest);

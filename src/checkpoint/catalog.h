@@ -31,6 +31,7 @@ struct CatalogEntry {
   CheckpointId parent{};  // The checkpoint whose rows it builds on, or 0 if it holds all rows itself, as all do now.
   int64_t unix_time_s = 0;
   uint64_t byte_count = 0;
+  uint32_t range_count = 0;
   ClusterId cluster_id{};
   MapVersion map_version{};
   /// The names of the servers that have files of it on their own disks, sorted. Empty with shared storage.
@@ -43,6 +44,13 @@ struct CatalogEntry {
   bool operator==(const CatalogEntry&) const = default;
 };
 
+struct ServerRelease {
+  ServerId server{};
+  MapVersion map_version{};  // In which it held no range.
+
+  bool operator==(const ServerRelease&) const = default;
+};
+
 inline constexpr size_t kRetainedCheckpointCount = 2;
 
 struct CheckpointCatalog {
@@ -53,10 +61,11 @@ struct CheckpointCatalog {
   std::string latest_directory;
   int64_t latest_unix_time_s = 0;
   /// Invariant: no saved checkpoint has the last copy of a file on these drained servers, so they may exit for good.
-  std::vector<ServerId> released_servers;
+  std::vector<ServerRelease> released_servers;
 
   static constexpr std::array kEarlierFieldCounts = {3, 3, 3};
 
+  [[nodiscard]] bool is_released(ServerId server) const;
   [[nodiscard]] const CatalogEntry* find_latest() const;
   [[nodiscard]] const CatalogEntry* find_last_periodic() const;
   /// Returns the error of the last periodic checkpoint that has ended, if that has failed.
@@ -71,7 +80,7 @@ struct CheckpointCatalog {
   void record_start(const std::string& directory);
   void record_failure(const std::string& directory, const std::string& error);
   /// Adds a manual checkpoint, or ends a periodic one, which expires all earlier periodic ones but the retained.
-  /// Returns kConflict, and changes nothing, if only released servers have some range.
+  /// Returns kConflict, and changes nothing, if some range is only on servers that were released since it began.
   [[nodiscard]] Status record_saved(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest,
                                     bool is_shared);
   /// `directory` is empty after the restore of an empty model.

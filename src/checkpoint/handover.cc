@@ -91,7 +91,7 @@ struct CheckpointHandover::Survey {
 HandoverServers::HandoverServers(const ClusterMap& map, const CheckpointCatalog& catalog) {
   for (const ServerRecord& record : map.servers) {
     const ServerId id = record.info.id;
-    if (contains_value(catalog.released_servers, id)) continue;
+    if (catalog.is_released(id)) continue;
     if (is_leaving(record)) {
       leaving.push_back(record.info);
       if (std::ranges::none_of(map.ranges,
@@ -116,11 +116,13 @@ void HandoverResult::apply_to_catalog(const HandoverServers& servers, const Clus
   std::set<std::string> released_names;
   for (const ServerInfo& server : servers.leaving) {
     if (!contains_value(servers.drained, server.id) || failures.contains(server.id)) continue;
-    catalog.released_servers.push_back(server.id);
+    catalog.released_servers.push_back({server.id, map.version});
     released_names.insert(server.name);
   }
   if (released_names.empty()) return;
-  std::erase_if(catalog.released_servers, [&](ServerId server) { return map.find_server(server) == nullptr; });
+  std::erase_if(catalog.released_servers, [&](const ServerRelease& release) {
+    return release.map_version <= map.version && map.find_server(release.server) == nullptr;
+  });
   for (const auto& [directory, names] : keepers) {
     std::vector<std::string>& holders = find_element(catalog.checkpoints, directory, &CatalogEntry::directory)->holders;
     if (holders.empty()) continue;  // Unknown.

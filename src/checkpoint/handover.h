@@ -25,8 +25,8 @@ struct HandoverServers {
 };
 
 struct HandoverResult {
-  std::vector<CatalogEntry> checkpoints;   // The saved ones, as the handover has read them from the catalog.
-  std::vector<ServerId> earlier_releases;  // Likewise.
+  std::vector<CatalogEntry> checkpoints;        // The saved ones, as the handover has read them from the catalog.
+  std::vector<ServerRelease> earlier_releases;  // Likewise.
   std::map<std::string, std::set<std::string>> keepers;  // By directory: the names of the servers that keep files.
   std::map<ServerId, Status> failures;                   // Of the leaving servers that may still have a last copy.
 

@@ -1,6 +1,7 @@
 #include "checkpoint/manifest.h"
 
 #include <charconv>
+#include <set>
 
 #include "base/error.h"
 #include "base/test_hooks.h"
@@ -61,6 +62,14 @@ std::optional<CheckpointId> parse_range_file_name(const std::string& name) {
                         name.find_first_of(std::string_view("/\0", 2)) == std::string::npos &&
                         std::from_chars(&name[kRangeFilePrefix.size()], &name.back(), id, 16).ec == std::errc{};
   return is_valid ? std::optional(CheckpointId{id}) : std::nullopt;
+}
+
+size_t count_ranges_with_file(CheckpointId checkpoint, const std::vector<std::string>& names) {
+  std::set<std::string> names_without_server;
+  for (const std::string& name : names) {
+    if (parse_range_file_name(name) == checkpoint) names_without_server.insert(name.substr(0, name.rfind('-')));
+  }
+  return names_without_server.size();
 }
 
 bool is_temporary_manifest_name(std::string_view name) {

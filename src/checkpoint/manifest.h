@@ -45,7 +45,7 @@ struct CheckpointServer {
   std::string address;
 };
 
-/// The cluster that wrote a checkpoint. A restore probes its servers if etcd has lost the map that lists them.
+/// The cluster that wrote a checkpoint. A restore waits for its servers if etcd has lost the map that lists them.
 struct CheckpointSource {
   std::vector<std::string> manager_addresses;
   uint64_t restore_generation = 0;
@@ -76,6 +76,8 @@ inline constexpr std::string_view kManifestName = "manifest.chainps";
 std::string get_range_file_name(CheckpointId checkpoint, const RangeFile& file);
 /// Returns nullopt unless `name` is a result of get_range_file_name().
 std::optional<CheckpointId> parse_range_file_name(const std::string& name);
+/// Returns the number of ranges of `checkpoint` that have a file among `names`.
+size_t count_ranges_with_file(CheckpointId checkpoint, const std::vector<std::string>& names);
 /// Whether `name` is that of the temporary file which an interrupted write of the manifest leaves.
 bool is_temporary_manifest_name(std::string_view name);
 

@@ -1,7 +1,9 @@
 #include <nlohmann/json.hpp>
 
+#include "base/containers.h"
 #include "base/text.h"
 #include "checkpoint/catalog.h"
+#include "checkpoint/file_calls.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/text_table.h"
@@ -11,7 +13,43 @@
 namespace chainps {
 namespace {
 
-std::string format_catalog_json(const CheckpointCatalog& catalog) {
+/// By directory: what the reachable servers list there, which crashes and users may have reduced.
+using FileStates = std::map<std::string, std::string_view>;
+
+FileStates survey_checkpoints(const ClusterFile& cluster, const CheckpointCatalog& catalog, Duration timeout) {
+  const std::vector<CatalogEntry> entries = catalog.list_saved();
+  const std::vector<ServerInfo> servers = fetch_status(cluster, timeout).list_reachable_servers();
+  std::vector<FileCall> calls;
+  for (const CatalogEntry& entry : entries) {
+    for (const ServerInfo& server : servers) {
+      calls.push_back({server, encode_message(ListFilesRequest{entry.directory})});
+    }
+  }
+  EventLoop loop(cluster.read_credentials());
+  for (const FileCallBatch batch(loop, calls, timeout); !batch.is_done();) loop.run_iteration(timeout);
+  FileStates states;
+  auto call = calls.begin();
+  for (const CatalogEntry& entry : entries) {
+    std::vector<std::string> names;
+    bool has_answer = false;
+    for (const auto end = call + std::ssize(servers); call != end; ++call) {
+      has_answer = has_answer || call->response.status.is_ok();
+      names.insert(names.end(), call->response.names.begin(), call->response.names.end());
+    }
+    const bool is_complete =
+        contains_value(names, kManifestName) && count_ranges_with_file(entry.id, names) >= entry.range_count;
+    if (!has_answer) {
+      states[entry.directory] = "unknown";
+    } else if (is_complete) {
+      states[entry.directory] = "present";
+    } else {
+      states[entry.directory] = names.empty() ? "missing" : "incomplete";
+    }
+  }
+  return states;
+}
+
+std::string format_catalog_json(const CheckpointCatalog& catalog, const FileStates& states) {
   using Document = nlohmann::ordered_json;
   // The entries of earlier releases have only a directory.
   const auto describe_number = [](auto value) { return value != 0 ? Document(value) : Document(); };
@@ -27,18 +65,20 @@ std::string format_catalog_json(const CheckpointCatalog& catalog) {
                         {"parent", describe_id(entry.parent)},
                         {"unix_time_s", describe_number(entry.unix_time_s)},
                         {"bytes", describe_number(entry.byte_count)},
+                        {"files", states.at(entry.directory)},
                         {"holders", entry.holders}});
   }
   return document.dump(2, ' ', /*ensure_ascii=*/false, Document::error_handler_t::replace) + "\n";
 }
 
-std::string format_catalog_text(const CheckpointCatalog& catalog) {
-  std::vector<Row> rows = {{"TIME", "ORIGIN", "SIZE", "HOLDERS", "LOCATION"}};
+std::string format_catalog_text(const CheckpointCatalog& catalog, const FileStates& states) {
+  std::vector<Row> rows = {{"TIME", "ORIGIN", "SIZE", "HOLDERS", "FILES", "LOCATION"}};
   for (const CatalogEntry& entry : catalog.list_saved()) {
     rows.push_back({entry.unix_time_s != 0 ? format_unix_time(entry.unix_time_s) : "-",
                     std::string(kCheckpointOriginNames.at(to_underlying(entry.origin))),
                     entry.byte_count != 0 ? format_bytes(entry.byte_count) : "-",
-                    entry.holders.empty() ? "-" : fmt::to_string(entry.holders.size()), entry.directory});
+                    entry.holders.empty() ? "-" : fmt::to_string(entry.holders.size()),
+                    std::string(states.at(entry.directory)), entry.directory});
   }
   if (rows.size() == 1) return "No checkpoint has been saved.\n";
   return fmt::format("Latest: {}\n{}", replace_control_characters(catalog.latest_directory), format_table(rows));
@@ -51,10 +91,11 @@ void add_catalog_command(CLI::App& app) {
   group.require_subcommand(1);
   const auto prints_json = std::make_shared<bool>();
   const auto list_checkpoints = [prints_json](const ClusterArguments& arguments) {
+    const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
     const CheckpointCatalog catalog =
-        call_manager<CatalogResponse>(ClusterFile::read(arguments.cluster_file), CatalogRequest{}, arguments.timeout)
-            .catalog;
-    fmt::print("{}", *prints_json ? format_catalog_json(catalog) : format_catalog_text(catalog));
+        call_manager<CatalogResponse>(cluster, CatalogRequest{}, arguments.timeout).catalog;
+    const FileStates states = survey_checkpoints(cluster, catalog, arguments.timeout);
+    fmt::print("{}", *prints_json ? format_catalog_json(catalog, states) : format_catalog_text(catalog, states));
   };
   add_cluster_command(group, "list", "List the saved checkpoints, oldest first", list_checkpoints)
       .add_flag("--json", *prints_json, "Print JSON, with the names of the holders");

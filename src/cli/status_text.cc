@@ -32,6 +32,7 @@ std::string format_summary(const StatusResponse& response) {
 std::string format_restore_steps(const StatusReport& report) {
   return fmt::format(
       "  # Restart the crashed servers first, or add --assume-stopped if their machines are off.\n"
+      "  # 'chainps checkpoints list' shows the earlier checkpoints.\n"
       "  chainps restore {} --cluster {}\n",
       quote_shell_word(report.response.checkpoint->directory), quote_shell_word(report.cluster_file));
 }

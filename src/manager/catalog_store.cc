@@ -41,7 +41,9 @@ void CatalogStore::report_status() {
   CheckpointStatus latest;
   if (const CatalogEntry* entry = catalog_.find_latest())
     latest = {entry->directory, (get_unix_time_s() - entry->unix_time_s) * 1s, entry->cluster_id, entry->map_version};
-  status_handler_(latest, {catalog_.get_periodic_error(), catalog_.released_servers, handover_bytes_, handover_error_});
+  CatalogStatus status{catalog_.get_periodic_error(), {}, handover_bytes_, handover_error_};
+  for (const ServerRelease& release : catalog_.released_servers) status.released_servers.push_back(release.server);
+  status_handler_(latest, status);
 }
 
 }  // namespace chainps

@@ -3,9 +3,11 @@
 import shutil
 from pathlib import Path
 
-from harness import read_metrics, wait_until
+import pytest
+from harness import Cluster, read_metrics, wait_until
 from test_command_outcomes import OWN_DISK
 from test_etcd_members import run_trainer
+from test_format_1 import copy_local_cluster
 from test_safe_drain import list_checkpoints
 
 
@@ -41,6 +43,40 @@ def test_manual_checkpoint_becomes_the_latest(cluster, tmp_path):
         cluster.run_command("checkpoint", "--output", tmp_path / "manual")
     assert list_locations(cluster, "manual") == [str(tmp_path / "manual")]
     cluster.wait_for_status(lambda status: status.get("checkpoint", {}).get("directory") == str(tmp_path / "manual"))
+
+
+def test_list_shows_which_files_the_servers_have(cluster, tmp_path):
+    cluster.start()
+    for name in ("present", "incomplete", "missing"):
+        cluster.run_command("checkpoint", "--output", tmp_path / name)
+    next((tmp_path / "incomplete").glob("range-*")).unlink()
+    shutil.rmtree(tmp_path / "missing")
+    assert [entry["files"] for entry in list_checkpoints(cluster)] == ["present", "incomplete", "missing"]
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_catalog_follows_the_data_directory(cluster, tmp_path, is_copied):
+    original = Cluster(tmp_path / "original")
+    original.start()
+    try:
+        run_trainer(original, 3)
+    finally:
+        original.stop()
+    original_files = sorted(original.data_directory.glob("checkpoints/*/*"))
+    (shutil.copytree if is_copied else shutil.move)(original.data_directory, cluster.data_directory)
+    cluster.start("--checkpoint-interval", 1)
+    inherited = cluster.data_directory / "checkpoints" / original_files[0].parent.name
+    wait_until(lambda: not inherited.exists())
+    assert all(Path(entry["location"]).parent == inherited.parent for entry in list_checkpoints(cluster))
+    assert sorted(original.data_directory.glob("checkpoints/*/*")) == (original_files if is_copied else [])
+
+
+def test_catalog_of_the_first_release_is_listed(namespace_cluster):
+    cluster = copy_local_cluster("crashed_cluster", namespace_cluster.directory / "data")
+    cluster.start()
+    entry = list_checkpoints(cluster)[0]  # That cluster was started from it.
+    assert entry["location"].endswith("/checkpoints/auto-20270108T101848.564101Z")
+    assert (entry["origin"], entry["unix_time_s"]) == ("restored", 1799403528)
 
 
 def test_status_shows_a_failing_periodic_checkpoint(namespace_cluster):

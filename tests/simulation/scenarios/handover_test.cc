@@ -21,7 +21,7 @@ class HandoverRun {
 
   [[nodiscard]] const std::vector<SimulatedServer*>& get_servers() const { return servers_; }
   [[nodiscard]] const Manifest& get_manifest() const { return checkpoints_.front()->coordinator.get_manifest(); }
-  [[nodiscard]] bool is_released(ServerId server) const { return contains_value(catalog_.released_servers, server); }
+  [[nodiscard]] bool is_released(ServerId server) const { return catalog_.is_released(server); }
   VirtualDisk& get_disk(ServerId server) { return scenario_.cluster.get_server(server).checkpoint_disk; }
   std::shared_ptr<VirtualDisk::File>& get_file(const RangeFile& file) {
     return get_disk(file.server).files.at(get_path(*checkpoints_.front(), file));
@@ -46,6 +46,7 @@ class HandoverRun {
   /// Adds a map in which the drain of `server` is complete.
   void drain_server(ServerId server) {
     ClusterMap map = maps_.back();
+    map.version = MapVersion{to_underlying(map.version) + 1};
     map.find_server(server)->is_drain_requested = true;
     for (RangeConfig& range : map.ranges) std::erase(range.members, server);
     maps_.push_back(std::move(map));

@@ -64,11 +64,20 @@ TEST(CheckpointCatalog, ARepeatedRequestChangesNothing) {
 }
 
 TEST(CheckpointCatalog, RefusesACheckpointOfReleasedServers) {
-  CheckpointCatalog catalog{.released_servers = {ServerId{1}, ServerId{2}}};
+  CheckpointCatalog catalog{.released_servers = {{ServerId{1}, MapVersion{5}}, {ServerId{2}, MapVersion{6}}}};
   EXPECT_EQ(catalog.record_saved("/a", kManual, make_catalog_manifest(1, {1, 2}), false).code, StatusCode::kConflict);
   EXPECT_THAT(catalog.checkpoints, IsEmpty());
   EXPECT_TRUE(catalog.record_saved("/b", kManual, make_catalog_manifest(2, {1, 2, 3}), false).is_ok());
   EXPECT_TRUE(catalog.record_saved("/c", kManual, make_catalog_manifest(3, {1}), /*is_shared=*/true).is_ok());
+}
+
+TEST(CheckpointCatalog, WithdrawsTheReleaseOfAServerThatHoldsRangesAgain) {
+  CheckpointCatalog catalog{.released_servers = {{ServerId{1}, MapVersion{5}}, {ServerId{2}, MapVersion{6}}}};
+  Manifest manifest = make_catalog_manifest(1, {1});
+  manifest.source.map_version = MapVersion{7};
+  EXPECT_TRUE(catalog.record_saved("/a", kManual, manifest, /*is_shared=*/false).is_ok());
+  EXPECT_FALSE(catalog.is_released(ServerId{1}));
+  EXPECT_TRUE(catalog.is_released(ServerId{2}));
 }
 
 TEST(CheckpointCatalog, ReportsAFailureUntilAPeriodicCheckpointIsSaved) {

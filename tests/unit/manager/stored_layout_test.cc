@@ -2,10 +2,10 @@
 // change: see wire/codec.h.
 #include <gtest/gtest.h>
 
+#include "checkpoint/catalog.h"
 #include "disk/configuration_file.h"
 #include "disk/log_writer.h"
 #include "disk/stop_marker.h"
-#include "manager/checkpoint_records.h"
 #include "range/range_state.h"
 #include "wire/chain_messages.h"
 #include "wire/sections.h"
@@ -61,7 +61,6 @@ TEST(StoredLayout, Version1) {
   EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(1)), "{*{8[{*1}]}}");
   EXPECT_EQ((describe_layout<Manifest, TableRecord>(1)), "{88[*][{8{88}}][[{48[1]88}]]}");
   EXPECT_EQ(describe_layout<CheckpointCatalog>(1), "{[{[1]4}][1]8}");
-  EXPECT_EQ(describe_layout<RestoreRecord>(1), "{(8)881}");
 }
 
 TEST(StoredLayout, Version2) {
@@ -72,7 +71,6 @@ TEST(StoredLayout, Version2) {
   EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(2)), "{*{8[{*1}]}{88}}");
   EXPECT_EQ((describe_layout<Manifest, TableRecord>(2)), "{88[*][{8{88}}][[{48[1]88}]]}");
   EXPECT_EQ(describe_layout<CheckpointCatalog>(2), "{[{[1]4}][1]8}");
-  EXPECT_EQ(describe_layout<RestoreRecord>(2), "{(8)881}");
 }
 
 TEST(StoredLayout, Version3) {
@@ -83,7 +81,6 @@ TEST(StoredLayout, Version3) {
   EXPECT_EQ((describe_layout<StoredConfiguration, ClusterMap, TableRecord>(3)), "{*{8[{*1}]8}{88}}");
   EXPECT_EQ((describe_layout<Manifest, TableRecord>(3)), "{88[*][{8{88}}][[{48[1]88}]][8]{[[1]]888[{[1][1]}]}}");
   EXPECT_EQ(describe_layout<CheckpointCatalog>(3), "{[{[1]4}][1]8}");
-  EXPECT_EQ(describe_layout<RestoreRecord>(3), "{(8)881}");
   EXPECT_EQ(describe_layout<StopMarker>(3), "{[{[1]8}]}");
 }
 
