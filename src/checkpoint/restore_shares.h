@@ -25,7 +25,7 @@ inline PartIndex count_parts(const Manifest& manifest) { return manifest.ranges.
 struct ShareRequest {
   static constexpr FrameType kType = FrameType::kShareRequest;
   uint64_t job_id = 0;
-  std::string location;
+  std::string location;  // Empty if the caller only checks that the server runs.
   CheckpointId checkpoint{};
   ClusterId target_cluster{};    // Receives the rows. With 0 they are only verified.
   std::vector<PartIndex> share;  // Replaces the previous one, unless it is empty.

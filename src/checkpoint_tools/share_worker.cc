@@ -212,6 +212,7 @@ ShareWorker::~ShareWorker() {
 }
 
 ShareResponse ShareWorker::answer_request(const ShareRequest& request, const ClusterMap& map) {
+  if (request.location.empty()) return {.has_listed_files = true};
   try {
     if (!threads_) threads_.emplace(thread_count_);
   } catch (const std::exception& error) {

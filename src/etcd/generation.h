@@ -3,17 +3,15 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <string_view>
 
 #include "etcd/keyspace.h"
 
 namespace chainps {
 
-/// Returns a new random value for kEtcdGenerationKey. No manager works on a suspended generation.
-std::string make_generation_token(bool is_suspended);
-bool is_generation_suspended(std::string_view token);
+/// Returns a new random value for kEtcdGenerationKey.
+std::string make_generation_token();
 
-/// The generation of etcd's records on which the threads of one manager, or one restore, work. Thread-safe.
+/// The generation of etcd's records on which the threads of one manager work. Thread-safe.
 ///
 /// Invariant: a process reads and writes only the records of the generation that it first saw. It would otherwise take
 /// a restored cluster for a rollback of its own, and write the replaced map and catalog back.

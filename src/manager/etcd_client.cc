@@ -74,7 +74,7 @@ StoreResult EtcdClient::replace_cluster(const std::string& expected_map_record, 
                                         const std::map<std::string, std::string>& records) {
   return call_with_retries([&](EtcdKeyspace& keyspace) {
     std::vector<nlohmann::json> operations = {
-        keyspace.make_put(kEtcdGenerationKey, make_generation_token(/*is_suspended=*/false)),
+        keyspace.make_put(kEtcdGenerationKey, make_generation_token()),
         keyspace.make_deletion(get_catalog_page_key(0), get_catalog_page_key(9) + '~')};
     // etcd refuses a transaction that deletes and writes one key.
     if (!records.contains(kOwnersKey))

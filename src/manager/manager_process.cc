@@ -116,10 +116,6 @@ void ManagerProcess::follow_generation(const ManagerOptions& options, EtcdClient
   etcd.accept_any_generation();
   const StoreResult token = etcd.read_record(kEtcdGenerationKey);
   throw_if_error(token.status);
-  if (is_generation_suspended(token.value)) {
-    if (std::exchange(state_, nullptr)) write_log("suspended until 'chainps restore' has replaced the cluster");
-    return;
-  }
   if (own_token) state_->refill_store(etcd, token.value);
   if (own_token && *own_token != token.value) {
     write_log("etcd's records have been replaced, so this manager starts again");

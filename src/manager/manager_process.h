@@ -42,10 +42,10 @@ class ManagerProcess {
  private:
   struct State;
 
-  /// Discards all that the manager knows if etcd has another generation, and starts again unless that is suspended.
+  /// Discards all that the manager knows if etcd has another generation, and starts again.
   void follow_generation(const ManagerOptions& options, EtcdClient& etcd);
 
-  std::unique_ptr<State> state_;  // Null while a restore replaces the cluster in etcd.
+  std::unique_ptr<State> state_;  // Null after a failed start in a new generation.
   std::jthread restore_watcher_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/test_hooks.h"
+
 namespace chainps {
 namespace {
 
@@ -28,6 +30,7 @@ bool has_related_server(const AwaitedGroup& group, const std::vector<ServerInfo>
 }  // namespace
 
 std::vector<AwaitedGroup> list_awaited_groups(const ClusterMap& map, bool may_be_outdated) {
+  if (is_bug_seeded("no_restore_acknowledgement")) return {};
   std::set<std::set<ServerId>> id_groups;
   if (may_be_outdated) {
     for (const ServerRecord& record : map.servers) id_groups.insert({record.info.id});

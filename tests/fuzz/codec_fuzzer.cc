@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "checkpoint/catalog.h"
 #include "checkpoint/messages.h"
+#include "checkpoint/restore_shares.h"
 #include "fuzz/fuzz_target.h"
 #include "unit/ring/test_maps.h"
 #include "wire/admin_messages.h"
@@ -45,6 +46,8 @@ void for_each_example(const Visitor& visitor) {
                                    SuspectList{.suspects = make_ids({1, 2})},
                                    ServiceSuspension{},
                                    RegistryRequest{},
+                                   ShareRequest{.share = {1}},
+                                   ShareResponse{.held_parts = {1}, .finished_parts = {{}}},
                                    RegistryUpdate{},
                                    CatalogRequest{.manifest = Manifest{.ranges = {{{}}}}},
                                    CatalogResponse{.catalog = {.checkpoints = {{.holders = {"server"}}}}},

@@ -74,7 +74,9 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "replica_loaded",
                             "reply_sent_along_chain",
                             "request_divided_after_split",
+                            "restart_in_place",
                             "restore",
+                            "restore_acknowledged",
                             "restore_with_survivors",
                             "row_created_during_copy",
                             "several_disks_replaced",
@@ -124,7 +126,7 @@ INSTANTIATE_TEST_SUITE_P(
                     "restore_beyond_cut", "stop_drops_joiner_log", "catch_up_keeps_stale_entry",
                     "catch_up_keeps_stale_suffix", "catch_up_skips_queued_entry", "replay_log_has_gap",
                     "oldest_cached_request", "no_synced_epoch", "drop_by_name", "creation_ignores_drops",
-                    "connected_session_expires"),
+                    "connected_session_expires", "no_restore_acknowledgement"),
     [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {
