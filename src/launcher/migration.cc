@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/containers.h"
+#include "checkpoint_tools/directory.h"
+#include "checkpoint_tools/save.h"
 #include "disk/data_directory.h"
 #include "etcd/configuration.h"
 
@@ -24,6 +26,23 @@ constexpr const char* kExternalBackupPrefix = "chainps-recovery-";
 std::vector<fs::path> list_entries(const fs::path& directory) {
   return is_directory(directory) ? std::vector<fs::path>(fs::directory_iterator(directory), {})
                                  : std::vector<fs::path>();
+}
+
+/// Returns the newest checkpoint of a model that was lost while it served, or else the one that it had loaded.
+std::string find_latest_checkpoint(const fs::path& data_directory, const nlohmann::json& model) {
+  std::vector<fs::path> directories = list_entries(data_directory / ClusterFile{}.checkpoint_directory);
+  std::ranges::sort(directories, std::greater());
+  for (const fs::path& directory : directories) {
+    try {
+      if (directory.filename().native().starts_with(kAutomaticCheckpointPrefix) &&
+          CheckpointDirectory(directory).get_manifest().unix_time_s >= model.at("start_unix_time_s")) {
+        return directory.lexically_relative(data_directory);
+      }
+    } catch (const Error&) {
+      continue;  // It is incomplete or damaged.
+    }
+  }
+  return model.value("checkpoint", "");
 }
 
 /// The files that the interrupted recovery has written are set aside, as an operator may have added some of them.
@@ -70,7 +89,8 @@ void migrate_record(const fs::path& data_directory, nlohmann::json& record) {
 
   record["format_version"] = 3;
   record["phase"] = state == "saved" ? "empty" : has_served ? "started" : state.empty() ? "empty" : "lost";
-  record["pending_checkpoint"] = record["phase"] == "started" ? "" : model.value("checkpoint", "");
+  record["pending_checkpoint"] = state == "saved" ? model.at("checkpoint") : "";
+  if (record["phase"] == "lost") record["pending_checkpoint"] = find_latest_checkpoint(data_directory, model);
   record["has_recovery_backup"] = record.value("is_recovering", false) && exists(data_directory / kBackupName);
   record["boot_id"] = record.value("boot_id", read_boot_id());
   record["directory_id"] = "";

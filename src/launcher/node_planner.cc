@@ -114,6 +114,7 @@ ProcessSpec make_process_spec(const fs::path& cluster_file, const LocalClusterOp
   if (node.role != NodeRole::kServer) {
     command.push_back(fmt::format("--index={}", index));
     if (node.role == NodeRole::kManager) command.emplace_back("--no-etcd");
+    if (node.role == NodeRole::kManager && options.allows_unsaved_model) command.emplace_back("--allow-unsaved-model");
     return spec;
   }
   const uint32_t thread_count =

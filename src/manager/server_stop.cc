@@ -20,12 +20,6 @@ bool has_stopped(const StatusResponse& status, const ServerStatus& server) {
 
 /// Throws if `server` can be expected not to finish its stop.
 void check_stop_progress(const ServerStatus& server, Duration timeout) {
-  if (!server.stop_error.empty() && server.stop_phase == StopPhase::kRunning) {
-    throw_error(StatusCode::kIoError,
-                "server {:?} keeps running, because {}. Start the servers that have stopped, save a checkpoint, and "
-                "then stop this one with a signal",
-                server.info.name, server.stop_error);
-  }
   if (!server.stop_error.empty()) {
     throw_error(StatusCode::kIoError, "server {:?} cannot save its replicas, and retries while a range needs them: {}",
                 server.info.name, server.stop_error);
@@ -52,9 +46,11 @@ StatusResponse stop_running_servers(const ClusterFile& cluster, Duration timeout
       const ServerId id = server.info.id;
       const bool is_saving = server.stop_phase == StopPhase::kSaving && !status.map.has_crashed(id);
       is_any_saving = is_any_saving || is_saving;
+      // After a crash, the other members' saves decide the outcome.
+      const bool is_awaited = asked_servers.contains(id) && !status.map.has_crashed(id);
       if (has_stopped(status, server)) {
         stopped_count += asked_servers.count(id);
-      } else if (server.is_reachable || is_saving || status.map.is_available(id) || asked_servers.contains(id)) {
+      } else if (server.is_reachable || is_saving || status.map.is_available(id) || is_awaited) {
         request.servers.push_back(id);
         if (asked_servers.contains(id)) check_stop_progress(server, timeout);
       }

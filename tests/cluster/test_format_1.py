@@ -26,7 +26,7 @@ CRASHED_CLUSTER_ROWS = {
 def copy_local_cluster(name, directory, fixture_directory=FIXTURE_DIRECTORY):
     """Copies a stored data directory, and supplies the paths and credentials that it lacks."""
     run_chainps("init", "--output", directory, "--managers", "127.0.0.1,b,c", "--servers", 3)
-    shutil.copytree(fixture_directory / name, directory, dirs_exist_ok=True)
+    shutil.copytree(fixture_directory / name, directory, symlinks=True, dirs_exist_ok=True)
     (directory / "logs").mkdir()
     for path in directory.glob("*.json"):
         template = string.Template(path.read_text())
@@ -47,7 +47,7 @@ def test_crashed_cluster_continues_with_every_push(namespace_cluster, is_etcd_wi
     if is_etcd_wiped:
         for index in range(3):
             shutil.rmtree(cluster.data_directory / f"etcd/etcd-{index}")
-    cluster.start()
+    cluster.start(ranges=2)
     assert cluster.get_status()["cluster_id"] == "cb3e37df225ca8a3"
     with chainps.connect(cluster.file, "trainer") as client:
         assert client.last_step == 3

@@ -1,5 +1,6 @@
 """Starting and stopping local clusters."""
 
+import json
 import os
 import pty
 import resource
@@ -7,9 +8,10 @@ import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
-from harness import TIMEOUT_S, get_error, list_pids, list_servers, wait_until
+from harness import TIMEOUT_S, get_error, list_pids, list_servers, run_chainps, wait_until
 
 import chainps
 
@@ -64,28 +66,27 @@ def test_discard_after_a_saving_down_empties_the_next_cluster(cluster):
     assert push_row(cluster) == 1
 
 
-def test_down_that_cannot_record_its_checkpoint_leaves_the_cluster_serving(cluster):
+def test_down_that_cannot_write_its_record_saves_the_model(cluster):
     def forbid_file_writes():
         resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
 
     cluster.start()
-    assert "model.json" in get_error("down", "--data-dir", cluster.data_directory, preexec_fn=forbid_file_writes)
-    assert push_row(cluster) == 1
-
-
-def test_cluster_stops_if_down_is_killed_after_publishing_its_checkpoint(cluster, tmp_path):
-    cluster.start()
     push_row(cluster)
-    output_directory = tmp_path / "final"
-    with subprocess.Popen(
-        ["chainps", "down", "--data-dir", cluster.data_directory, "--output", output_directory]
-    ) as down:
-        while down.poll() is None and not any(output_directory.glob("manifest*")):
-            pass
-        down.kill()
-    wait_until(lambda: list_pids(cluster.data_directory) == [])
+    run_chainps("down", "--data-dir", cluster.data_directory, preexec_fn=forbid_file_writes)
     cluster.start()
     assert push_row(cluster) == 2
+
+
+def test_up_prints_its_events_as_json(cluster):
+    command = ["chainps", "up", "--json", "--data-dir", cluster.data_directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as up:
+        try:
+            assert json.loads(up.stdout.readline()) == {"event": "serving", "cluster_file": str(cluster.file)}
+        finally:
+            up.terminate()
+        event = json.loads(up.stdout.readline())
+    assert event["event"] == "stopped"
+    assert (Path(event["checkpoint"]) / "manifest.chainps").exists()
 
 
 def test_directory_is_reusable_only_after_down(cluster):

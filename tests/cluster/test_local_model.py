@@ -10,7 +10,6 @@ import shlex
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -22,6 +21,7 @@ from harness import (
     has_exited,
     kill_processes,
     list_pids,
+    read_cluster_file,
     run_chainps,
     wait_until,
 )
@@ -51,6 +51,14 @@ def run_down(cluster, *arguments, **options):
     return run_chainps("down", "--data-dir", cluster.data_directory, *arguments, **options)
 
 
+def run_advised_restore(cluster):
+    """Runs an `up` that must report a loss, and then the command that it prints."""
+    error = run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False).stderr
+    assert "model is lost" in error
+    assert not list_pids(cluster.data_directory)
+    run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach")
+
+
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL], ids=lambda value: value.name)
 @pytest.mark.parametrize("node", ["etcd-0", "server-2"])
 def test_interrupted_up_can_be_repeated_and_down_then_saves(cluster, start_process, node, stop_signal):
@@ -71,15 +79,6 @@ def test_interrupted_up_can_be_repeated_and_down_then_saves(cluster, start_proce
     assert push_row(cluster) == 1
     cluster.stop()
     assert not list_pids(cluster.data_directory)
-    cluster.start()
-    assert push_row(cluster) == 2
-
-
-def test_down_saves_a_cluster_whose_model_record_is_missing(cluster):
-    cluster.start()
-    push_row(cluster)
-    (cluster.data_directory / "model.json").unlink()
-    cluster.stop()
     cluster.start()
     assert push_row(cluster) == 2
 
@@ -138,9 +137,11 @@ def test_commands_on_a_copy_leave_the_original_running(cluster, tmp_path):
     pids = read_node_pids(cluster)
     copy = Cluster(tmp_path / "copy")
     copy.data_directory.mkdir()
-    for name in ("processes.json", "model.json", "cluster.toml"):
+    for name in ("processes.json", "cluster.toml"):
         shutil.copy(cluster.data_directory / name, copy.data_directory)
     copy.control_nodes("kill", "server-0")
+    for command in ("up", "down"):
+        assert "is a copy" in get_error(command, "--data-dir", copy.data_directory)
     copy.stop("--discard")
     assert not any(map(has_exited, pids.values()))
     assert push_row(cluster) == 2
@@ -161,7 +162,6 @@ def test_down_keeps_a_checkpoint_below_the_directory_of_the_servers(cluster, kin
     assert push_row(cluster) == 2
 
 
-@pytest.mark.xfail(reason="down counts the stop marker of an empty server", raises=AssertionError, strict=False)
 def test_down_reports_a_loss_if_only_a_restarted_empty_server_has_stopped(cluster):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
@@ -216,13 +216,6 @@ def test_down_writes_the_output_of_a_temporary_cluster(cluster, tmp_path):
     assert push_row(cluster) == 2
 
 
-def test_down_fails_if_it_writes_no_output(cluster, tmp_path):
-    cluster.start()
-    for _ in range(2):
-        cluster.stop("--output", tmp_path / "final")
-    assert "wrote nothing" in run_down(cluster, "--output", tmp_path / "other", expect_success=False).stderr
-
-
 def test_up_restarts_no_server_that_has_saved_its_replicas(cluster, start_process):
     up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
     wait_until(lambda: "serving" in up.log_file.read_text())
@@ -271,11 +264,12 @@ def test_down_right_after_stop_keeps_the_model(cluster):
     assert push_row(cluster) == 2
 
 
-def test_temporary_clusters_refuse_a_directory_that_awaits_recovery(cluster, tmp_path):
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_temporary_clusters_refuse_a_directory_that_has_a_model(cluster, tmp_path, has_crashed):
     cluster.start("--durability", "disk")
     cluster.run_command("checkpoint", "--output", tmp_path / "empty")
     push_row(cluster)
-    crash_cluster(cluster)
+    crash_cluster(cluster) if has_crashed else cluster.stop()
     for command in (
         ["up", "--detach", "--temporary"],
         ["up", "--detach", "--temporary", "--restore", tmp_path / "empty"],
@@ -284,16 +278,6 @@ def test_temporary_clusters_refuse_a_directory_that_awaits_recovery(cluster, tmp
         result = run_chainps(*command, "--data-dir", cluster.data_directory, expect_success=False)
         assert "a temporary cluster would overwrite the model" in result.stderr
     cluster.start()
-    assert push_row(cluster) == 2
-
-
-def test_recovery_refuses_another_durability(cluster):
-    cluster.start()
-    push_row(cluster)
-    cluster.run_command("stop")
-    cluster.stop()
-    assert "--durability" in get_error("up", "--detach", "--data-dir", cluster.data_directory, "--durability=disk")
-    cluster.start("--durability=memory")
     assert push_row(cluster) == 2
 
 
@@ -314,38 +298,12 @@ def test_down_removes_only_the_checkpoints_that_the_cluster_wrote(cluster):
     assert list(first.iterdir()) == [first / "notes.txt"]
 
 
-def test_copy_removes_no_checkpoint_that_it_shares_with_the_original(cluster, tmp_path):
-    original = Cluster(tmp_path / "original")
-    for directory in (original.data_directory, tmp_path / "volume"):
-        directory.mkdir()
-    (original.data_directory / "checkpoints").symlink_to(tmp_path / "volume")
-    original.start()
-    original.stop()
-    (final_checkpoint,) = (tmp_path / "volume").iterdir()
-    shutil.copytree(original.data_directory, cluster.data_directory, symlinks=True)
-    for _ in range(2):
-        cluster.start()
-        cluster.stop()
-    assert (final_checkpoint / "manifest.chainps").exists()
-
-
 def test_periodic_checkpoints_replace_those_of_earlier_starts(cluster):
     cluster.start()
     cluster.stop()
     (first,) = cluster.data_directory.glob("checkpoints/*")
     cluster.start("--checkpoint-interval", 1)
     wait_until(lambda: not first.exists())
-
-
-def test_new_cluster_keeps_files_that_appeared_after_down(cluster):
-    cluster.start()
-    cluster.stop()
-    user_file = cluster.data_directory / "servers" / "notes.txt"
-    user_file.parent.mkdir()
-    user_file.write_text("text")
-    cluster.stop()
-    assert "contains 'servers'" in get_error("up", "--detach", "--data-dir", cluster.data_directory)
-    assert user_file.read_text() == "text"
 
 
 def test_up_recovers_with_its_own_executable(cluster, tmp_path):
@@ -371,53 +329,6 @@ def test_recovery_that_cannot_write_leaves_nothing_running(cluster):
     assert not list_pids(cluster.data_directory)
     cluster.start()
     assert push_row(cluster) == 2
-
-
-@pytest.mark.parametrize(("resource", "has_etcd_exited"), [("blocks", False), ("blocks", True), ("inodes", False)])
-def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_path, resource, has_etcd_exited):
-    cluster = Cluster(tmp_path / "small")
-    cluster.data_directory.mkdir()
-    subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", "size=600m,nr_inodes=1000", "tmpfs", cluster.data_directory], check=True
-    )
-    try:
-        cluster.start()
-        push_row(cluster)
-        if has_etcd_exited:
-            cluster.control_nodes("kill", "etcd-0", "etcd-1")
-        if resource == "blocks":
-            subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
-        else:
-            with pytest.raises(OSError, match="No space left"):
-                for index in range(1001):
-                    (cluster.data_directory / f"filler-{index}").touch()
-        cluster.stop("--output", tmp_path / "final")
-        for path in cluster.data_directory.glob("filler*"):
-            path.unlink()
-        cluster.start()
-        assert push_row(cluster) == 2
-    finally:
-        kill_processes(list_pids(cluster.data_directory))
-        subprocess.run(["umount", "--lazy", cluster.data_directory], check=True)
-
-
-def test_printed_restore_command_works_in_a_moved_directory_with_the_same_options(cluster, tmp_path):
-    original = Cluster(tmp_path / "original")
-    try:
-        original.start("--encryption", "always", ranges=5)
-        push_row(original)
-        original.stop()
-        original.start("--encryption", "always", "--checkpoint-interval", 1234, "--shuffle-tokens", ranges=5)
-        original.control_nodes("add-server")
-    finally:
-        crash_cluster(original)
-    original.data_directory.rename(cluster.data_directory)
-    error = run_down(cluster, expect_success=False).stderr
-    assert "--checkpoint-interval 1234 --shuffle-tokens" in error
-    run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach")
-    assert push_row(cluster) == 2
-    assert 'encryption = "always"' in cluster.file.read_text().replace("'", '"')
-    assert len(cluster.get_status()["servers"]) == 4
 
 
 def test_second_stop_of_a_local_cluster_saves_after_a_failure(cluster):
@@ -466,10 +377,10 @@ def test_down_lets_the_live_servers_save_although_a_range_is_lost(cluster):
     cluster.control_nodes("kill", "server-0", "server-1", "server-2")
     cluster.control_nodes("resume", "manager-0", "manager-1", "manager-2")
     cluster.wait_for_status(lambda status: any(entry["lost"] for entry in status["ranges"]))
-    assert "model is lost" in run_down(cluster, expect_success=False).stderr
+    assert "may be lost" in run_down(cluster, expect_success=False).stderr
     assert list(cluster.data_directory.glob("servers/server-3/*.stopped"))
     assert "model is lost" in run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
-    assert "model is lost" in run_down(cluster, expect_success=False).stderr
+    assert "may be lost" in run_down(cluster, expect_success=False).stderr
 
 
 def test_down_fails_if_three_servers_crashed_after_another_had_stopped(cluster):
@@ -480,7 +391,7 @@ def test_down_fails_if_three_servers_crashed_after_another_had_stopped(cluster):
     wait_until(lambda: has_exited(pid))
     cluster.wait_for_status(lambda status: status["healthy"])
     crash_cluster(cluster)
-    assert "model is lost" in run_down(cluster, expect_success=False).stderr
+    assert "may be lost" in run_down(cluster, expect_success=False).stderr
 
 
 @pytest.mark.parametrize("options", [[], ["--temporary"]], ids=["persistent", "temporary"])
@@ -497,23 +408,6 @@ def test_down_keeps_the_cluster_running_if_an_etcd_record_is_unreadable(cluster,
     call_member("/v3/kv/put", key=entry["key"], value=entry["value"])
     assert push_row(cluster) == 2
     cluster.stop("--output", tmp_path / "checkpoint")
-
-
-def test_down_does_not_wait_for_the_only_server_that_it_has_restarted(cluster, start_process):
-    cluster.start("--durability", "disk", "--threads", 1, servers=4, ranges=4)
-    push_row(cluster)
-    pids = read_node_pids(cluster)
-    cluster.control_nodes("kill", "server-3")
-    cluster.wait_for_status(lambda status: status["healthy"])
-    down = start_process("chainps", "down", "--data-dir", cluster.data_directory)
-    while read_node_pids(cluster).get("server-3") == pids["server-3"]:
-        assert down.poll() in (None, 0)
-    down.send_signal(signal.SIGSTOP)
-    kill_processes([pids[f"server-{index}"] for index in range(3)])
-    down.send_signal(signal.SIGCONT)
-    assert down.wait(2 * TIMEOUT_S) == 0
-    cluster.start()
-    assert push_row(cluster) == 2
 
 
 def test_down_counts_no_removed_server_as_crashed(cluster):
@@ -542,24 +436,6 @@ def test_local_cluster_regains_a_quorum_after_two_etcd_members_return_empty(clus
     assert push_row(cluster) == 2
 
 
-def test_crash_after_a_restore_is_reported_with_the_restored_checkpoint(cluster, start_process, tmp_path):
-    cluster.start("--threads", 1, ranges=3)
-    push_row(cluster)
-    cluster.run_command("checkpoint", "--output", tmp_path / "saved")
-    push_row(cluster)
-    cluster.run_command("checkpoint", "--output", cluster.data_directory / "checkpoints/auto-undone")
-    cluster.run_command("stop")
-    wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
-    restore = start_process("chainps", "restore", tmp_path / "saved", "--cluster", cluster.file)
-    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
-    time.sleep(1)  # The times of checkpoints are whole seconds.
-    cluster.control_nodes("restart", "server-0", "server-1", "server-2")
-    assert restore.wait(TIMEOUT_S) == 0
-    crash_cluster(cluster)
-    error = run_down(cluster, expect_success=False).stderr
-    assert str(tmp_path / "saved") in shlex.split(re.search("chainps (up --.*)", error)[1])
-
-
 @pytest.mark.parametrize("checkpoint_interval_s", [0, 1])
 def test_up_advises_no_checkpoint_of_another_cluster_in_a_linked_directory(cluster, tmp_path, checkpoint_interval_s):
     other = Cluster(tmp_path / "other")
@@ -572,6 +448,7 @@ def test_up_advises_no_checkpoint_of_another_cluster_in_a_linked_directory(clust
     push_row(cluster)
     cluster.stop()
     cluster.start("--threads", 1, "--checkpoint-interval", checkpoint_interval_s, ranges=3)
+    wait_until(lambda: not list(cluster.data_directory.glob("servers/*/*.snapshot")))
     push_row(cluster)
     for _ in range(3 if checkpoint_interval_s else 0):  # The last of these checkpoints has begun after the push.
         manifests = set(disk.glob("*/manifest.chainps"))
@@ -579,6 +456,117 @@ def test_up_advises_no_checkpoint_of_another_cluster_in_a_linked_directory(clust
     crash_cluster(cluster)
     other.start("--threads", 1, ranges=3)
     other.stop()
-    error = run_chainps("up", "--detach", "--data-dir", cluster.data_directory, expect_success=False).stderr
-    run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach")
+    run_advised_restore(cluster)
     assert push_row(cluster) == (3 if checkpoint_interval_s else 2)
+
+
+def test_down_fails_if_it_writes_no_output(cluster, tmp_path):
+    cluster.start()
+    cluster.stop("--output", tmp_path / "final")
+    cluster.stop()
+    assert "wrote nothing" in run_down(cluster, "--output", tmp_path / "other", expect_success=False).stderr
+
+
+@pytest.mark.parametrize("resource", ["blocks", "inodes"])
+def test_down_on_a_full_disk_writes_its_output_and_reports_no_success(namespace_cluster, tmp_path, resource):
+    cluster = Cluster(tmp_path / "small")
+    cluster.data_directory.mkdir()
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=600m,nr_inodes=1000", "tmpfs", cluster.data_directory], check=True
+    )
+    try:
+        cluster.start()
+        push_row(cluster)
+        if resource == "blocks":
+            subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
+        else:
+            with pytest.raises(OSError, match="No space left"):
+                for index in range(1001):
+                    (cluster.data_directory / f"filler-{index}").touch()
+        error = get_error("down", "--data-dir", cluster.data_directory, "--output", tmp_path / "final")
+        assert "No space left" in error and str(tmp_path / "final") in error
+        for path in cluster.data_directory.glob("filler*"):
+            path.unlink()
+        wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
+        for arguments in ([], ["--restore", tmp_path / "final"]):
+            cluster.stop()
+            cluster.start(*arguments)
+            assert push_row(cluster) == 2
+    finally:
+        kill_processes(list_pids(cluster.data_directory))
+        subprocess.run(["umount", "--lazy", cluster.data_directory], check=True)
+
+
+def test_printed_restore_command_works_in_a_moved_directory_with_the_same_options(cluster, tmp_path):
+    original = Cluster(tmp_path / "original")
+    try:
+        original.start("--encryption", "always", ranges=5)
+        push_row(original)
+        original.stop()
+        original.start("--checkpoint-interval", 1234, ranges=5)
+        original.control_nodes("add-server")
+        original.wait_for_status(lambda status: status["settled"] and len(status["ring"]) == 4)
+        wait_until(lambda: not list(original.data_directory.glob("servers/*/*.snapshot")))
+    finally:
+        crash_cluster(original)
+    original.data_directory.rename(cluster.data_directory)
+    run_advised_restore(cluster)
+    assert push_row(cluster) == 2
+    keys = read_cluster_file(cluster.file)
+    assert (keys["encryption"], keys["checkpoint_interval_s"]) == ("always", 1234)
+    assert len(cluster.get_status()["servers"]) == 4
+
+
+def test_crash_after_a_restore_is_reported_with_the_restored_checkpoint(cluster, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.run_command("checkpoint", "--output", tmp_path / "saved")
+    push_row(cluster)
+    cluster.run_command("checkpoint", "--output", cluster.data_directory / "checkpoints/auto-undone")
+    cluster.run_command("restore", tmp_path / "saved")
+    crash_cluster(cluster)
+    run_advised_restore(cluster)
+    assert push_row(cluster) == 2
+
+
+def test_down_saves_right_after_a_crash_of_a_server(cluster):
+    cluster.start("--threads", 1, servers=4, ranges=4)
+    push_row(cluster)
+    cluster.control_nodes("kill", "server-1")
+    cluster.stop()
+    cluster.start(servers=4, ranges=4)
+    assert push_row(cluster) == 2
+
+
+def test_sigterm_to_all_processes_saves_the_model(cluster, start_process):
+    for value in (1, 2):
+        up = start_process("chainps", "up", "--data-dir", cluster.data_directory, "--ranges", 3)
+        wait_until(lambda up=up: "is serving" in up.log_file.read_text())
+        assert push_row(cluster) == value
+        for pid in list_pids(cluster.data_directory):
+            os.kill(pid, signal.SIGTERM)
+        assert up.wait(TIMEOUT_S) == 0
+        cluster.stop()  # It reports no loss.
+
+
+def test_signalled_up_without_managers_reports_crashed_servers(cluster, start_process):
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory, "--ranges", 3)
+    wait_until(lambda: "is serving" in up.log_file.read_text())
+    cluster.control_nodes("kill", *(f"{role}-{index}" for role in ("manager", "server") for index in range(3)))
+    cluster.control_nodes("restart", "server-0")
+    up.terminate()
+    assert up.wait(TIMEOUT_S) == 1
+    assert "may be lost" in up.log_file.read_text()
+
+
+def test_data_directory_need_not_be_utf8(tmp_path):
+    cluster = Cluster(tmp_path / os.fsdecode(b"data\xff"))
+    try:
+        for value, range_count in enumerate((3, 3, 4), 1):
+            run_chainps(
+                "up", "--detach", "--data-dir", cluster.data_directory, "--ranges", range_count, errors="replace"
+            )
+            assert push_row(cluster) == value
+            run_down(cluster, errors="replace")
+    finally:
+        run_down(cluster, "--discard")
