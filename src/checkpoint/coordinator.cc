@@ -13,17 +13,17 @@ constexpr Duration kCoordinatorTickInterval = 5ms;
 constexpr uint64_t kTicksPerMapRequest = 20;
 constexpr uint64_t kTicksPerMergeSuspension = 50;
 
-/// Every thread of every available server takes part, because a final checkpoint must also stop future heads.
+/// Every thread of every available server takes part, so that a repair during the attempt does not end it.
 std::vector<Peer> assign_ranges(const ClusterMap& map, CheckpointId id, const CheckpointOptions& options) {
   std::vector<Peer> peers;
   for (const auto& server : map.servers) {
     if (!server.is_available()) continue;
     // A drained server may exit at any time, which must not end the attempt.
-    if (!options.is_final && server.is_drain_requested && map.count_held_ranges(server.info.id) == 0) continue;
+    if (server.is_drain_requested && map.count_held_ranges(server.info.id) == 0) continue;
     const ServerInfo& info = server.info;
     const size_t first_index = peers.size();
     for (uint32_t thread_index = 0; thread_index < info.thread_count; ++thread_index) {
-      peers.push_back({info, thread_index, {id, info.id, CheckpointPhase::kScan, options.directory, options.is_final}});
+      peers.push_back({info, thread_index, {id, info.id, CheckpointPhase::kScan, options.directory}});
     }
     for (const RangeConfig& range : map.ranges) {
       if (!range.has_member(info.id) || (options.is_shared && range.members.front() != info.id)) continue;
@@ -196,11 +196,7 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
       return finish_attempt(status);
   }
   if (options_.before_publication) options_.before_publication();
-  std::vector<ServerId> servers;
-  for (const ServerRecord& server : initial_map_.servers) {
-    if (options_.is_final && server.is_available()) servers.push_back(server.info.id);
-  }
-  start_phase(CheckpointPhase::kSeal, [&](Peer& peer) { peer.request.servers = servers; });
+  start_phase(CheckpointPhase::kSeal, [](Peer&) {});
 }
 
 void CheckpointCoordinator::publish_manifest() {

@@ -15,7 +15,6 @@ namespace chainps {
 struct CheckpointOptions {
   std::string directory;   // As the servers see it.
   bool is_shared = false;  // All servers see one directory, so only the head writes a range. Otherwise all members do.
-  bool is_final = false;   // The servers stop serving workers, and resume only if the checkpoint fails.
   int64_t unix_time_s = 0;
   /// Runs, if set, once the range files are synced. An error aborts the attempt.
   std::function<Status(const ClusterMap&, const Manifest&)> check_files;

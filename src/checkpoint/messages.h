@@ -11,7 +11,7 @@ enum class CheckpointPhase : uint32_t {
   kScan,     // Write every row, and every log entry from now on.
   kStop,     // Mark each file, and report the commits at the mark.
   kSync,     // End and sync the files.
-  kSeal,     // Keep the files from now on, unless the coordinator aborts. A final checkpoint excludes workers for good.
+  kSeal,     // Keep the files from now on, unless the coordinator aborts.
   kPublish,  // Write the manifest.
   kAbort,    // Remove the files. No server has been sent the manifest.
   kRelease,  // End a failed attempt, but keep the files, because a server may have written the manifest, or still may.
@@ -33,9 +33,7 @@ struct CheckpointRequest {
   ServerId server{};
   CheckpointPhase phase{};
   std::string directory;
-  bool is_final = false;
   std::vector<RangeAssignment> ranges;  // The same ranges in every phase.
-  std::vector<ServerId> servers;        // All that take part. Only for a final checkpoint, from kSeal on.
   // In kPublish requests to a thread that is to write the manifest, which can be larger than a request:
   uint64_t manifest_byte_count = 0;
   std::vector<std::byte> manifest_part;  // The next bytes of the file.

@@ -6,13 +6,6 @@
 namespace chainps {
 namespace {
 
-/// An empty `servers` permits all.
-bool has_only_members(const ClusterMap& map, const std::vector<ServerId>& servers) {
-  return servers.empty() || std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
-           return std::ranges::all_of(range.members, [&](ServerId member) { return contains_value(servers, member); });
-         });
-}
-
 bool is_checkpoint_file_name(const std::string& name) { return name == kManifestName || parse_range_file_name(name); }
 
 }  // namespace
@@ -36,28 +29,11 @@ void CheckpointService::handle_close(ConnectionId connection) {
 
 void CheckpointService::release_task() {
   const std::shared_ptr<CheckpointTask> task = std::exchange(task_, nullptr);
-  if (!task) return;
-  const CheckpointRequest& request = task->get_request();
-  if (!request.servers.empty()) final_servers_ = request.servers;
-  if (!task->may_be_published()) task->remove_files();
-  update_worker_exclusion();
-}
-
-// Invariant: once a final checkpoint is sealed, no range serves under a member that took no part in it. That server
-// does not exclude workers, so it would acknowledge pushes that the checkpoint lacks. It cannot without the other
-// members.
-bool CheckpointService::accepts_map(const ClusterMap& map) const {
-  const bool is_sealing = task_ && !task_->get_request().servers.empty();
-  return has_only_members(map, is_sealing ? task_->get_request().servers : final_servers_);
-}
-
-void CheckpointService::update_worker_exclusion() {
-  context_.node.set_excludes_workers(!final_servers_.empty() || (task_ && task_->get_request().is_final));
+  if (task && !task->may_be_published()) task->remove_files();
 }
 
 void CheckpointService::handle_message(ConnectionId connection, CheckpointRequest& request) {
   context_.transport.send_frame(connection, encode_message(answer_request(connection, std::move(request))));
-  update_worker_exclusion();
 }
 
 CheckpointResponse CheckpointService::answer_request(ConnectionId connection, CheckpointRequest request) {
@@ -76,8 +52,6 @@ CheckpointResponse CheckpointService::answer_request(ConnectionId connection, Ch
     task_ = std::make_shared<CheckpointTask>(context_, *store_, request);
     task_->start();
   }
-  if (request.phase == CheckpointPhase::kSeal && !has_only_members(context_.node.get_map(), request.servers))
-    return {{StatusCode::kUnavailable, "a server has joined since the start"}};
   silence_timer_.set_deadline(context_.transport.get_time() + kCheckpointSilenceTimeout);
   return task_->answer_request(std::move(request));
 }

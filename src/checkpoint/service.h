@@ -9,8 +9,7 @@
 
 namespace chainps {
 
-/// Answers the calls of checkpoint/messages.h for one server thread. During and after a final checkpoint, it makes the
-/// ServerNode exclude workers.
+/// Answers the calls of checkpoint/messages.h for one server thread.
 class CheckpointService final : public NodeService {
  public:
   /// Registers itself with `context.node`.
@@ -18,8 +17,6 @@ class CheckpointService final : public NodeService {
 
   bool try_handle_frame(ConnectionId connection, const Buffer& frame) override;
   void handle_close(ConnectionId connection) override;
-  [[nodiscard]] bool has_final_checkpoint() const override { return !final_servers_.empty(); }
-  [[nodiscard]] bool accepts_map(const ClusterMap& map) const override;
 
  private:
   struct OpenFile {
@@ -36,7 +33,6 @@ class CheckpointService final : public NodeService {
   bool check_file_name(ConnectionId connection, const StoredFile& file);
   CheckpointResponse answer_request(ConnectionId connection, CheckpointRequest request);
   void release_task();
-  void update_worker_exclusion();
 
   CheckpointContext context_;
   std::unique_ptr<CheckpointStore> store_ = make_checkpoint_store(context_.files);
@@ -46,7 +42,6 @@ class CheckpointService final : public NodeService {
   /// The open connections that have had a task. A second one would be cut at the barrier of the first.
   std::set<ConnectionId> past_coordinators_;
   Timer silence_timer_;
-  std::vector<ServerId> final_servers_;  // Those of the last final checkpoint that ended after kSeal without an abort.
   std::map<ConnectionId, OpenFile> open_files_;
 };
 

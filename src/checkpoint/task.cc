@@ -61,7 +61,7 @@ bool CheckpointTask::advance_range(size_t index) {
   if (index == writers_.size() && log != nullptr) {
     auto file = store_.create_file(locate_file(get_range_file_name(request_.id, describe_file(index))));
     // The servers' logs and etcd may share the disk, and training stops if they cannot write.
-    if (!request_.is_final) file->leave_free_space();
+    file->leave_free_space();
     writers_.push_back(std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_));
   }
   if (index >= writers_.size() || !writers_[index]->can_continue(log)) {

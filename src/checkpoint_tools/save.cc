@@ -30,9 +30,8 @@ Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Du
 
 }  // namespace
 
-Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
-                          Duration timeout, const std::stop_token& stop_token,
-                          const std::function<void()>& before_publication) {
+Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
+                          const std::stop_token& stop_token, const std::function<void()>& before_publication) {
   EventLoop loop(cluster.read_credentials());
   const std::string path = std::filesystem::absolute(directory);
   const bool is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared;
@@ -43,7 +42,6 @@ Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::pat
     CheckpointCoordinator coordinator(loop, cluster.managers,
                                       {.directory = path,
                                        .is_shared = is_shared,
-                                       .is_final = kind == CheckpointKind::kFinal,
                                        .unix_time_s = get_unix_time_s(),
                                        .check_files = check_files,
                                        .before_publication = before_publication});
@@ -59,11 +57,9 @@ Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::pat
 }
 
 // Invariant: only a checkpoint that the catalog lists is reported as saved. A drain hands over no other.
-Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
-                         Duration timeout, const std::stop_token& stop_token,
-                         const std::function<void()>& before_publication) {
-  Manifest manifest = write_checkpoint(cluster, directory, kind, timeout, stop_token, before_publication);
-  if (kind == CheckpointKind::kFinal) return manifest;
+Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
+                         const std::stop_token& stop_token, const std::function<void()>& before_publication) {
+  Manifest manifest = write_checkpoint(cluster, directory, timeout, stop_token, before_publication);
   // One directory has one entry, with or without a trailing slash.
   const std::filesystem::path path = (std::filesystem::absolute(directory) / "").parent_path();
   const CatalogRequest request{.manifest = {{.id = manifest.id,

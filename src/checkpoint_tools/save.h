@@ -12,19 +12,17 @@ namespace chainps {
 
 /// How long checkpoint tools wait without progress.
 inline constexpr Duration kCheckpointTimeout = 60s;
-/// Starts the name of each periodic or final checkpoint.
+/// Starts the name of each periodic checkpoint.
 inline constexpr std::string_view kAutomaticCheckpointPrefix = "auto-";
-
-enum class CheckpointKind : uint8_t { kLive, kFinal };
 
 /// Has the servers write a checkpoint to `directory`, and returns once it is synced. It waits for a checkpoint in
 /// progress, and starts again when a server fails. Throws Error, also after `timeout` without progress or of failures.
-Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
+Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                           Duration timeout = kCheckpointTimeout, const std::stop_token& stop_token = {},
                           const std::function<void()>& before_publication = {});
 
 /// Takes a manual checkpoint: write_checkpoint(), after which the managers add it to their catalog.
-Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, CheckpointKind kind,
+Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                          Duration timeout = kCheckpointTimeout, const std::stop_token& stop_token = {},
                          const std::function<void()>& before_publication = {});
 

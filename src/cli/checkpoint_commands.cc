@@ -34,8 +34,7 @@ void add_save_command(CLI::App& app) {
   const auto directory = std::make_shared<std::string>();
   const auto run_save = [directory](const ClusterArguments& arguments) {
     const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
-    print_checkpoint("Saved", save_checkpoint(cluster, *directory, CheckpointKind::kLive, arguments.timeout),
-                     *directory);
+    print_checkpoint("Saved", save_checkpoint(cluster, *directory, arguments.timeout), *directory);
   };
   CLI::App& command =
       add_cluster_command(app, "checkpoint", "Save the model while training continues", run_save, kCheckpointTimeout);

@@ -72,8 +72,6 @@ void EtcdDirectory::mark_as_original() const {
   if (utime(inode_file.c_str(), &times) != 0) throw_errno("cannot set the times of '{}'", inode_file.string());
 }
 
-void EtcdDirectory::remove_original_mark() const { remove(member_path_ / kInodeFileName); }
-
 void EtcdDirectory::mark_as_deadlocked() const { write_file_atomically(member_path_ / kDeadlockFileName, ""); }
 
 void EtcdDirectory::mark_as_new_cluster() const { write_file_atomically(member_path_ / kNewClusterFileName, ""); }

@@ -27,8 +27,6 @@ class EtcdDirectory {
   void set_failed_start_count(uint32_t count) const;
   /// Records that these very files have caught up with a quorum, so that a copy of them can be recognized.
   void mark_as_original() const;
-  /// Makes a copy count as an original. Only for one that is restored together with all other state of its cluster.
-  void remove_original_mark() const;
   /// Records that all members have answered without forming a quorum. mark_as_original() withdraws that.
   void mark_as_deadlocked() const;
   /// Records that the data is that of a new cluster, which no other member has joined yet.

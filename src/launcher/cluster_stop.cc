@@ -21,16 +21,6 @@ constexpr Duration kSignalledTimeout = 8s;
 constexpr Duration kDownTimeout = 30s;
 constexpr Duration kStatusTimeout = 1s;
 
-/// It restarts no server, which would only load its files and save them again.
-void restart_control_nodes(const fs::path& cluster_file, ClusterRecord& record) try {
-  for (LocalNode& node : record.nodes) {
-    if (node.role != NodeRole::kServer && !is_running(node.process))
-      spawn_node(cluster_file, record, node, /*is_detached=*/true);
-  }
-} catch (const Error& error) {
-  write_warning("cannot restart the managers and etcd members that have ended: {}", error.what());
-}
-
 /// Whether a checkpoint must wait for processes that have ended or are stopping. They may end at any time, as a
 /// scheduler signals all processes of a job.
 bool lacks_nodes_for_checkpoint(const ClusterFile& cluster, const ClusterRecord& record) try {
@@ -50,6 +40,28 @@ bool lacks_nodes_for_checkpoint(const ClusterFile& cluster, const ClusterRecord&
   });
 } catch (const Error&) {
   return false;
+}
+
+bool is_cluster_blocked(const ClusterFile& cluster, const ClusterRecord& record) try {
+  const StatusResponse status = fetch_status(cluster, kStatusTimeout);
+  return !status.store_status.is_ok() || !status.stalled_ranges.empty() || lacks_nodes_for_checkpoint(cluster, record);
+} catch (const Error&) {
+  return true;
+}
+
+/// Restarts the managers and etcd members that have ended, and the servers too if the others cannot serve without them.
+/// After a restart of etcd, for example, the managers wait for every server.
+void restart_required_nodes(const fs::path& data_directory, const ClusterFile& cluster, ClusterRecord& record) try {
+  const auto has_ended = [](const LocalNode& node) { return !is_running(node.process); };
+  const auto first_ended_node = std::ranges::find_if(record.nodes, has_ended);  // The servers are the last nodes.
+  if (first_ended_node == record.nodes.end() || !has_running_node(record, NodeRole::kServer)) return;
+  const bool restarts_servers = first_ended_node->role == NodeRole::kEtcd || is_cluster_blocked(cluster, record);
+  for (LocalNode& node : record.nodes) {
+    if (has_ended(node) && (node.role != NodeRole::kServer || restarts_servers))
+      spawn_node(data_directory / kClusterFileName, record, node, /*is_detached=*/true);
+  }
+} catch (const Error& error) {
+  write_warning("cannot restart the nodes that have ended: {}", error.what());
 }
 
 /// Returns an error if it is not known that the servers have saved the model.
@@ -89,11 +101,11 @@ fs::path take_checkpoint(const ClusterFile& cluster, const fs::path& directory, 
     if (is_cancelled()) cancellation.request_stop();
   });
   if (!directory.empty()) {
-    save_checkpoint(cluster, directory, CheckpointKind::kLive, timeout, cancellation.get_token());
+    save_checkpoint(cluster, directory, timeout, cancellation.get_token());
     return absolute(directory);
   }
   const fs::path path = make_automatic_checkpoint_path(cluster);
-  take_periodic_checkpoint(cluster, path, cancellation.get_token());
+  take_periodic_checkpoint(cluster, path, cancellation.get_token(), timeout);
   return path;
 }
 
@@ -108,8 +120,7 @@ StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, co
     const bool is_launcher = record.launcher == get_current_process();
     const Duration timeout = is_launcher ? kSignalledTimeout : kDownTimeout;
     for (const LocalNode& node : record.nodes) send_signal(node.process, SIGCONT);
-    if (!is_launcher && has_running_node(record, NodeRole::kServer))
-      restart_control_nodes(data_directory / kClusterFileName, record);
+    if (!is_launcher) restart_required_nodes(data_directory, cluster, record);
     try {
       outcome.checkpoint = take_checkpoint(cluster, output_directory, timeout,
                                            [&] { return lacks_nodes_for_checkpoint(cluster, record); });

@@ -63,7 +63,7 @@ Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, cons
   Status status;
   std::optional<Manifest> manifest;
   try {
-    manifest = write_checkpoint(cluster, directory, CheckpointKind::kLive, timeout, stop_token);
+    manifest = write_checkpoint(cluster, directory, timeout, stop_token);
   } catch (const Error& error) {
     status = error.get_status();
   }

@@ -12,24 +12,9 @@ void CatalogReplies::send_response(ConnectionId connection, TableAction action, 
   // A table that was found depends on no later change, which may wait for a server for as long as a cut lasts.
   const bool is_found = action == TableAction::kGet && response.status.is_ok() && response.tables.size() == 1;
   if (response.status.code == StatusCode::kUnavailable || (is_found && is_creation_stored(response.tables[0].id)))
-    return send_or_refuse(connection, action, response);
-  responses_.push_back({connection, action, response, registry_.get_changes().size(), transport_.get_time()});
+    return transport_.send_frame(connection, encode_message(response));
+  responses_.push_back({connection, response, registry_.get_changes().size(), transport_.get_time()});
   send_stored_responses();
-}
-
-// Invariant: no creation succeeds that a final checkpoint lacks. Its coordinator lists the tables once all servers
-// exclude workers, so each heartbeat that confirms a later creation also reports the exclusion. A repeated creation is
-// a kGet.
-void CatalogReplies::send_or_refuse(ConnectionId connection, TableAction action, const TableResponse& response) {
-  const auto excludes_workers = [](const auto& entry) {
-    return entry.second.is_available() && entry.second.threads.front().heartbeat.excludes_workers;
-  };
-  const bool returns_table = (action == TableAction::kCreate || action == TableAction::kGet) && response.status.is_ok();
-  if (returns_table && std::ranges::any_of(servers_, excludes_workers)) {
-    const Status refusal{StatusCode::kUnavailable, "the servers refuse workers because of a final checkpoint"};
-    return transport_.send_frame(connection, encode_message(TableResponse{response.call_id, refusal}));
-  }
-  transport_.send_frame(connection, encode_message(response));
 }
 
 bool CatalogReplies::is_creation_stored(TableId table) {
@@ -44,7 +29,7 @@ void CatalogReplies::send_stored_responses() {
   if (responses_.empty()) return;
   if (stored_count_ < responses_.back().change_count) stored_count_ = std::max(stored_count_, count_stored_changes());
   for (; !responses_.empty() && responses_.front().change_count <= stored_count_; responses_.pop_front()) {
-    send_or_refuse(responses_.front().connection, responses_.front().action, responses_.front().response);
+    transport_.send_frame(responses_.front().connection, encode_message(responses_.front().response));
   }
 }
 

@@ -35,13 +35,11 @@ class CatalogReplies {
 
   struct PendingResponse {
     ConnectionId connection{};
-    TableAction action{};
     TableResponse response;
     uint64_t change_count = 0;  // The length of the registry's prefix that it reflects.
     TimePoint start_time;
   };
 
-  void send_or_refuse(ConnectionId connection, TableAction action, const TableResponse& response);
   [[nodiscard]] bool is_creation_stored(TableId table);
   /// Returns the length of the registry's prefix that as many servers have stored as a range has replicas.
   [[nodiscard]] uint64_t count_stored_changes() const;

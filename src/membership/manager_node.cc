@@ -237,10 +237,6 @@ std::string ManagerNode::describe_worker_refusal() const {
                            ? fmt::format("{} of {} parts are loaded", restore.loaded_part_count, restore.part_count)
                            : restore.problem);
   }
-  for (const auto& [id, server] : detector_.get_servers()) {
-    if (get_map().is_available(id) && server.threads.front().heartbeat.has_final_checkpoint)
-      return "the servers have taken a final checkpoint; if 'chainps down' was interrupted, repeat it";
-  }
   return {};
 }
 

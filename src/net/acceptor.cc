@@ -29,16 +29,7 @@ Acceptor::~Acceptor() {
 
 void Acceptor::start(Options options) {
   options_ = std::move(options);
-  const std::filesystem::path& backup_directory = options_.credentials.recovery_backup_directory;
-  if (!backup_directory.empty()) backup_parent_ = open_file(backup_directory.parent_path(), O_PATH);
   thread_ = std::jthread([this] { run(); });
-}
-
-bool Acceptor::check_recovery_backup() {
-  const std::filesystem::path& path = options_.credentials.recovery_backup_directory;
-  if (backup_parent_ && faccessat(backup_parent_.get(), path.filename().c_str(), F_OK, 0) != 0 && errno == ENOENT)
-    backup_parent_ = {};
-  return static_cast<bool>(backup_parent_);
 }
 
 void Acceptor::run() {
@@ -72,8 +63,7 @@ void Acceptor::accept_connections() {
     const int descriptor_limit = getdtablesize();
     const int free_count = descriptor_limit - socket.get_descriptor();
     const int reserved_count = get_reserved_descriptor_count(descriptor_limit);
-    WorkerRefusal refusal = free_count <= reserved_count ? WorkerRefusal::kNoDescriptors : WorkerRefusal::kNone;
-    if (check_recovery_backup()) refusal = WorkerRefusal::kRecovery;
+    const WorkerRefusal refusal = free_count <= reserved_count ? WorkerRefusal::kNoDescriptors : WorkerRefusal::kNone;
     handshakes_.add_handshake(
         Handshake(std::move(socket), ConnectionRole::kAcceptor, options_.credentials, {options_.server}, refusal),
         std::bind_front(&Acceptor::finish_handshake, this));

@@ -33,14 +33,11 @@ class Acceptor {
  private:
   void run();
   void accept_connections();
-  /// Returns whether the recovery backup of the credentials may still exist.
-  bool check_recovery_backup();
   void pause_accepting(std::string_view cause);
   void finish_handshake(Handshake& handshake, const ConnectionFailure* failure);
 
   const Socket& socket_;
   Options options_;
-  FileDescriptor backup_parent_;  // Open while there is a recovery backup. It follows a move of the data directory.
   Poller poller_;
   TaskQueue tasks_{poller_};
   HandshakePool handshakes_{poller_};

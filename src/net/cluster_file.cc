@@ -108,10 +108,7 @@ void ClusterFile::check_checkpoint_directory() const {
 }
 
 Credentials ClusterFile::read_credentials() const {
-  const Path backup_directory = secret_file.parent_path() / kRecoveryBackupDirectoryName;
-  return {.secret = read_secret_file(secret_file),
-          .encryption = encryption,
-          .recovery_backup_directory = exists(backup_directory) ? backup_directory : Path()};
+  return {.secret = read_secret_file(secret_file), .encryption = encryption};
 }
 
 void ClusterFile::write(const Path& path) const {

@@ -11,7 +11,6 @@ namespace chainps {
 
 inline constexpr const char* kClusterFileName = "cluster.toml";
 inline constexpr const char* kServersDirectoryName = "servers";
-inline constexpr const char* kRecoveryBackupDirectoryName = "chainps-recovery";
 
 enum class CheckpointStorage : uint8_t {
   kLocal,   // Each server writes to its own disk, and every member of a range writes a copy.

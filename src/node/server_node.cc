@@ -60,10 +60,6 @@ void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
     links_.handle_frame(connection, std::move(frame));
     return;
   }
-  if (excludes_workers_ && is_from_worker(connection, frame)) {
-    transport_.close_connection(connection);
-    return handle_close(connection, CloseReason::kOrderly);
-  }
   const bool is_client = clients_.record_activity(connection);
   if (!is_client && service_ != nullptr && service_->try_handle_frame(connection, frame)) return;
   if (!is_client && options_.answer_restore_call) {
@@ -75,12 +71,6 @@ void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
   transport_.send_frame(connection, encode_message(ConnectionError{status}));
   transport_.close_connection(connection);
   clients_.remove_connection(connection);
-}
-
-bool ServerNode::is_from_worker(ConnectionId connection, const Buffer& frame) const {
-  const auto hello = decode_message<ClientHello>(frame);
-  const std::optional<ClientId> client = hello ? hello->client : clients_.find_client(connection);
-  return client && is_worker_client(*client);
 }
 
 void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
@@ -247,7 +237,6 @@ void ServerNode::adopt_map(const Buffer& frame) {
       std::max(map_.version + 1, is_bug_seeded("no_map_fence") ? kNoMapVersion : fence_.min_version);
   if (!update || (update->map.version < min_version && !replaces_cluster(update->map))) return;
   if (update->map.origin.restore_generation < options_.min_restore_generation) return;
-  if (service_ != nullptr && !service_->accepts_map(update->map)) return;
   if (const Status status = validate_map(update->map); !status.is_ok()) {
     map_error_ = status.message;
     if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
@@ -377,9 +366,7 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .stored_registry = context_.is_durable() || has_synced_range_
                                  ? std::optional(configuration_file_.get_stored_registry())
                                  : std::nullopt,
-          .has_final_checkpoint = service_ != nullptr && service_->has_final_checkpoint(),
-          .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced(),
-          .excludes_workers = excludes_workers_};
+          .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced()};
 }
 
 }  // namespace chainps

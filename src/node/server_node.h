@@ -51,9 +51,6 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
 
   /// `service` must exist as long as the thread receives frames.
   void set_service(NodeService& service) { service_ = &service; }
-  /// While it is set, a worker's next frame closes its connection. The managers then recover its staged pushes, as if
-  /// it had died.
-  void set_excludes_workers(bool excludes_workers) { excludes_workers_ = excludes_workers; }
 
   bool advance_early_save() { return replicas_.advance_early_save(); }
   /// The first call makes the thread stop for good: it ends its roles and adopts no further map.
@@ -76,7 +73,6 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   void handle_link_close(Link& link) override;
   void handle_link_frame(Link& link, Buffer frame) override;
 
-  [[nodiscard]] bool is_from_worker(ConnectionId connection, const Buffer& frame) const;
   Status handle_hello(ConnectionId connection, const Buffer& frame);
   Status handle_client_frame(ConnectionId connection, Buffer frame);
   void handle_manager_frame(ConnectionId connection, const Buffer& frame);
@@ -94,7 +90,6 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   Transport& transport_;
   ServerNodeOptions options_;
   NodeService* service_ = nullptr;
-  bool excludes_workers_ = false;
   ClusterMap map_;
   Buffer map_frame_;
   MapFence fence_;

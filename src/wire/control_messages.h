@@ -208,9 +208,7 @@ struct ServerHeartbeat {
   ClusterOrigin origin;
   std::optional<MapRecovery> abandoning_recovery;  // Because of which the thread refuses the managers' maps.
   std::optional<RegistryVersion> stored_registry;  // With disk durability: of the copy on disk.
-  bool has_final_checkpoint = false;               // The thread refuses workers for good.
   bool is_stored_map_stale = false;  // It relies on synced files that no range needs, so new epochs wait for a write.
-  bool excludes_workers = false;     // During and after a final checkpoint.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -54,7 +54,7 @@ void check_checkpoint(const History& history, const Checkpointer& checkpointer, 
     const bool is_applied =
         push.is_successful() || (history.final_pull != nullptr && explain_exclusion(history, push, {}) == nullptr);
     const bool is_required =
-        (push.is_successful() && (checkpointer.options.is_final || push.end_event <= checkpointer.start_event)) ||
+        (push.is_successful() && push.end_event <= checkpointer.start_event) ||
         (is_atomic && (row_count > 0 || (is_applied && recorded_step && push.step <= *recorded_step)));
     if (is_required && row_count != push.rows.size()) {
       throw Violation("{} holds {} of the {} rows of {}", directory, row_count, push.rows.size(), describe_call(push));

@@ -212,7 +212,7 @@ TEST(Checkpoint, FailsIfItsCoordinatorWasPausedWhileAnotherOneRan) {
   run_scenario({.workload = {.worker_count = 0}}, [](Scenario& scenario) {
     // The barrier after the scan stays pending, so the coordinator's keep-alives still ask for the scan.
     scenario.hold_frames(match_frames(Operation::kBarrier));
-    Checkpointer& paused = scenario.start_checkpoint({.is_final = true});
+    Checkpointer& paused = scenario.start_checkpoint({});
     scenario.scheduler.run_for(1s);
     paused.pause();
     scenario.scheduler.run_for(kCheckpointSilenceTimeout + 1s);
@@ -249,9 +249,9 @@ TEST(Checkpoint, ToASlowDiskDelaysNoCall) {
   });
 }
 
-TEST(Checkpoint, WorkersResumeWhenTheCoordinatorOfAFinalOneFallsSilent) {
+TEST(Checkpoint, LeavesNoFilesIfItsCoordinatorFallsSilent) {
   run_scenario({}, [](Scenario& scenario) {
-    Checkpointer& checkpointer = scenario.start_checkpoint({.is_final = true});
+    Checkpointer& checkpointer = scenario.start_checkpoint({});
     scenario.wait_until("the first file", [&] { return !scenario.cluster.checkpoint_disk.files.empty(); });
     checkpointer.crash(CrashKind::kPowerLoss);
     scenario.train_for(kCheckpointSilenceTimeout + 1s);
