@@ -33,10 +33,13 @@ and 136 if training may follow a load.
 | Yes | 412 | 1,072 | 3,458 |
 
 - The first version undid 40 in the first row too. After `break`, the difference from the last save includes batches, which made the object count as changed
-  outside them. Modules and optimizer states are now not counted then, which costs 80 more refusals.
+  outside them. The model now does not count such a difference, which costs 80 more refusals. The product avoids those by taking new checksums when `break` finalizes
+  its iterator, and refuses only if the program keeps that.
 - The second row is inherent, and contains the most common deliberate change: a new rate for an optimizer with a scheduler. So hyperparameters are an entry of their own, with
   the stricter refusal: any change before the first `iterate_batches` raises, unless a scheduler has stepped or the values are those of the epoch's start.
   `restore_hyperparameters=True` switches that off for loops that scale a rate before each epoch.
+- The model has one rank, and so missed that DDP broadcasts the buffers of rank 0 in its constructor and in an evaluation. That changes nothing at the first start, but does
+  at a restart. A change to the state of rank 0 is therefore a repeat too.
 - Rejected without a run: also accepting the state of the job's first start as a repeat. It would admit `metrics.reset()` before the loop, but undo a deliberate `optimizer.state.clear()`.
 
 ## How `run_once` is atomic
@@ -62,5 +65,5 @@ and the step raises if it was still there. A flag on the gradient would not surv
 
 ## Cost
 
-The job's modules grew from 1,034 to about 1,480 lines, and the overlay has 130 more. The estimate had been a net saving. The deleted guesses were about 330 lines;
-staging, the gate, the history of changes and the ranks' own states are new.
+The job's modules grew from 1,034 to about 1,480 lines, and the overlay has 130 more. The estimate had been a net saving. The deleted guesses were
+shorter than what is new: staging, the gate, the history of changes and the ranks' own states.

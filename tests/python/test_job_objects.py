@@ -160,6 +160,25 @@ def test_new_change_after_resume_is_refused(cluster, name, key, follows_break):
     assert (bool(optimizer.state), holder.value) == (key != "optimizer", 7 if key == "holder" else 0)
 
 
+@pytest.mark.parametrize("keeps_iterator", [False, True])
+def test_change_after_break_is_a_repeat_unless_the_program_keeps_the_iterator(cluster, name, keeps_iterator):
+    def train():
+        with cluster.connect(name) as client:
+            job = resume(client, {"model": (model := torch.nn.ParameterList([torch.zeros(1)]))})
+            iterators = [job.iterate_batches(range(3))]
+            for _ in iterators[0] if keeps_iterator else iterators.pop():
+                client.push({})
+                model[0].data += 1
+                break
+            model[0].data *= 10
+            job.run_once("save", lambda: None)
+            return model[0].item()
+
+    assert train() == 10
+    with pytest.raises(chainps.ConflictError, match="run_once") if keeps_iterator else contextlib.nullcontext():
+        assert train() == 10
+
+
 def test_reset_of_metrics_before_the_first_epoch_is_undone(cluster, name):
     for crash_index in (6, None):
         with open_attempt(cluster, name) as client:

@@ -207,3 +207,20 @@ def test_restart_of_ranks_must_repeat_their_load_after_the_loop(run_ranks, name,
     for _ in range(2):
         assert run_ranks(train_and_finish, name, is_dense, True, load_in_turn) == [[7, 7]] * RANK_COUNT
         run_ranks(train_and_finish, name, is_dense, True, expect_refused_read)
+
+
+def wrap_after_resume(anonymous_client, rank, name, stop_index):
+    with connect_rank(anonymous_client, rank, name) as client:
+        job = resume(client, {"model": (model := nn.BatchNorm1d(1))}, save_interval=1)
+        DistributedDataParallel(model)
+        for _ in job.iterate_batches(range(6)):
+            client.push({})
+            model.running_mean.add_(rank + 1)
+            if job.batch_index - rank == stop_index:
+                break
+        return model.running_mean.item()
+
+
+def test_broadcast_of_buffers_after_resume_is_undone(run_ranks, name):
+    run_ranks(wrap_after_resume, name, 2)
+    assert run_ranks(wrap_after_resume, name, None) == [3, 6]

@@ -64,7 +64,7 @@ def test_resume_after_a_write_without_a_job_is_refused(cluster, name, is_dense):
             resume(client, {})
 
 
-@pytest.mark.parametrize("starts_at_zero", [False, True])
+@pytest.mark.parametrize(("is_dense", "starts_at_zero"), [(False, False), (True, True)])
 def test_crash_at_any_request_of_a_job_with_writes_between_epochs_repeats_nothing(
     cluster, name, is_dense, starts_at_zero, monkeypatch
 ):

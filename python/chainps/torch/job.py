@@ -115,7 +115,7 @@ class Job:
         self._recorder = ProgressRecorder(client._native, make_assignment)
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self._is_first_call = self._is_before_position = bool(state)
-        self._has_finished_unit = self._has_unsaved_batches = self._is_committing = False
+        self._has_finished_unit = self._is_committing = False
         self.is_new = not state
         self.epoch = self._first_epoch = record.epoch
         self.batch_index = record.next_batch_index * record.batching.get("accumulation_steps", 1)
@@ -188,7 +188,7 @@ class Job:
             self._restore_objects(reaches_position=False)
         else:
             self._check_loads(include_earlier=False)
-            self._objects.record_changes(record, is_epoch_start=False, has_unsaved_batches=self._has_unsaved_batches)
+            self._objects.record_changes(record, is_epoch_start=False)
         writes, loaded_tables = self._collect_writes(function)
         self._is_committing = True
         self._objects.accept_arguments(record)
@@ -257,7 +257,7 @@ class Job:
         if self._is_first_call:
             self._ranks.gather_results(lambda: objects.check_first_call(record, is_at_position=True))
         if record.changed_entries is None:  # Earlier releases have not recorded them.
-            objects.record_changes(record, is_epoch_start=True, has_unsaved_batches=False)
+            objects.record_changes(record, is_epoch_start=True)
         self._ranks.gather_results(lambda: objects.undo_repeats(record, self.name))
         self._is_before_position = not reaches_position
         self._update_gate()
@@ -284,7 +284,7 @@ class Job:
         self._check_loads(include_earlier=True)
         self._is_before_position = False
         if not is_begun:
-            self._objects.record_changes(record, is_epoch_start=True, has_unsaved_batches=self._has_unsaved_batches)
+            self._objects.record_changes(record, is_epoch_start=True)
             self.epoch, self._earlier_schedules = epoch, []
             self._record = dataclasses.replace(
                 record, epoch=epoch, next_batch_index=0, load_end_index=0, batching=batches.describe_batching()
@@ -367,7 +367,7 @@ class Job:
         if prefetch is not None:
             loader = prefetch_batches(loader, prefetch)
         for slot, batch in zip(list_slots(), loader, strict=True):
-            self.is_step_due, self._has_unsaved_batches = slot.slot_index == batches.unit_size - 1, True
+            self.is_step_due, self._objects.has_unsaved_batches = slot.slot_index == batches.unit_size - 1, True
             with self._open_window(slot, slot.base_step + step_shift, track_calling_loop()) as window:
                 yield batch
                 self._check_current_epoch(epoch)
@@ -436,6 +436,11 @@ class Job:
             with mask_gradients(client, self._objects.by_key.values()) if slot.is_padding else contextlib.nullcontext():
                 yield window
             client._unfinished_window = window.outer_window
+        except GeneratorExit:
+            if client._push_window is window and self._objects.has_unsaved_batches:
+                with contextlib.suppress(Exception):  # A finalizer cannot raise, and a restart is then only refused.
+                    self._objects.end_batches()
+            raise
         finally:
             if client._push_window is window:  # An abandoned iterator may be finalized during a later epoch.
                 client._push_window = window.outer_window
@@ -493,7 +498,6 @@ class Job:
         record.save_count += 1
         state = self._objects.encode_states(record)
         self._ranks.broadcast_result(lambda: self._get_store().commit_snapshot(record, state, writes))
-        self._has_unsaved_batches = False
         self._update_gate()
 
     def _update_gate(self) -> None:

@@ -37,6 +37,7 @@ class JobObjects:
                 )
             check_replicated_state(key, get_state(value))
         self.by_key = dict(objects)
+        self.has_unsaved_batches = False  # Whether batches have followed the state with which changes are compared.
         self._ranks = ranks
         self._restores_hyperparameters = check_type("restore_hyperparameters", restore_hyperparameters, bool, "a bool")
         self._ignored_hyperparameters: dict[str, str] = {}  # New values that the saved ones have replaced.
@@ -44,9 +45,15 @@ class JobObjects:
         _live_objects.add(self)
 
     def take_snapshot(self) -> None:
-        """Sets the state to which `restore_snapshot` returns, and with which changes are compared."""
+        """Collective. Sets the state to which `restore_snapshot` returns, and with which changes are compared."""
         self._snapshot = encode_state(states := self._get_states())
         self._set_baseline(states)
+        # DistributedDataParallel broadcasts the buffers of rank 0, which changes nothing before the first batch.
+        self._first_rank_checksums = self._ranks.gather_values(list(self._checksums.values()))[0]
+
+    def end_batches(self) -> None:
+        """Call it at a `break`. Later changes are outside the batches."""
+        self._set_baseline(self._get_states())
 
     def restore_snapshot(self) -> None:
         changed_keys = {key for key, _ in self._find_changes()}
@@ -87,13 +94,13 @@ class JobObjects:
             }
         record.initial_hyperparameters = arguments | record.initial_hyperparameters
 
-    def record_changes(self, record: JobRecord, *, is_epoch_start: bool, has_unsaved_batches: bool) -> None:
+    def record_changes(self, record: JobRecord, *, is_epoch_start: bool) -> None:
         """Collective. Call it before a save that ends a sequence of code outside the batches."""
         changes = [
             name
             for key, name in self._find_changes()
-            # After `break`, the changes of a module or an optimizer's state may be those of the batches.
-            if not (has_unsaved_batches and _is_replicated(self.by_key[key]) and not name.endswith(_GROUPS_SUFFIX))
+            # If the program has kept the iterator after `break`, these changes may be those of the batches.
+            if not (self.has_unsaved_batches and _is_replicated(self.by_key[key]) and not name.endswith(_GROUPS_SUFFIX))
         ]
         reports = self._ranks.gather_values((changes, list(self._compute_checksums().values())))
         record.changed_entries = sorted(set(record.changed_entries or ()).union(*(names for names, _ in reports)))
@@ -130,7 +137,9 @@ class JobObjects:
         for (key, name), checksum in changes.items():
             is_repeat = name in (record.changed_entries or ()) or key in self._shared_keys
             if not (
-                is_repeat or checksum in record.start_checksums or (is_schedule_repeated and _GROUPS_SUFFIX in name)
+                is_repeat
+                or checksum in record.start_checksums + self._first_rank_checksums
+                or (is_schedule_repeated and _GROUPS_SUFFIX in name)
             ):
                 raise ConflictError(
                     f"{name} was changed after resume(), but job {job_name!r} returns it to its saved state here; make "
@@ -163,7 +172,7 @@ class JobObjects:
         return values
 
     def _set_baseline(self, states: Mapping[str, Any]) -> None:
-        self._checksums = self._compute_checksums(states)
+        self._checksums, self.has_unsaved_batches = self._compute_checksums(states), False
         self._hyperparameters = self._list_hyperparameters(self.by_key)
 
     def _find_changes(self) -> dict[tuple[str, str], int]:

@@ -21,6 +21,7 @@ from chainps.torch.sessions import pull_rows, split_requests
 # Starts the name of a job's table, which is also the worker id that writes it. src/safetensors/export.cc omits these.
 JOB_PREFIX = "chainps.job/"
 
+_STAGING_PREFIX = f"{JOB_PREFIX}.staging/"
 _FORMAT_VERSION = 4
 _DIM = 1024
 _BYTES_PER_VALUE = 3  # Rows hold only finite values, and float32 represents every 24-bit integer.
@@ -178,7 +179,7 @@ class JobStore:
                 session.drop_table(name)
 
     def _get_staging_prefix(self) -> str:
-        return f"{JOB_PREFIX}.staging/{self.table._native.get_id()}/"
+        return f"{_STAGING_PREFIX}{self.table._native.get_id()}/"
 
     def _read_region(self, region: int, byte_count: int) -> bytes:
         words = pull_rows(self.table, _make_ids(region, byte_count)).astype("<u4")
@@ -206,7 +207,7 @@ def record_load(job_table: _native.Table, save_count: int, table: Table) -> None
 def list_training_jobs(client: Client, *table_names: str) -> dict[str, JobRecord]:
     """Returns the records of the jobs that train any of `table_names`, by the names of their own tables."""
     tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == _DIM]
-    records = {table.name: JobStore(table).read_record() for table in tables}
+    records = {table.name: JobStore(table).read_record() for table in tables if _STAGING_PREFIX not in table.name}
     return {name: record for name, record in records.items() if record and set(table_names) & set(record.table_names)}
 
 
