@@ -134,6 +134,51 @@ def test_write_through_numpy_belongs_to_the_setup_of_a_dense(cluster, name):
         run_program(cluster, f"{name} other", True, fill_weight)
 
 
+@pytest.mark.parametrize("is_overwriting", [False, True])
+def test_reset_of_trained_buffers_in_setup_needs_an_overwrite(client, name, is_overwriting):
+    for start in range(2):
+        model = Dense(layer := nn.BatchNorm1d(1, momentum=1), client=client, name=name)
+        with overwrite_server_rows() if is_overwriting else contextlib.nullcontext():
+            layer.reset_running_stats()
+            if is_overwriting:
+                layer.bias.detach().numpy()[:] += 1
+        state = model.state_dict()
+        expected = (0, 1 + start) if is_overwriting else (2 * start, 0)
+        assert (state["module.running_mean"].item(), state["module.bias"].item()) == expected
+        model(torch.tensor([[1.0], [3.0]]))
+
+
+def test_reset_of_buffers_between_the_epochs_of_a_job_is_refused(cluster, name):
+    with cluster.connect(name) as client:
+        model = Dense(layer := nn.BatchNorm1d(1, momentum=1), client=client, name=name)
+        for _ in (job := resume(client, {"model": model})).iterate_batches(range(1)):
+            Optimizer(model).step(lambda: model(torch.tensor([[1.0], [3.0]])).sum().backward())
+        layer.running_mean.zero_()
+        with pytest.raises(chainps.UnsupportedOperationError, match=r"running_mean.*run_once"):
+            next(job.iterate_batches(range(1), epoch=1))
+        assert layer.running_mean.item() == 2
+        job.run_once("reset", layer.reset_running_stats)
+        assert model.tables["running_mean"].pull().item() == 0
+
+
+@pytest.mark.parametrize(
+    "replace",
+    [
+        lambda weight: weight.detach().copy_(torch.ones(2, 1)),
+        lambda weight: weight.view(-1).fill_(1),
+        lambda weight: weight.__setitem__(slice(None), 1),
+        lambda weight: torch._foreach_zero_([weight]),
+        nn.init.eye_,
+    ],
+)
+def test_every_form_of_a_replacement_is_refused_in_training(client, name, is_dense, replace):
+    model, layer = build_model(client, name, is_dense)
+    take_step(model)
+    with torch.no_grad(), pytest.raises(chainps.UnsupportedOperationError, match="after its setup"):
+        replace(layer.weight)
+    assert read_values(model) == [9, 9]
+
+
 @pytest.mark.parametrize("ending", ["with", "finally"])
 def test_exception_discards_the_proposal(cluster, name, is_dense, ending):
     client = cluster.connect(name)

@@ -140,6 +140,7 @@ class Dense(ServerModule):
 
     def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
         if not is_keeping_rows():
+            self._store.copies.collect_modifications()
             await_rank_pushes(self.client)
             self.client._native.sync(None)
         if not is_omitting_values():

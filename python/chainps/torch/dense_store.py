@@ -20,7 +20,7 @@ from chainps.table import Rows, Table
 from chainps.torch import job_gate
 from chainps.torch.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
-from chainps.torch.load_policy import is_keeping_rows, is_loading
+from chainps.torch.load_policy import is_keeping_rows, is_loading, is_overwriting_rows, write_detectors
 from chainps.torch.loads import Changes, apply_load, can_propose_load, check_load, propose_load
 from chainps.torch.module import run_eagerly
 from chainps.torch.module_setup import UNTRACKED_WRITE, ModuleSetup
@@ -61,7 +61,7 @@ class DenseStore:
         self._module = module
         self._name = name
         self._client = settings.client
-        self._copies = StateCopies(self._client)
+        self.copies = StateCopies(self._client)
         self._lock = self._client._deferred_write_lock  # Any thread may flush the client.
         self._parameter_keys = [key for key, _ in module.named_parameters()]
         persistent_keys = module.state_dict().keys()
@@ -91,6 +91,7 @@ class DenseStore:
         self.pull_parameters()
         self.pull_buffers()
         self._client._defer_write(self, self._synchronize_parameters)
+        write_detectors.append(weakref.WeakMethod(self.publish_writes, write_detectors.remove))
         if self._buffer_keys:
             self._client._sync_handlers.append(self._synchronize_buffers)
         self._hook_handles = [layer.register_forward_pre_hook(_begin_reading) for layer in module.modules()]
@@ -170,8 +171,9 @@ class DenseStore:
         return WriteFlags(group, self._name)
 
     def admit_read(self) -> None:
-        self._copies.check_entries()
-        job_gate.admit_read(self.tables[self._parameter_keys[0]])
+        self.copies.check_entries()
+        for table in self.tables.values() if job_gate.get_gate(self._client).earlier_loads else ():
+            job_gate.admit_read(table)
 
     def select_parameters(self) -> dict[Table, NDArray[np.int64] | None]:
         return {parameter.table: self.ids[parameter.table] for parameter in self.parameters.values()}
@@ -295,7 +297,7 @@ class DenseStore:
         entry = self._get_data(key).clone()
         if not is_keeping_rows():
             job_gate.admit_read(self.tables[key])
-            self._copies.watch_entry(self.tables[key].name, entry_key, entry)
+            self.copies.watch_entry(self.tables[key].name, entry_key, entry)
         return entry
 
     def _record_writes(self, values: Mapping[str, Rows]) -> None:
@@ -380,18 +382,33 @@ class DenseStore:
             keys = list(keys or self.tables)
             if (window := self._client._get_abandoned_window()) is not None:
                 self._publish_batch_writes(keys, window)
-            for key in (keys := list(filter(self._is_modified, keys))):
+            if not (keys := list(filter(self._is_modified, keys))):
+                return
+            if self.setup.is_proposing and is_overwriting_rows():  # They must follow the proposal, which lacks them.
+                values = {key: self._get_data(key).clone() for key in keys}
+                for key in keys:
+                    self._restore_tensor(key, self._known_values[key])
+                self.setup.store_proposal()
+                self._known_values |= self._pull_exact_values(keys)
+                for key in keys:
+                    self._get_data(key).copy_(values[key])
+            for key in keys:
                 try:
-                    if key in self.parameters and self.setup.is_proposing:
-                        self.setup.add_write(self.tables[key], UNTRACKED_WRITE)
-                    elif key in self.parameters:
-                        self.setup.admit_write(self.tables[key], UNTRACKED_WRITE, range(1))
+                    self._admit_untracked_write(key)
                 except Error as error:
                     if not is_interruption(error):
                         self._restore_tensor(key, self._known_values[key])
                     raise
-            if keys:
-                self._send_writes(keys, None)
+            self._send_writes(keys, None)
+
+    def _admit_untracked_write(self, key: str) -> None:
+        """A buffer is exempt in setup, where a reset changes only trained values, and so seems new at a restart."""
+        if key in self.parameters and self.setup.is_proposing:
+            self.setup.add_write(self.tables[key], UNTRACKED_WRITE)
+        elif key in self.parameters:
+            self.setup.admit_write(self.tables[key], UNTRACKED_WRITE, range(1))
+        elif not self.setup.is_proposing and not self._is_written_by_other_rank(key):
+            job_gate.admit_write(self.tables[key], "a change")
 
     def _send_writes(self, keys: list[str], operator_name: str | None) -> None:
         if self.setup.is_proposing:
@@ -427,7 +444,7 @@ class DenseStore:
     def load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
         """Overwrites the servers' tensors or the proposal. The caller then copies the same values to the module."""
         with self._lock:
-            self._copies.collect_modifications([self.tables[key].name for key in tensors])
+            self.copies.collect_modifications([self.tables[key].name for key in tensors])
             self.publish_writes()
             values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
             stored_values = {key: values[key] for key in values if not can_propose_load(self.setup, self.tables[key])}
@@ -444,7 +461,7 @@ class DenseStore:
 
     def check_load(self, tensors: Mapping[str, torch.Tensor]) -> None:
         """Raises what `load_tensors` would, and changes no tensor on the servers."""
-        self._copies.collect_modifications([self.tables[key].name for key in tensors])
+        self.copies.collect_modifications([self.tables[key].name for key in tensors])
         for key, tensor in tensors.items():
             check_load(self.tables[key], functools.partial(self._list_changes, {key: self._encode_entry(key, tensor)}))
 

@@ -4,11 +4,14 @@ import contextlib
 import contextvars
 import enum
 import traceback
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from types import FrameType
 from typing import Any
 
 import torch
+
+from chainps.errors import ClosedError, NotFoundError
 
 
 class _Policy(enum.Enum):
@@ -22,6 +25,8 @@ _policy = contextvars.ContextVar("chainps_load_policy", default=_Policy.CHECK)
 
 # One for each kind of module. Each receives any module, a state and the module's prefix.
 entry_checks: list[Callable[[torch.nn.Module, Mapping[str, Any], str], None]] = []
+# Each finds the writes that only a comparison reveals. Running them around a block tells which were made inside it.
+write_detectors: "list[weakref.WeakMethod[Callable[[], None]]]" = []
 
 
 def keep_server_rows() -> contextlib.AbstractContextManager[None]:
@@ -32,9 +37,13 @@ def keep_server_rows() -> contextlib.AbstractContextManager[None]:
     return _use_policy(_Policy.KEEP)
 
 
-def overwrite_server_rows() -> contextlib.AbstractContextManager[None]:
+@contextlib.contextmanager
+def overwrite_server_rows() -> Iterator[None]:
     """In this block, writes and `load_state_dict()` overwrite the servers' values, whoever has trained them."""
-    return _use_policy(_Policy.OVERWRITE)
+    _detect_writes()
+    with _use_policy(_Policy.OVERWRITE):
+        yield
+        _detect_writes()
 
 
 def omit_server_values() -> contextlib.AbstractContextManager[None]:
@@ -81,6 +90,13 @@ def check_whole_load() -> None:
         for name, module in frame.f_locals["self"].named_modules(remove_duplicate=False):
             for check_entries in entry_checks:
                 check_entries(module, state, f"{name}." if name else "")
+
+
+def _detect_writes() -> None:
+    for get_detector in list(write_detectors):
+        if (detect_writes := get_detector()) is not None:
+            with contextlib.suppress(ClosedError, NotFoundError):
+                detect_writes()
 
 
 def _find_load_frame() -> FrameType | None:

@@ -21,7 +21,7 @@ from chainps.torch.table_record import CLAIM_ROW, encode_integer, open_system_ta
 # In-place operators whose result does not depend on the old values.
 _REPLACING_OPERATORS = frozenset(
     ["copy_", "fill_", "zero_", "normal_", "uniform_", "random_", "bernoulli_", "exponential_", "log_normal_"]
-) | {"cauchy_", "geometric_", "reset_parameters"}
+) | {"cauchy_", "geometric_", "set_", "reset_parameters"}
 UNTRACKED_WRITE = "write through NumPy, a collective or compiled code"  # Only a comparison of values finds it.
 
 _logger = logging.getLogger("chainps")
@@ -53,7 +53,8 @@ class ModuleSetup:
         self._writes: dict[Table, dict[int, str]] = {table: {} for table in row_counts}  # Descriptions, by hash.
         self._statuses: dict[Table, TableStatus] = {}
         self._first_step_count = self.client._optimizer_step_count
-        self.client._setups[self] = {table.name for table in row_counts}
+        with self.client._deferred_write_lock:
+            self._table_names = self.client._setups[self] = {table.name for table in row_counts}
         open_system_table(self.client)
         publish_rank_worker(self.client)
 
@@ -76,9 +77,11 @@ class ModuleSetup:
 
     def finish_rivals(self) -> None:
         """Lets the earlier proposals of this client's other modules for the same tables take precedence."""
-        for setup, names in list(self.client._setups.items()) if not self._has_proposal else ():
-            if isinstance(setup, ModuleSetup) and setup._has_proposal and names & self.client._setups.get(self, set()):
-                setup.finish()
+        if not self._has_proposal and not self.is_finished:
+            with self.client._deferred_write_lock:
+                for setup, names in list(self.client._setups.items()):
+                    if isinstance(setup, ModuleSetup) and setup._has_proposal and names & self._table_names:
+                        setup.finish()
 
     def begin_proposal(self) -> None:
         self.finish_rivals()
@@ -102,8 +105,8 @@ class ModuleSetup:
         self.store_proposal()
         job_gate.admit_write(table, operator_name)
         if not job_gate.is_buffering(self.client):  # `run_once` commits all its writes together, and once.
-            is_replacement = rows is None and (operator_name in _REPLACING_OPERATORS or _is_in_initializer())
-            self._check_later_write(f"{operator_name} would", table, is_replacement)
+            is_assignment = operator_name.removeprefix("_foreach_") in _REPLACING_OPERATORS or _is_in_initializer()
+            self._check_later_write(table, operator_name, is_replacement=is_assignment and rows is None)
         return False
 
     def add_write(self, table: Table, description: str, extent: object = None, first_row: int = 0) -> None:
@@ -113,29 +116,30 @@ class ModuleSetup:
             self._check_signature(table, status, {write_hash: description})
         self._writes[table][write_hash] = description
 
-    def _check_later_write(self, subject: str, table: Table, is_replacement: bool) -> None:
+    def _check_later_write(self, table: Table, operator_name: str, *, is_replacement: bool) -> None:
         """Refuses what may be an initialization, which each restart would repeat, or a swap, which a crash exposes."""
         has_trained = self.has_gradients or self.client._optimizer_step_count > self._first_step_count
         is_training = has_trained or self.client._get_push_window() is not None
         is_in_forward_pass = not is_training and _is_in_forward_pass()
         if not is_overwriting_rows() and (is_replacement or not (is_training or is_in_forward_pass)):
             raise UnsupportedOperationError(
-                f"{subject} overwrite {table.name!r} after its setup; initialize before the first forward pass, "
-                "evaluate other values in copy.deepcopy(model), or write inside overwrite_server_rows()"
+                f"{operator_name} would overwrite {table.name!r} after its setup; initialize before the first forward "
+                "pass, evaluate other values in copy.deepcopy(model), or write inside overwrite_server_rows()"
             )
         if not is_training and not is_replacement and self._writer_group is None and has_other_ranks():
             self._writer_group = find_wrapper_group()  # No backward pass has shown yet which ranks share the module.
             if self._writer_group is None and not is_in_forward_pass:
                 raise UnsupportedOperationError(
-                    f"{subject} change {table.name!r} once for each rank; construct DistributedDataParallel first, "
-                    "call it in job.run_once(key, function), or let one rank use Table.assign()"
+                    f"{operator_name} would change {table.name!r} once for each rank; construct "
+                    "DistributedDataParallel first, call it in job.run_once(), or let one rank use Table.assign()"
                 )
 
     def claim_tables(self) -> None:
         """Makes other workers wait for this one's proposal, unless they have claimed the tables themselves."""
         if self._has_proposal:
             claim = encode_integer(CLAIM_ROW, self.client._native.get_worker_hash())
-            write_records(self.client, dict.fromkeys(self.row_counts, claim))
+            if tables := [table for table, status in self.get_statuses().items() if not status.is_initialized]:
+                write_records(self.client, dict.fromkeys(tables, claim))
             self._has_claim = True
 
     def follow_claim(self) -> None:
@@ -145,7 +149,7 @@ class ModuleSetup:
     def prepare_forward_pass(self) -> None:
         """Ends the setup. A module without a proposal must not read half of another worker's."""
         if not self._has_values:
-            self.client._finish_setups(*(table.name for table in self.row_counts))
+            self.client._finish_setups(*self._table_names)
         if not self._has_values:
             for table, record in await_claims(self.client, self.row_counts, has_claim=False).items():
                 if record.is_partial and record.row_count < self.row_counts[table]:
@@ -180,6 +184,10 @@ class ModuleSetup:
         def write_rows(session: Client) -> None:
             if statuses := self._select_due_tables(read_statuses(session, self.row_counts)):
                 for table, status in statuses.items():
+                    if status.adopts_signature and self._writes[table]:
+                        _logger.warning(
+                            "%r has values of an unknown setup, which this one leaves unchanged", table.name
+                        )
                     status.record.signature |= self._writes[table].keys()
                 write_proposal(session, statuses, rows, is_sparse=self.is_sparse)
 
@@ -194,8 +202,6 @@ class ModuleSetup:
             if status.is_complete:
                 self._check_signature(table, status, writes)
                 _logger.info("%r is already initialized, so the writes of this setup are skipped", table.name)
-            elif status.adopts_signature and writes:
-                _logger.warning("%r has values of an unknown setup, which take precedence over this one's", table.name)
             is_filled = status.adopts_signature and len(status.stored_ids) == status.row_count
             if not status.is_complete and (self._writes[table] or not is_filled):
                 due_statuses[table] = status
