@@ -31,6 +31,7 @@ state. Eight known issues remained, and most fixes had caused a regression, beca
 ## Cost
 
 - A worker's first backward pass makes one write and flush per table, and three listings in all. Its first forward pass pulls each module's record.
-- The package did not shrink. The estimate was 1,400 lines deleted and 400 added. The record, claims, signature, trainer check and state checks needed about
-  850 lines, against about 1,050 that they and the simpler modules removed. The estimate had also omitted that a `Dense` must report its operators in setup.
+- This part did not shrink the package, against an estimate of about 900 lines. Seven new files have 901 lines, and the others lost 911. Most of the old code
+  was not guessing: fencing, drafts, the comparison of loads and the watching of entries are still needed. Deleting more would remove features, such as the
+  wait for other ranks' pushes (about 200 lines) or the ranks' replicas of a `Dense` (about 90), which was not tried.
 - A load inside `run_once` is committed without the compare-and-swap, so it reports a simultaneous push only afterwards.
