@@ -74,7 +74,6 @@ void stop_on_signal(LocalCluster& cluster, bool prints_json) {
     try {
       outcome = cluster.stop();
     } catch (const std::exception& error) {
-      if (!std::filesystem::exists(cluster.get_cluster_file_path())) throw;
       write_error("{}", error.what());
       if (prints_json) print_json_line({{"event", "stop_failed"}, {"error", error.what()}});
     }
@@ -185,7 +184,7 @@ void add_up_commands(CLI::App& app) {
                    "Seconds between periodic checkpoints; 0 disables them");
   up.add_flag("--temporary", options.is_temporary, "Take no periodic checkpoint, and delete the model at the stop");
   up.add_flag("--allow-unsaved-model", options.allows_unsaved_model,
-              "Serve a model from the servers' files even if no checkpoint of it can be written");
+              "Do not keep a model from the servers' files on disk until a checkpoint has it");
   up.footer("An omitted option keeps the value that it had at the previous start in the data directory.");
   up.add_flag("--json", arguments->prints_json, "Print each event as a line of JSON");
   up.add_flag("--detach", options.is_detached, "Return once the cluster serves, and leave it running");

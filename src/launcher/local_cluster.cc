@@ -93,11 +93,7 @@ LocalCluster::~LocalCluster() {
   try {
     if (launched_record_.launcher != get_current_process()) return;  // This is a forked child.
     follow_renamed_directory();
-    if (!ClusterRecord::read(data_directory_)) {  // It was deleted, or moved to another file system.
-      if (launched_record_.has_model()) stop_own_servers(launched_record_);
-      kill_nodes(launched_record_.nodes);
-      return;
-    }
+    if (try_end_nodes_without_record()) return;
     const FileDescriptor lock = ClusterRecord::lock(data_directory_);
     ClusterRecord record = read_own_record(data_directory_);
     if (record.launcher == launched_record_.launcher) end_nodes(record, record.phase);
@@ -243,8 +239,23 @@ void LocalCluster::end_nodes(ClusterRecord& record, ClusterPhase phase) const {
   }
 }
 
+bool LocalCluster::try_end_nodes_without_record() {
+  if (!launched_directory_) return false;
+  if (ClusterRecord::read(data_directory_) && get_directory_id(data_directory_) == launched_record_.directory_id)
+    return false;
+  if (launched_record_.has_model()) stop_own_servers(launched_record_);
+  kill_nodes(launched_record_.nodes);
+  stops_on_destruction_ = false;
+  return true;
+}
+
 StopOutcome LocalCluster::stop(const StopOptions& options) {
   follow_renamed_directory();
+  if (try_end_nodes_without_record()) {
+    return {.status = make_status(StatusCode::kNotFound,
+                                  "data directory '{}' was deleted or moved; any saves of its servers are at that path",
+                                  data_directory_.string())};
+  }
   const auto foreign = options.discards_model ? ForeignProcesses::kIgnore : ForeignProcesses::kRefuse;
   ClusterRecord record = read_own_record(data_directory_, foreign);
   ProcessId launcher;

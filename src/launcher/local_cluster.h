@@ -72,6 +72,8 @@ class LocalCluster {
 
   /// Makes the launcher use the current path of its directory, because another may have taken the original one.
   void follow_renamed_directory();
+  /// Acts only in a launcher whose directory was deleted, or moved to another file system. Returns whether it did.
+  bool try_end_nodes_without_record();
   void signal_node(std::string_view name, int signal_number) const;
 
   std::filesystem::path data_directory_;

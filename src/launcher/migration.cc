@@ -61,9 +61,10 @@ void roll_back_server(const fs::path& backup) {
     rename(path, directory / "replaced" / name);
   }
   for (const fs::path& path : list_entries(backup)) {
-    std::error_code error;  // The file exists, or the file system has no hard links.
+    if (exists(directory / path.filename())) continue;
+    std::error_code error;  // Some file systems have no hard links.
     create_hard_link(path, directory / path.filename(), error);
-    if (error) copy(path, directory / path.filename(), fs::copy_options::skip_existing | fs::copy_options::recursive);
+    if (error) copy(path, directory / path.filename(), fs::copy_options::recursive);
   }
   if (syncfs(lock.get()) != 0) throw_errno("cannot sync {}", directory.native());
 }

@@ -24,8 +24,6 @@ class Listener {
 
   /// The host as given, with the bound port.
   [[nodiscard]] std::string get_address() const { return address_.to_string(); }
-  /// Call it before start().
-  void set_credentials(const Credentials& credentials) { credentials_ = credentials; }
   /// `targets` is indexed by Endpoint::thread_index. `server` is 0 unless this process is a server. Call it once.
   void start(std::vector<Target> targets, ServerId server = {});
 

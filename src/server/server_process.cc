@@ -112,8 +112,6 @@ class ServerProcess::State {
     Socket metrics_socket = Socket::listen_on({HostPort::parse(options.listen_address).host, options.metrics_port});
     ServerInfo info = describe_server(options, listener_, metrics_socket);
     const std::filesystem::path data_directory = choose_data_directory(options, info.name);
-    options.prepare_directory(data_directory);
-    listener_.set_credentials(options.cluster.read_credentials());  // A recovery may have begun meanwhile.
     directory_.emplace(data_directory, options.cluster.durability, info.id);
     info.disk_id = directory_->get_disk_id();
     directory_->get_options().add_predecessors(info);

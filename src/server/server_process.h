@@ -26,9 +26,7 @@ struct ServerOptions {
   bool is_spare = false;
   std::string data_directory;                     // Empty: the name, under the cluster's servers_directory.
   std::function<void()> on_stop_request = [] {};  // Called on a background thread when an operator stops the cluster.
-  /// Called with the data directory before the server uses it.
-  std::function<void(const std::filesystem::path&)> prepare_directory = [](const std::filesystem::path&) {};
-  uint64_t min_restore_generation = 0;  // See ServerNodeOptions.
+  uint64_t min_restore_generation = 0;            // See ServerNodeOptions.
 };
 
 struct StopProgress {

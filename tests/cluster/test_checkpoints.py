@@ -80,7 +80,7 @@ def test_down_after_a_lost_range_stops_the_cluster_and_reports_the_loss(cluster)
     cluster.start(spares=1)
     cluster.control_nodes("pause", "server-0", "server-1", "server-2")
     cluster.control_nodes("kill", "server-0", "server-1", "server-2")
-    assert "model is lost" in run_chainps("down", "--data-dir", cluster.data_directory, expect_success=False).stderr
+    assert "may be lost" in run_chainps("down", "--data-dir", cluster.data_directory, expect_success=False).stderr
     assert not list_pids(cluster.data_directory)
     assert "model is lost" in run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
 
@@ -131,12 +131,13 @@ def test_periodic_checkpoints_expire_and_an_unclean_stop_needs_an_explicit_resto
     cluster.control_nodes("kill", "server-0", "server-1", "server-2")
     cluster.control_nodes("resume", "manager-1", "manager-2")
     wait_until(
-        lambda: cluster.run_command("status").stdout, lambda text: "12 ranges are lost" in text and "--restore" in text
+        lambda: cluster.run_command("status").stdout,
+        lambda text: "12 ranges are lost" in text and "chainps restore" in text,
     )
     kill_processes(list_pids(cluster.data_directory))
 
     error = run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False).stderr
-    assert "are lost" in error
+    assert "model is lost" in error
     run_chainps(*shlex.split(re.search("chainps (up .*)", error)[1]), "--detach")
     assert (check_counts(cluster) == steps).all()
 

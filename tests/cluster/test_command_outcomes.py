@@ -136,7 +136,6 @@ def test_checkpoint_leaves_free_space_for_other_files(namespace_cluster, cluster
         client.create_table("item", 256).push(np.arange(500), np.ones((500, 256), np.float32))
     (disk / "filler").write_bytes(bytes(38 << 20))
     assert "No space left" in get_error("checkpoint", "--cluster", cluster.file, "--output", disk / "live")
-    cluster.stop("--output", disk / "final")
     subprocess.run(["umount", "--lazy", disk], check=True)
 
 

@@ -50,13 +50,12 @@ def test_up_continues_after_every_process_was_killed(cluster, is_etcd_wiped):
     assert cluster.get_status()["cluster_id"] == cluster_id
 
 
-def test_clean_stop_replaces_the_files_with_a_checkpoint(cluster):
+def test_up_after_a_clean_stop_keeps_the_durability(cluster):
     cluster.start("--durability", "disk")
     cluster.run_bench(duration_s=1)
     row_count = count_rows(cluster.get_status())
     cluster.stop()
-    assert not (cluster.data_directory / "servers").exists()
-    cluster.start()  # Keeps the durability.
+    cluster.start()
     kill_all_processes(cluster)
     cluster.start()
     cluster.wait_for_status(lambda status: count_rows(status) == row_count)

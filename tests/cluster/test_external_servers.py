@@ -166,3 +166,15 @@ def test_servers_that_outlive_their_model_give_it_up(cluster, start_servers, tmp
         with pytest.raises(chainps.Error):
             table.pull([7])
     assert push_row(cluster) == (2 if restores else 1)
+
+
+def test_up_needs_no_drained_server_that_ran_until_the_stop(cluster, start_servers):
+    cluster.start("--threads", 1, ranges=6)
+    (server,) = start_servers()
+    wait_for_ring(cluster, 4)
+    push_row(cluster)
+    cluster.run_command("drain", "external-0")
+    cluster.stop()
+    server.wait(TIMEOUT_S)
+    run_up(cluster)
+    assert push_row(cluster) == 2

@@ -1,17 +1,12 @@
 """Open bugs that belong to no other file. The README lists them."""
 
-import contextlib
 import os
 import signal
 import sys
 import time
 
 import numpy as np
-import pytest
-from harness import TIMEOUT_S, has_exited, kill_processes, list_pids, list_servers
-from test_lifecycle import push_row
-from test_local_recovery import start_external_server
-from test_moved_directories import stop_local_servers
+from harness import TIMEOUT_S, list_servers
 
 import chainps
 
@@ -117,52 +112,3 @@ def test_status_names_the_stopped_members_of_a_range(namespace_cluster):
     status = cluster.wait_for_status(lambda status: list_servers(status, "stopped") == sorted(names))
     assert "start servers on the data directories of" in status["ranges"][0]["stall_reason"]
     assert all(name in status["ranges"][0]["stall_reason"] for name in names)
-
-
-@pytest.mark.xfail(reason="down deletes the link with the servers' files", raises=AssertionError, strict=False)
-def test_up_opens_an_output_behind_a_link_in_the_servers_directory(cluster, tmp_path):
-    cluster.start("--threads", 1, ranges=3)
-    push_row(cluster)
-    (target := tmp_path / "target").mkdir()
-    (link := cluster.data_directory / "servers" / "link").symlink_to(target)
-    cluster.stop("--output", link / "saved")
-    cluster.start("--threads", 1, ranges=3)
-    assert push_row(cluster) == 2
-
-
-@pytest.mark.xfail(reason="the launcher outlives its nodes", raises=AssertionError, strict=False)
-def test_all_processes_of_a_renamed_local_cluster_exit_after_sigterm(cluster, tmp_path):
-    cluster.start("--threads", 1, ranges=3)
-    push_row(cluster)
-    pids = list_pids(cluster.data_directory)
-    try:
-        cluster.data_directory.rename(tmp_path / "moved")
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGTERM)
-        deadline = time.monotonic() + 15
-        while not all(map(has_exited, pids)):
-            assert time.monotonic() < deadline
-            time.sleep(0.05)
-    finally:
-        kill_processes([pid for pid in pids if not has_exited(pid)])
-
-
-@pytest.mark.xfail(reason="the managers wait for the drained server", raises=AssertionError, strict=False)
-def test_up_needs_no_drained_server_that_ran_until_the_stop(cluster, start_process, tmp_path):
-    cluster.start("--threads", 1, ranges=6)
-    server = start_external_server(cluster, start_process, "external", "--data-dir", tmp_path / "external")
-    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and status["settled"])
-    push_row(cluster)
-    cluster.run_command("drain", "external")
-    stop_local_servers(cluster)
-    server.wait(TIMEOUT_S)
-    cluster.stop()
-    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
-    try:
-        deadline = time.monotonic() + 10
-        while "is serving" not in up.log_file.read_text():
-            assert time.monotonic() < deadline, up.log_file.read_text()
-            time.sleep(0.05)
-    finally:
-        kill_processes(list_pids(cluster.data_directory))

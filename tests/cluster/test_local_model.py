@@ -489,7 +489,7 @@ def test_down_on_a_full_disk_writes_its_output_and_reports_no_success(namespace_
             path.unlink()
         wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
         for arguments in ([], ["--restore", tmp_path / "final"]):
-            cluster.stop()
+            crash_cluster(cluster)  # The full disk may have ended etcd, without which `down` confirms no save.
             cluster.start(*arguments)
             assert push_row(cluster) == 2
     finally:
@@ -570,3 +570,15 @@ def test_data_directory_need_not_be_utf8(tmp_path):
             run_down(cluster, errors="replace")
     finally:
         run_down(cluster, "--discard")
+
+
+def test_up_opens_an_output_behind_a_link_in_the_servers_directory(cluster, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    (target := tmp_path / "target").mkdir()
+    (link := cluster.data_directory / "servers" / "link").symlink_to(target)
+    cluster.stop("--output", link / "saved")
+    for arguments in ([], ["--restore", link / "saved"]):
+        cluster.start(*arguments, ranges=3)
+        assert push_row(cluster) == 2
+        cluster.stop()

@@ -7,15 +7,9 @@ import shutil
 import signal
 
 import pytest
-from harness import Cluster, get_error, has_exited, kill_processes, list_pids, wait_until
+from harness import Cluster, get_error, kill_processes, list_pids, wait_until
 from test_lifecycle import push_row
 from test_local_model import read_node_pids
-
-
-def stop_local_servers(cluster):
-    pids = [pid for name, pid in read_node_pids(cluster).items() if "server" in name]
-    cluster.run_command("stop")
-    wait_until(lambda: all(map(has_exited, pids)))
 
 
 def move_by_copy(cluster, destination):
@@ -40,11 +34,11 @@ def test_renamed_cluster_continues_at_its_new_path(cluster, tmp_path, ending):
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: all(map(has_exited, pids)))
+        wait_until(lambda: not list_pids(original.data_directory))
     elif ending == "stop":
-        stop_local_servers(cluster)
+        cluster.run_command("stop")
     cluster.stop()
-    assert all(map(has_exited, pids))
+    assert not list_pids(original.data_directory) + list_pids(cluster.data_directory)
     cluster.start(ranges=3)
     assert push_row(cluster) == 2
 
@@ -53,7 +47,6 @@ def test_renamed_cluster_continues_at_its_new_path(cluster, tmp_path, ending):
 def test_commands_refuse_a_cluster_that_was_moved_to_another_file_system(cluster, tmp_path, recovery):
     original = Cluster(tmp_path / "original")
     original.start("--threads", 1, ranges=3)
-    pids = list_pids(original.data_directory)
     try:
         move_by_copy(original, cluster.data_directory)
         push_row(cluster)
@@ -65,9 +58,9 @@ def test_commands_refuse_a_cluster_that_was_moved_to_another_file_system(cluster
         launcher_pid = json.loads((cluster.data_directory / "processes.json").read_text())["owner"]["pid"]
         assert f"kill {launcher_pid}" in error
         os.kill(launcher_pid, signal.SIGTERM)
-        wait_until(lambda: all(map(has_exited, pids)))
+        wait_until(lambda: not list_pids(original.data_directory))
     finally:
-        kill_processes([pid for pid in pids if not has_exited(pid)])
+        kill_processes(list_pids(original.data_directory))
     if recovery == "files":
         shutil.copytree(original.data_directory / "servers", cluster.data_directory / "servers", dirs_exist_ok=True)
     cluster.start(*(["--restore", tmp_path / "saved"] if recovery == "checkpoint" else []), ranges=3)

@@ -1,6 +1,7 @@
 """With checkpoint_storage = "shared", no checkpoint is saved unless its writers see the same directory."""
 
 import contextlib
+import re
 import shutil
 import time
 from pathlib import Path
@@ -10,9 +11,12 @@ import pytest
 from harness import TIMEOUT_S, get_error, list_servers, wait_until
 from test_command_outcomes import OWN_DISK
 from test_lifecycle import push_row
-from test_safe_drain import set_key
 
 import chainps
+
+
+def set_key(path, key, value):
+    path.write_text(re.sub(rf"(?m)^{key} = .*$", f"{key} = {value!r}", path.read_text()))
 
 
 def set_disk_delays(monkeypatch, sync_delay_ms=0, open_delay_ms=0):
