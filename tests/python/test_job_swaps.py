@@ -255,3 +255,15 @@ def test_load_after_the_loop_accepts_any_buffer_and_a_deleted_job(cluster, name)
         client.drop_table(f"chainps.job/{name}")
         model.load_state_dict(states[1])
     assert read_counts(cluster, name) == [1, 1]
+
+
+def test_scaling_after_the_load_of_a_dense_keeps_a_simultaneous_push(cluster, client, name):
+    layer = torch.nn.Embedding(2, 1)
+    model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+    model(IDS).sum().backward()
+    with overwrite_server_rows():
+        model.load_state_dict({"module.weight": torch.ones(2, 1)})
+    with cluster.connect() as other_client:
+        other_client.get_table(f"{name}.weight").push(None, -torch.ones(2, 1))
+    layer.weight.data.mul_(10)
+    assert model(IDS).flatten().tolist() == [20] * 2
