@@ -72,6 +72,32 @@ def test_batch_may_discard_its_gradient(cluster, name, set_to_none):
         assert [layer.weight.flatten().tolist() for layer in model] == [[1, 0, 0] * 4] * 2
 
 
+@pytest.mark.parametrize("is_step_first", [False, True])
+def test_local_gradient_that_follows_or_outlives_its_step_is_refused(cluster, name, is_step_first):
+    with cluster.connect(name) as client:
+        optimizer = torch.optim.SGD((layer := torch.nn.Linear(1, 1)).parameters(), 1)
+        with pytest.raises(chainps.UnsupportedOperationError, match="a local parameter includes batch 0"):
+            for _ in resume(client, {"optimizer": optimizer}).iterate_batches(BATCHES):
+                client.push({})
+                if is_step_first:
+                    optimizer.step()
+                    optimizer.zero_grad()
+                layer(torch.ones(1)).backward()
+                if not is_step_first:
+                    optimizer.step()
+
+
+def test_batch_may_copy_new_values_into_a_local_gradient(cluster, name):
+    with cluster.connect(name) as client:
+        optimizer = torch.optim.SGD([weight := torch.nn.Parameter(torch.zeros(1))], 1)
+        weight.grad = torch.zeros(1)
+        for _ in resume(client, {"optimizer": optimizer}).iterate_batches(BATCHES):
+            client.push({})
+            weight.grad.copy_(-torch.ones(1))
+            optimizer.step()
+        assert weight.item() == BATCH_COUNT
+
+
 def test_accumulation_steps_cannot_change_within_an_epoch(cluster, name):
     with cluster.connect(name) as client:
         with pytest.raises(chainps.InvalidArgumentError, match="accumulation_steps"):

@@ -153,6 +153,7 @@ def test_new_change_after_resume_is_refused(cluster, name, key, follows_break):
             for epoch in range(job.epoch, 2):
                 for _ in job.iterate_batches(range(2), epoch=epoch):
                     client.push({})
+                    optimizer.zero_grad()
                     model(torch.ones(1)).backward()
                     optimizer.step()
                     if follows_break and epoch == 0:

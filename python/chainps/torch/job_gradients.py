@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import itertools
 import weakref
 from collections.abc import Iterable
 from typing import Any
@@ -22,6 +23,7 @@ class _Remainder:
 
     batch_index: int
     gradient: torch.Tensor | None  # None once a backward pass has added to it, after which DDP may replace it.
+    version: int  # Of `gradient`. Without a backward pass, another one means that the program has assigned values.
     hook: RemovableHandle
 
 
@@ -34,12 +36,15 @@ def watch_remaining_gradients(parameters: list[ServerParameter], objects: Iterab
     candidates: list[torch.Tensor] = [parameter for parameter in parameters if _has_gradient(parameter)]
     for value in objects:
         if isinstance(value, torch.optim.Optimizer):
-            candidates += [] if value in _stepped_optimizers else _list_local_parameters(value)
+            # After a step, nearly every loop clears all gradients together, so one represents them at a fixed cost.
+            local_parameters = (p for p in reversed(_list_local_parameters(value)) if p.grad is not None)
+            candidates += itertools.islice(local_parameters, 1 if value in _stepped_optimizers else None)
             _stepped_optimizers.discard(value)
     for parameter in candidates:
         if parameter.grad is not None and parameter.requires_grad and parameter not in _remainders:
             hook = unserializable_hook(functools.partial(_prepare_accumulation, weakref.ref(parameter)))
-            _remainders[parameter] = _Remainder(batch_index, parameter.grad, parameter.register_hook(hook))
+            gradient = parameter.grad
+            _remainders[parameter] = _Remainder(batch_index, gradient, gradient._version, parameter.register_hook(hook))
 
 
 def check_gradient(parameter: torch.Tensor) -> None:
@@ -54,8 +59,11 @@ def check_gradient(parameter: torch.Tensor) -> None:
 
 def _find_remainder(parameter: torch.Tensor) -> _Remainder | None:
     remainder: _Remainder | None = _remainders.get(parameter)
-    is_replaced = remainder and remainder.gradient is not None and remainder.gradient is not parameter.grad
-    if remainder is not None and (is_replaced or not _has_gradient(parameter)):
+    if remainder is None:
+        return None
+    gradient = remainder.gradient
+    is_replaced = gradient is not None and (gradient is not parameter.grad or gradient._version != remainder.version)
+    if is_replaced or not _has_gradient(parameter):
         _remainders.pop(parameter).hook.remove()
         return None
     return remainder
