@@ -88,6 +88,13 @@ void Router::handle_close(ConnectionId connection, CloseReason /*reason*/) {
 bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
   if (frame.size() < sizeof(ReplyHeader)) return false;
   const auto& header = get_header<ReplyHeader>(frame);
+  // It comes from the head, so the tail's answer may already have completed the request.
+  if (header.code == ReplyCode::kLaterPush) {
+    return dispatch_body<Duration>(get_body<ReplyHeader>(frame), [&](Duration start_time) {
+      const Duration time = std::clamp(start_time, Duration{}, kMaxAdoptedPushTime);
+      push_clock_offset_ = std::max(push_clock_offset_, time - transport_.get_wall_time());
+    });
+  }
   PendingRequest* request = requests_.find_request(header.request_id);
   // Request ids are not reused, so this also discards the replies to requests of earlier ballots.
   if (request == nullptr) return true;
@@ -123,11 +130,6 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
     case ReplyCode::kApplying:
       if (request.is_in_flight()) transmit_request(request);
       return true;
-    case ReplyCode::kLaterPush:
-      return dispatch_body<Duration>(body, [&](Duration start_time) {
-        const Duration time = std::clamp(start_time, Duration{}, kMaxAdoptedPushTime);
-        push_clock_offset_ = std::max(push_clock_offset_, time - transport_.get_wall_time());
-      });
     case ReplyCode::kWrongRoute:
       return dispatch_body<MapVersion>(body, [&](MapVersion version) {
         map_fetcher_.handle_announcement(connection, version);
