@@ -11,12 +11,12 @@ from typing import Any
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import distributed
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from chainps._native import find_distinct_ids, sum_rows_by_index
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
+from chainps.torch.ranks import has_other_ranks
 from chainps.torch.virtual_tensor import (
     MAX_MATERIALIZED_ELEMENT_COUNT,
     Operator,
@@ -195,7 +195,7 @@ def _is_independent(tensor: torch.Tensor) -> bool:
         return False
     if rows.is_flattened:
         return rows.is_independent
-    return distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1
+    return has_other_ranks()
 
 
 def _get_reductions(tensor: torch.Tensor) -> dict[float | str, float] | None:
@@ -400,7 +400,8 @@ def _check_and_unscale(gradients: list[torch.Tensor], found_inf: torch.Tensor, i
         if not all(map(math.isfinite, (rows.global_reductions or {}).values())):
             found_inf.fill_(1)  # Another rank has overflowed, and all must keep the same scale.
         rows.unscale(inverse_scale.item())
-    if found_inf:  # The rows' step is skipped, so they must not spread a NaN to local layers through a common norm.
+    # With several ranks, local layers step although the rows overflow, so a common norm must not spread the NaN.
+    if found_inf and has_other_ranks():
         for rows in server_rows:
             rows.values.zero_()
             rows.global_reductions = rows.global_reductions and dict.fromkeys(rows.global_reductions, 0.0)

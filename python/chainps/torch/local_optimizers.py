@@ -12,13 +12,13 @@ from collections.abc import Callable
 from typing import Any
 
 import torch
-from torch import distributed
 from torch.amp.grad_scaler import OptState
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.optimizer import Optimizer, list_server_parameters
+from chainps.torch.ranks import has_other_ranks
 from chainps.torch.state_aliases import replace_copied_entries
 
 _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
@@ -60,8 +60,7 @@ def _unscale_and_share_overflow(self: torch.amp.GradScaler, optimizer: torch.opt
     With several ranks, each optimizer skips only its own: sharing one rank's overflow would make replicas diverge.
     """
     _unscale_gradients(self, optimizer)
-    is_distributed = distributed.is_available() and distributed.is_initialized()
-    if not self.is_enabled() or (is_distributed and distributed.get_world_size() > 1):
+    if not self.is_enabled() or has_other_ranks():
         return
     if isinstance(optimizer, Optimizer):
         self._per_optimizer_states[id(optimizer)]["has_server_parameters"] = True
