@@ -35,6 +35,10 @@ and a firewall that resets connections made running servers look stopped: they k
   The map's origin now has the request's random id.
 - Letting the managers perform the swap would survive the command's death one step earlier. But an etcd backup from that instant would
   then replace a healthy cluster whenever it was restored.
+- A command that waited for acknowledgements, and was paused, later replaced the cluster of a second restore that workers had trained.
+  An older reproduction script found it. The command now fails if the restore id in etcd has changed since its start.
+- The files of the replaced cluster first stayed, as before. But a server's memory is bounded by the disk space for its save, and each restore
+  with disk durability added a set. They are now removed when the restore has finished.
 
 ## Limits
 

@@ -4,7 +4,6 @@
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"
 #include "manager/restore_request.h"
-#include "membership/map_record.h"
 #include "os/polling.h"
 
 namespace chainps {
@@ -100,9 +99,7 @@ Manifest request_restore(const ClusterFile& cluster, const RestoreOptions& optio
 void wait_for_restore(const ClusterFile& cluster, Duration timeout, const ProgressReporter& report_progress) {
   EtcdClient etcd(cluster, timeout);
   if (read_record<OwnerNumber>(etcd, kOwnersKey) != kOwnerDuringRestore) return;
-  const StoreResult result = etcd.read_record(kMapKey);
-  MapRecord stored;
-  throw_if_error(decode_map_record(result.status, result.value, stored));
+  const MapRecord stored = decode_stored_map(etcd.read_record(kMapKey));
   RestoreFollower(cluster, stored.map.origin, timeout, report_progress).wait_until_finished({});
 }
 

@@ -1,9 +1,14 @@
 #include "manager/restore_records.h"
 
 #include "manager/etcd_records.h"
-#include "membership/map_record.h"
 
 namespace chainps {
+
+MapRecord decode_stored_map(const StoreResult& result) {
+  MapRecord record;
+  throw_if_error(decode_map_record(result.status, result.value, record));
+  return record;
+}
 
 bool replace_stored_cluster(EtcdClient& etcd, const std::string& stored_record, const ClusterMap& new_map,
                             RestoreProgress progress) {
@@ -13,9 +18,7 @@ bool replace_stored_cluster(EtcdClient& etcd, const std::string& stored_record, 
       stored_record, encode_record(new_map),
       {{RestoreProgress::kKey, encode_record(progress)}, {kOwnersKey, encode_record(kOwnerDuringRestore)}});
   // After a conflict, the transaction may have succeeded in an attempt whose response was lost.
-  MapRecord stored;
-  throw_if_error(decode_map_record(result.status, result.value, stored));
-  return stored.map.origin == new_map.origin;
+  return decode_stored_map(result).map.origin == new_map.origin;
 }
 
 RestoreProgress record_restore_progress(EtcdClient& etcd, const RestoreProgress& update) {

@@ -2,6 +2,7 @@
 
 #include "checkpoint/restore_shares.h"
 #include "manager/etcd_client.h"
+#include "membership/map_record.h"
 #include "membership/restore_acknowledgements.h"
 
 // The etcd records of a restore. The functions throw Error.
@@ -33,6 +34,9 @@ struct RestoreProgress {
   bool is_acknowledged = false;         // A server of each awaited group has ended.
   uint32_t attempt_count = 1;           // The clusters that have been created for the request.
 };
+
+/// Decodes the result of an operation on kMapKey.
+MapRecord decode_stored_map(const StoreResult& result);
 
 /// Replaces the cluster whose map record is `stored_record` by one that admits no worker and has no table yet, in one
 /// transaction that starts a new generation of etcd. Returns false if the record has changed.

@@ -32,9 +32,14 @@ class RestoreSubmission {
   RestoreSubmission(const ClusterFile& cluster, const RestoreOptions& options) : cluster_(cluster), options_(options) {}
 
   SubmittedRestore submit_restore() {
-    if (!options_.location.empty()) verify_checkpoint();
-    if (options_.verifies_only) return {manifest_};
+    is_offline_ = options_.is_offline || ((options_.verifies_only || options_.assumes_stopped) && !has_live_manager());
+    if (options_.verifies_only) {
+      verify_checkpoint();
+      return {manifest_};
+    }
     EtcdClient etcd(cluster_, options_.timeout);
+    const uint64_t initial_restore_id = decode_stored_map(etcd.read_record(kMapKey)).map.origin.restore_id;
+    if (!options_.location.empty()) verify_checkpoint();
     request_.id = generate_random_id();
     find_live_servers();
     // Servers that start during the wait below are only the first of a cluster that was down.
@@ -43,8 +48,10 @@ class RestoreSubmission {
     for (bool has_reported = false;; std::this_thread::sleep_for(kSharePollInterval), find_live_servers()) {
       const bool is_term_confirmed = etcd.is_term_confirmed();  // A manager fences the map before it confirms a term.
       const StoreResult result = etcd.read_record(kMapKey);
-      MapRecord stored;
-      throw_if_error(decode_map_record(result.status, result.value, stored));
+      const MapRecord stored = decode_stored_map(result);
+      // Invariant: a command that has stalled replaces no cluster that a later one has restored, and workers may train.
+      if (stored.map.origin.restore_id != initial_restore_id)
+        throw_error(StatusCode::kConflict, "another restore has replaced the cluster since this one began");
       const std::vector<std::string> silent_names = plan_acknowledgements(etcd, stored, is_term_confirmed);
       if (silent_names.empty()) {
         const ClusterMap map = plan_cluster(stored.map, is_in_place);
@@ -69,15 +76,24 @@ class RestoreSubmission {
   }
 
  private:
+  bool has_live_manager() try {
+    constexpr Duration kManagerTimeout = 5s;
+    fetch_status(cluster_, std::min(options_.timeout, kManagerTimeout));
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kTimeout) throw;
+    return false;
+  }
+
   std::vector<ServerInfo> list_reachable_servers() {
-    if (!options_.is_offline) status_ = fetch_status(cluster_, options_.timeout);
+    if (!is_offline_) status_ = fetch_status(cluster_, options_.timeout);
     return status_.list_reachable_servers();
   }
 
   void verify_checkpoint() {
     const std::string location = std::filesystem::absolute(options_.location);
-    manifest_ = options_.is_offline ? CheckpointDirectory(location).get_manifest()
-                                    : find_manifest(cluster_, location, options_.timeout);
+    manifest_ = is_offline_ ? CheckpointDirectory(location).get_manifest()
+                            : find_manifest(cluster_, location, options_.timeout);
     request_ = {.location = location,
                 .checkpoint = manifest_.id,
                 .unix_time_s = manifest_.unix_time_s,
@@ -108,7 +124,7 @@ class RestoreSubmission {
 
   /// Sets the request's awaited groups. Returns the names of the servers whose acknowledgements cannot be expected.
   std::vector<std::string> plan_acknowledgements(EtcdClient& etcd, const MapRecord& stored, bool is_term_confirmed) {
-    if (options_.assumes_stopped || options_.is_offline) return {};
+    if (options_.assumes_stopped || is_offline_) return {};
     std::vector<AwaitedGroup>& groups = request_.awaited_groups;
     groups = list_awaited_groups(stored.map, !is_term_confirmed || stored.fence.has_value());
     if (stored.map.origin.restore_id != 0 &&
@@ -162,6 +178,7 @@ class RestoreSubmission {
 
   const ClusterFile& cluster_;
   const RestoreOptions& options_;
+  bool is_offline_ = false;
   Manifest manifest_;
   std::optional<CheckpointVerifier> verifier_;
   uint64_t record_bytes_ = 0;

@@ -65,7 +65,9 @@ void ForeignServers::handle_heartbeat(ConnectionId connection, const ServerHeart
   server.thread = {heartbeat.server.id, heartbeat.thread_index};
   if (std::exchange(server.relation, relation) == relation) return;
   server.description = describe_history(heartbeat, relation, map);
-  if (heartbeat.thread_index == 0) write_error("{}", server.description);
+  if (heartbeat.thread_index == 0)
+    relation == HistoryRelation::kReplaced ? write_log("{}", server.description)
+                                           : write_error("{}", server.description);
   if (relation == HistoryRelation::kReplaced) {
     const ServiceSuspension suspension{heartbeat.cluster_id, {StatusCode::kWrongCluster, server.description}};
     transport_.send_frame(connection, encode_message(suspension));

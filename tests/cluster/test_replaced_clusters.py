@@ -4,7 +4,7 @@ import shutil
 import time
 
 import pytest
-from harness import get_error, list_servers, wait_until
+from harness import list_servers, run_chainps, wait_until
 from test_etcd_members import back_up_directories, restore_directories, run_trainer, wait_for_log, wipe_directories
 
 import chainps
@@ -46,7 +46,9 @@ def leave_restore_unfinished(cluster, checkpoint):
 
 
 def get_refusal(cluster, checkpoint):
-    return get_error("restore", checkpoint, "--cluster", cluster.source_file, "--timeout", 10)
+    """Returns the error, which may follow a warning that etcd was rolled back."""
+    arguments = ["restore", checkpoint, "--cluster", cluster.source_file, "--timeout", 10]
+    return run_chainps(*arguments, expect_success=False).stderr.splitlines()[-1]
 
 
 def add_servers(cluster):

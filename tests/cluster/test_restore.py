@@ -3,12 +3,13 @@
 import os
 import re
 import shutil
+import signal
 from pathlib import Path
 
 import numpy as np
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
-from harness import TIMEOUT_S, count_rows, get_error, list_servers, wait_until
+from harness import TIMEOUT_S, count_rows, get_error, list_servers, run_chainps, wait_until
 from test_etcd_members import run_trainer
 from test_format_1 import CRASHED_CLUSTER_ROWS, pull_rows
 from test_format_2 import EXPECTED_ROWS
@@ -109,8 +110,9 @@ def test_lost_ranges_are_restored_from_the_disks_of_the_restarted_servers(namesp
     cluster = namespace_cluster
     location = start_cluster(cluster, "local", thread_count=1)
     save_step_5_and_train_to_10(cluster, location)
-    cluster.pause_nodes(*cluster.servers)
+    cluster.pause_nodes(*cluster.managers)  # Otherwise the last servers could sync their ranges between the crashes.
     cluster.restart_nodes(*cluster.servers)
+    cluster.resume_nodes(*cluster.managers)
     shutil.rmtree(cluster.hosts["server-0"].directory / "saved")
     for path in cluster.hosts["server-1"].directory.glob("saved/range-*"):
         os.truncate(path, 100)
@@ -231,6 +233,29 @@ def test_restored_cluster_stays_closed_until_a_member_of_each_replaced_range_has
     cluster.network.heal_links()
     assert restore.wait(TIMEOUT_S) == 0
     assert run_trainer(cluster) == 5
+
+
+def test_stalled_command_does_not_replace_the_cluster_of_a_later_restore(namespace_cluster):
+    cluster = namespace_cluster
+    location = start_cluster(cluster, thread_count=1)
+    save_step_5_and_train_to_10(cluster, location)
+    cluster.kill_nodes(*cluster.servers)
+    stalled_restore = start_restore(cluster, location)
+    wait_until(lambda: "Start the servers" in stalled_restore.log_file.read_text())
+    stalled_restore.send_signal(signal.SIGSTOP)
+    cluster.start_nodes(*cluster.servers)
+    run_chainps("restore", location, "--cluster", cluster.source_file)
+    assert run_trainer(cluster, 2) == 7
+    stalled_restore.send_signal(signal.SIGCONT)
+    assert stalled_restore.wait(TIMEOUT_S) == 1
+    assert "another restore has replaced" in stalled_restore.log_file.read_text()
+    assert run_trainer(cluster) == 7
+
+
+def test_verification_of_local_files_needs_no_running_node(namespace_cluster):
+    namespace_cluster.configure_nodes()
+    location = Path(__file__).parent / "format_1" / "checkpoint"
+    assert "Verified" in namespace_cluster.run_command("restore", location, "--verify-only", "--timeout", 1).stdout
 
 
 @pytest.mark.parametrize("fixture_name", ["format_1", "format_2", "format_3"])
