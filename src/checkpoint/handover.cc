@@ -1,5 +1,7 @@
 #include "checkpoint/handover.h"
 
+#include <ranges>
+
 #include "base/containers.h"
 #include "base/error.h"
 #include "checkpoint/store.h"
@@ -136,14 +138,17 @@ HandoverResult CheckpointHandover::hand_over_checkpoints(const CheckpointCatalog
                                                          const HandoverServers& servers) {
   HandoverResult result{catalog.list_saved(), catalog.released_servers};
   silent_servers_.clear();
-  // A deadline may end the drain, so the newest come first.
-  for (auto entry = result.checkpoints.rbegin(); entry != result.checkpoints.rend(); ++entry)
-    hand_over_checkpoint(*entry, servers, result);
+  // A deadline may end the drain, so the ranges that surely need a download come first, and of those the newest.
+  HandoverResult preliminary_result;
+  for (const CatalogEntry& entry : result.checkpoints | std::views::reverse)
+    hand_over_checkpoint(entry, servers, /*skips_listed_copies=*/true, preliminary_result);
+  for (const CatalogEntry& entry : result.checkpoints | std::views::reverse)
+    hand_over_checkpoint(entry, servers, /*skips_listed_copies=*/false, result);
   return result;
 }
 
 void CheckpointHandover::hand_over_checkpoint(const CatalogEntry& entry, const HandoverServers& servers,
-                                              HandoverResult& result) {
+                                              bool skips_listed_copies, HandoverResult& result) {
   Survey survey{list_files(entry.directory, servers.leaving)};
   std::erase_if(survey.leaving, [&](const FileCall& listing) {
     if (listing.response.status.is_ok()) return listing.response.names.empty();
@@ -163,8 +168,10 @@ void CheckpointHandover::hand_over_checkpoint(const CatalogEntry& entry, const H
   std::vector<KeepTask> tasks;
   for (size_t range_index = 0; range_index < survey.manifest.ranges.size(); ++range_index) {
     KeepTask task = survey.plan_range_task(survey.manifest.ranges[range_index], range_index);
-    if (!task.dependents.empty()) tasks.push_back(std::move(task));
+    const bool has_listed_copy = !task.options.empty() && !task.options.front().request.source;
+    if (!task.dependents.empty() && !(skips_listed_copies && has_listed_copy)) tasks.push_back(std::move(task));
   }
+  if (skips_listed_copies && tasks.empty()) return;
   run_tasks(tasks);
 
   // Each server that keeps a range gets the manifest, so that it is not scarcer than the ranges. One must succeed.

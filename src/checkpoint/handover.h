@@ -55,7 +55,9 @@ class CheckpointHandover {
   struct KeepOption;
   struct KeepTask;
 
-  void hand_over_checkpoint(const CatalogEntry& entry, const HandoverServers& servers, HandoverResult& result);
+  /// With `skips_listed_copies`, it leaves out the ranges of which a remaining server lists a file.
+  void hand_over_checkpoint(const CatalogEntry& entry, const HandoverServers& servers, bool skips_listed_copies,
+                            HandoverResult& result);
   std::vector<FileCall> list_files(const std::string& directory, const std::vector<ServerInfo>& servers);
   /// Returns kNotFound if no server has a readable one.
   Status download_manifest(const CatalogEntry& entry, Survey& survey);

@@ -7,6 +7,7 @@
 #include "checkpoint_tools/remote_files.h"
 #include "net/event_loop.h"
 #include "os/polling.h"
+#include "wire/codec.h"
 
 namespace chainps {
 namespace {

@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from harness import TIMEOUT_S, call_etcd, get_error, list_servers, run_chainps, wait_until
+from harness import TIMEOUT_S, call_etcd, get_error, list_servers, wait_until
 from test_command_outcomes import OWN_DISK
 from test_etcd_members import run_trainer
 from test_periodic_checkpoints import set_checkpoint_keys

@@ -2,6 +2,7 @@
 
 #include "cluster/checkpoint_files.h"
 #include "scenarios/scenario.h"
+#include "wire/codec.h"
 
 // Each server has its own checkpoint disk. The tests play the managers, whose maps may be stale.
 namespace chainps::simulation {
@@ -10,18 +11,15 @@ namespace {
 class HandoverRun {
  public:
   explicit HandoverRun(Scenario& scenario)
-      : scenario_(scenario),
-        random_(scenario.scheduler.get_random()),
-        manager_(scenario.network, scenario.network.get_host("handover")),
-        servers_(scenario.cluster.list_live_servers()) {
+      : scenario_(scenario), random_(scenario.scheduler.get_random()), servers_(scenario.cluster.list_live_servers()) {
     save_checkpoint();
-    maps_.push_back(scenario.cluster.get_map());
+    map_ = scenario.cluster.get_map();
   }
-  ~HandoverRun() { manager_.crash(); }
 
   [[nodiscard]] const std::vector<SimulatedServer*>& get_servers() const { return servers_; }
   [[nodiscard]] const Manifest& get_manifest() const { return checkpoints_.front()->coordinator.get_manifest(); }
   [[nodiscard]] bool is_released(ServerId server) const { return catalog_.is_released(server); }
+  ClusterMap& get_map() { return map_; }
   VirtualDisk& get_disk(ServerId server) { return scenario_.cluster.get_server(server).checkpoint_disk; }
   std::shared_ptr<VirtualDisk::File>& get_file(const RangeFile& file) {
     return get_disk(file.server).files.at(get_path(*checkpoints_.front(), file));
@@ -43,21 +41,19 @@ class HandoverRun {
       checkpoints_.push_back(checkpointer);
   }
 
-  /// Adds a map in which the drain of `server` is complete.
+  /// Advances the map to one in which the drain of `server` is complete.
   void drain_server(ServerId server) {
-    ClusterMap map = maps_.back();
-    map.version = MapVersion{to_underlying(map.version) + 1};
-    map.find_server(server)->is_drain_requested = true;
-    for (RangeConfig& range : map.ranges) std::erase(range.members, server);
-    maps_.push_back(std::move(map));
+    map_.version = MapVersion{to_underlying(map_.version) + 1};
+    map_.find_server(server)->is_drain_requested = true;
+    for (RangeConfig& range : map_.ranges) std::erase(range.members, server);
   }
 
   /// Runs a handover on the newest map. `interrupt` runs whenever that waits for the servers.
   HandoverResult run_handover(const std::function<void()>& interrupt = [] {}) {
-    const ClusterMap map = maps_.back();
+    const ClusterMap map = map_;
     const CheckpointCatalog catalog = catalog_;
     const HandoverServers servers(map, catalog);
-    CheckpointHandover handover(manager_.get_loop(), [&](const Condition& condition) {
+    CheckpointHandover handover(scenario_.raw_client.get_loop(), [&](const Condition& condition) {
       scenario_.scheduler.run_for(random_.draw_duration(0us, 2ms));
       interrupt();
       scenario_.wait_until("the answers of the servers", condition);
@@ -97,10 +93,9 @@ class HandoverRun {
 
   Scenario& scenario_;
   Random& random_;
-  VirtualProcess manager_;
   std::vector<SimulatedServer*> servers_;
   std::vector<const Checkpointer*> checkpoints_;
-  std::vector<ClusterMap> maps_;
+  ClusterMap map_;  // The newest. A running handover keeps an earlier one.
   CheckpointCatalog catalog_;
 };
 
@@ -134,6 +129,50 @@ TEST(Handover, ConcurrentDrainsLeaveEveryCheckpointOnTheLastServer) {
       EXPECT_EQ(run.is_released(server->info.id), server->info.id != undrained.front());
   };
   run_scenario(kLocalStorageOptions, script, 60);
+}
+
+// The second manager has a false crash verdict on the first server, so its handover ignores that server's files.
+TEST(Handover, AServerThatWasReleasedMeanwhileDoesNotCountAsAKeeper) {
+  const auto script = [](Scenario& scenario) {
+    HandoverRun run(scenario);
+    std::vector<ServerId> holders;
+    for (const RangeFile& file : run.get_manifest().ranges.front()) holders.push_back(file.server);
+    for (const ServerId server : holders) run.drain_server(server);
+    bool has_interrupted = false;
+    run.run_handover([&] {
+      if (std::exchange(has_interrupted, true)) return;
+      // The first manager gives the first range to the first remaining server.
+      const ServerId target = HandoverServers(run.get_map(), {}).remaining.front().id;
+      run.drain_server(target);
+      for (const ServerId server : holders) run.get_map().find_server(server)->state = ServerState::kCrashed;
+      run.run_handover();
+      EXPECT_TRUE(run.is_released(target));
+    });
+    EXPECT_FALSE(run.is_released(holders.front()));
+  };
+  run_scenario(kLocalStorageOptions, script);
+}
+
+TEST(Handover, DownloadsTheLastCopiesOfAllCheckpointsBeforeItVerifiesOthers) {
+  run_scenario(kLocalStorageOptions, [](Scenario& scenario) {
+    HandoverRun run(scenario);
+    run.save_checkpoint();
+    for (const RangeFile& file : run.get_manifest().ranges.front()) run.drain_server(file.server);
+    const auto is_verification = [](const Buffer& frame) {
+      const auto request = decode_message<KeepFileRequest>(frame);
+      return request && !request->source;
+    };
+    const RuleId rule = scenario.hold_frames(is_verification);
+    // The first verification times out, and stands for one that outlasts the grace period.
+    const TimePoint deadline = scenario.scheduler.get_time() + 2s;
+    const auto end_at_deadline = [&] {
+      if (scenario.scheduler.get_time() >= deadline) throw Error(StatusCode::kTimeout, "the grace period has ended");
+    };
+    EXPECT_THROW(run.run_handover(end_at_deadline), Error);
+    scenario.network.remove_rule(rule);
+    for (const RangeFile& file : run.get_manifest().ranges.front()) run.get_disk(file.server).files.clear();
+    run.check_checkpoints();
+  });
 }
 
 TEST(Handover, ReplacesDamagedCopies) {
