@@ -40,6 +40,8 @@ void Testbed::start_cluster(const Workload& workload, bool pins_servers) {
   options.range_count = workload.range_count;
   options.replica_count = workload.replica_count;
   options.thread_count = workload.server_thread_count;
+  // No fault stops a server in order, so the size of the disk need not limit a workload.
+  if (workload.durability == Durability::kMemory) options.server_arguments = {"--no-save"};
   if (pins_servers) {
     options.thread_count = std::max(options.thread_count, 1U);
     const size_t thread_count = size_t{workload.server_count + workload.spare_count} * options.thread_count;

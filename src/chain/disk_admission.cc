@@ -63,7 +63,8 @@ void DiskAdmission::submit_request(Buffer request) {
   // Each worker's oldest small push may be staged beyond the limit. It has a margin, because the waiting fragments keep
   // the log at the limit.
   const bool is_pipelined = is_staged && header.sequence > header.commit.sequence + 1;
-  const uint64_t margin_bytes = std::min<uint64_t>(2 * limit_bytes, kMaxRequestBytes);
+  const uint64_t margin_bytes =
+      limit_bytes > 0 ? std::min<uint64_t>(kTargetRequestBytes + 2 * limit_bytes, kMaxRequestBytes) : 0;
   const bool is_admitted = is_pipelined ? is_within_limit() : get_unapplied_bytes() < limit_bytes + margin_bytes;
   if (is_admitted) return next_stage_.submit_request(std::move(request));
   replies_.refuse_request(request, {ReplyCode::kRetry});

@@ -186,7 +186,7 @@ void ReplicaWriter::retire_current_file() {
 bool ReplicaWriter::is_compaction_due() const {
   if (!current_ || next_ || current_->get_synced_bytes() < snapshot_bytes_ || current_->has_failed()) return false;
   const uint64_t live_bytes = count_live_bytes(log_);
-  if (!disk_.directory.get_budget().has_space_for_snapshot(live_bytes)) return false;
+  if (!disk_.directory.get_budget().has_space_for_snapshot(live_bytes + count_unsynced_bytes())) return false;
   if (snapshot_bytes_ == 0) return true;
   // What has since been dropped or committed does not count as part of the snapshot.
   const uint64_t released_bytes = subtract_or_zero(current_start_.live_bytes, live_bytes);
@@ -208,20 +208,25 @@ uint64_t ReplicaWriter::get_push_limit() const {
   const DiskBudget& budget = disk_.directory.get_budget();
   const RangeState& state = log_.get_state();
   const uint64_t live_bytes = count_live_bytes(log_);
+  // No acknowledgement waits for `next_`, so the limit of the bytes in flight does not bound its queue.
+  const uint64_t unsynced_bytes = count_unsynced_bytes();
   if (!next_) {
     const bool awaits_snapshot = is_compaction_due();
-    if (const uint64_t limit_bytes = budget.get_push_limit(live_bytes, awaits_snapshot)) return limit_bytes;
+    if (const uint64_t limit_bytes = budget.get_push_limit(unsynced_bytes + live_bytes, awaits_snapshot))
+      return limit_bytes;
     // Only its commit or abort makes a staged push obsolete, so one push may use the space of its own part of the next
     // snapshot.
-    return budget.get_push_limit(live_bytes - state.sessions.find_largest_push().byte_count, awaits_snapshot);
+    return budget.get_push_limit(unsynced_bytes + live_bytes - state.sessions.find_largest_push().byte_count,
+                                 awaits_snapshot);
   }
   // The snapshot includes the rows that are created meanwhile, and a staged fragment may create some at any time.
   const uint64_t created_bytes =
       state.tables.get_created_bytes() - next_start_.created_bytes + state.sessions.get_staged_bytes();
   // The one after it must fit too, in what the current file releases and what is still free.
   const uint64_t later_bytes = subtract_or_zero(live_bytes, current_ ? current_->get_byte_count() : 0);
-  return budget.get_push_limit(subtract_or_zero(next_start_.live_bytes + created_bytes, copied_bytes_) + later_bytes,
-                               /*awaits_snapshot=*/true);
+  return budget.get_push_limit(
+      unsynced_bytes + subtract_or_zero(next_start_.live_bytes + created_bytes, copied_bytes_) + later_bytes,
+      /*awaits_snapshot=*/true);
 }
 
 }  // namespace chainps
