@@ -21,5 +21,8 @@ rebuilds and received another share as copies. Full servers then held each other
 **Cost.** Near the limit, a repair may wait for the right server instead of filling another. Servers that start over 10 s apart can
 still take a cluster that is nearly full past its limit for a while, if every range has a server but one lacks a second participant.
 
-**Tests.** `RestartTest`, `test_servers_that_start_far_apart_stay_within_their_memory`. The rest is an expected failure:
+**Later.** The bound of 10 s is gone. Such a range now waits until its stopped members start or are removed, and `status` says so: overfilled servers
+refused the new rows of all their ranges, so the bound only replaced a clear wait with errors.
+
+**Tests.** `RestartTest`, `test_servers_that_start_far_apart_stay_within_their_memory` and
 `test_servers_that_have_every_range_stay_within_their_memory_until_the_others_start`.

@@ -9,5 +9,5 @@
 - **Cost:** The chains may lack that domain during the backoff. A manager's restart resets it. With disk durability, a return is tried
   whatever the free disk space.
 - **Test:** `FailureDomainTest.RepeatedFailuresDelayTheReturnExponentially`.
-- **Open:** No server returns to a ring that cannot settle for lack of memory (`ARestartedServerReturnsToServersThatAreOverHalfFull`).
-  Requiring only stable ranges may fix that, but was not tried.
+- **Later:** No server returned to a ring that cannot settle for lack of memory (`ARestartedServerReturnsToServersThatAreOverHalfFull`).
+  A return now requires only stable ranges.

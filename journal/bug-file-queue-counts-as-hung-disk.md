@@ -1,4 +1,4 @@
-# A queue of file operations counts as a hung disk (open)
+# A queue of file operations counts as a hung disk
 
 - **Found by** an independent, model-run check of the operator's tools.
 - **Symptom.** With 256 ranges, disk durability, syncs of 30 ms and a limit of 1,024 descriptors, a restarted server was evicted three times because "an
@@ -6,5 +6,6 @@
 - **Cause.** `TimedFileSystem` includes the wait for a file thread, and [a low limit leaves few threads](bug-file-threads-exhaust-descriptors.md), down to two.
 - **Rejected.** Restarting the measurement at each completion would hide a slow disk with concurrent syncs. Reporting only the time on a file thread would make
   `has_short_queues` miss the queue, so the server would be evicted for an unexplained stall instead.
-- **Not tried.** Reporting both durations, and using the time on a file thread only in `describe_disk_fault`.
-- **Test.** `test_queue_of_file_operations_evicts_no_server`, an expected failure.
+- **Fix.** A heartbeat reports both durations, and only `describe_disk_fault` omits the wait for a thread. The time of one job alone would hide a disk
+  with little bandwidth, whose syncs wait behind appends, so `FileJobPool` counts the earlier jobs of the same path too.
+- **Test.** `test_queue_of_file_operations_evicts_no_server`.

@@ -22,3 +22,4 @@
 - **Reruns.** The scripts passed with SIGINT 0.1 and 0.5 s apart, SIGTERM 0.3 s apart, factors of 1.0 to 1.5, a training worker, and a staggered start. They had to wait 1 s
   after shrinking the disks: with factor 1.0, a signal before the next measurement still overfilled them in two of two runs.
 - **Tests.** `tests/cluster/test_save_space.py` and `test_stop_after_a_staggered_start_needs_space_for_one_save`.
+- **Replaced** by [one capacity](one-capacity.md).

@@ -1,4 +1,4 @@
-# Training without a stopped server fills the space of a save (open)
+# Training without a stopped server fills the space of a save
 
 - **Found by** an independent, model-run check of the stops. See [the fix for repairs](bug-repairs-ignore-disk-space.md).
 - **Test.** `test_stop_fits_after_training_without_a_stopped_server`: disks of 23 MiB for six replicas of 3.3 MiB, of which four are synced.
@@ -16,3 +16,5 @@ The rewrite at the stop also hung a staggered stop without training, in 1 of 30 
 **Untried.** Reserve the space of each snapshot in one account per process instead of measuring it, and admit pushes against that account.
 
 **Related, by design.** A repair after an eviction ignores the disk space: `test_stop_fits_after_the_repair_of_a_paused_server`.
+
+**Closed** by [one capacity](one-capacity.md) and [a push limit that can fall to 0](push-limit-without-a-floor.md).

@@ -14,10 +14,15 @@ DIMENSION = 64
 MODEL_BYTES = ROW_COUNT * DIMENSION * 4
 
 
-def start_on_disks_for_one_save(cluster, server_count):
+def start_on_disks_for_one_save(cluster, server_count, syncs_until_checkpoint=False):
+    """The default --disk-limit would refuse this model, but an earlier release may have left it on such disks."""
     cluster.configure_nodes(servers=server_count, ranges=4 * server_count, thread_count=4)
+    if not syncs_until_checkpoint:
+        for name in cluster.managers:
+            cluster.node_commands[name].append("--allow-unsaved-model")
     disk_bytes = int(1.33 * MODEL_BYTES * 3 / server_count)
     for name in cluster.servers:  # The mounts end with the hosts.
+        cluster.node_commands[name].append(f"--disk-limit={2 * disk_bytes}")
         directory = cluster.get_data_directory(name)
         directory.mkdir(parents=True)
         cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={disk_bytes}", "none", directory)
@@ -79,3 +84,16 @@ def test_stop_after_a_staggered_start_needs_space_for_one_save(namespace_cluster
     cluster.wait_for_status(lambda status: list_servers(status, "serving") == cluster.servers)
     cluster.signal_nodes(signal.SIGINT, *cluster.servers)
     assert [cluster.processes[name].wait(10) for name in cluster.servers] == [0] * 6
+
+
+@pytest.mark.xfail(reason="the ranges sync until a checkpoint", raises=chainps.TimeoutError, strict=False)
+def test_training_continues_after_a_restart_on_disks_for_one_save(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_disks_for_one_save(cluster, server_count=3, syncs_until_checkpoint=True)
+    cluster.run_command("stop")
+    for name in cluster.servers:
+        cluster.processes[name].wait()
+    cluster.start_nodes(*cluster.servers)
+    with chainps.connect(cluster.file, "worker", timeout=10) as client:
+        for part in np.array_split(np.arange(ROW_COUNT), 100):
+            client.get_table("item").assign(part, np.ones((len(part), DIMENSION), np.float32))

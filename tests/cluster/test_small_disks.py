@@ -1,6 +1,7 @@
 """Replicas on file systems of the documented size."""
 
 import contextlib
+import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 from harness import wait_until
+from test_disk_limit import check_no_write_failed
 
 import chainps
 
@@ -71,6 +73,7 @@ def test_simultaneous_large_pushes_do_not_stop_the_cluster(namespace_cluster, du
         for client in clients:
             client.flush()
         assert (tensors[0].pull() == -WORKER_COUNT).all()
+    check_no_write_failed(cluster)
     if durability == "disk":
         cluster.wait_for_status(lambda status: status["healthy"])
 
@@ -112,6 +115,7 @@ def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster, me
     member = cluster.get_chain()[member_index]
     with run_large_pushes(cluster, TENSOR_MIB, pending_push_count=2):
         cluster.kill_nodes(member)
+    check_no_write_failed(cluster)
 
 
 @pytest.mark.xfail(reason="large pushes queue on small disks", raises=chainps.TimeoutError, strict=False)
@@ -139,15 +143,40 @@ def test_large_pushes_complete_within_ten_seconds_of_a_crash(namespace_cluster):
         list(results)
 
 
-@pytest.mark.xfail(reason="pushes are admitted although no compaction can free their space", strict=False)
-def test_training_continues_on_disks_that_hold_no_second_snapshot(namespace_cluster):
+def test_rows_that_leave_no_space_for_a_second_snapshot_are_refused(namespace_cluster):
     cluster = namespace_cluster
     start_on_small_disks(cluster, "disk")
     gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
     with chainps.connect(cluster.file, timeout=10) as client:
-        tensors = [client.create_tensor(f"tower-{index}", gradients.shape) for index in range(4)]
-        for tensor in 4 * tensors:
-            client.push({tensor: (None, gradients)})
+        first, second = (client.create_tensor(name, gradients.shape) for name in ["first", "second"])
+        for _ in range(8):
+            client.push({first: (None, gradients)})
+            with pytest.raises(chainps.ResourceExhaustedError, match="--disk-limit"):
+                client.push({second: (None, gradients)})
+    check_no_write_failed(cluster)
+
+
+def test_pushes_wait_while_another_program_has_the_space_of_a_snapshot(namespace_cluster):
+    cluster = namespace_cluster
+    start_on_small_disks(cluster, "disk")
+    gradients = np.ones(TENSOR_MIB * 2**18, np.float32)
+    with chainps.connect(cluster.file) as client:
+        tensor = client.create_tensor("tower", gradients.shape, chainps.SGD(lr=1), chainps.Zeros())
+        client.push({tensor: (None, gradients)})
+        table = client.create_table("item", 1)
+        time.sleep(1)  # For the snapshot that follows this push.
+        fillers = {cluster.hosts[name]: cluster.get_data_directory(name) / "filler" for name in cluster.servers}
+        for host, path in fillers.items():
+            with host.enter_namespaces():
+                path.write_bytes(bytes(shutil.disk_usage(path.parent).free - gradients.nbytes * 3 // 4))
+        table.push_async([1], [[1]])  # Its sync measures the free space.
+        time.sleep(0.5)
+        result = client.push_async({tensor: (None, gradients)})
+        wait_until(lambda: "apart from what the next snapshots need" in str(cluster.get_status()))
+        for host, path in fillers.items():
+            host.run_command("rm", path)
+        result.result()
+        assert (tensor.pull() == -2).all()
 
 
 def test_pauses_during_large_pushes_to_two_ranges_do_not_fill_the_disks(namespace_cluster):
@@ -159,6 +188,7 @@ def test_pauses_during_large_pushes_to_two_ranges_do_not_fill_the_disks(namespac
             time.sleep(1)
             cluster.resume_nodes(name)
             time.sleep(2)
+    check_no_write_failed(cluster)
 
 
 def test_files_shrink_after_a_table_is_dropped(cluster):
