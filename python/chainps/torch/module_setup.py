@@ -14,7 +14,14 @@ from chainps.errors import ConflictError, NotFoundError, UnsupportedOperationErr
 from chainps.table import Rows, Table
 from chainps.torch import job_gate
 from chainps.torch.load_policy import is_keeping_rows, is_overwriting_rows
-from chainps.torch.proposals import TableStatus, await_claims, read_statuses, run_exclusively, write_proposal
+from chainps.torch.proposals import (
+    TableStatus,
+    await_claims,
+    await_turn,
+    read_statuses,
+    run_exclusively,
+    write_proposal,
+)
 from chainps.torch.ranks import find_wrapper_group, has_other_ranks, publish_rank_worker
 from chainps.torch.table_record import CLAIM_ROW, encode_integer, open_system_table, write_records
 
@@ -179,7 +186,9 @@ class ModuleSetup:
         def is_due() -> bool:
             if not all(status.is_complete for status in self.get_statuses().values()):
                 await_claims(self.client, self.row_counts, has_claim=self._has_claim)
-            return bool(self._select_due_tables(self.get_statuses(is_current=True)))
+            if table := next(iter(self._select_due_tables(self.get_statuses(is_current=True))), None):
+                await_turn(table, self.row_counts[table])
+            return bool(self._select_due_tables(self.get_statuses(is_current=table is not None)))
 
         def write_rows(session: Client) -> None:
             if statuses := self._select_due_tables(read_statuses(session, self.row_counts)):

@@ -29,7 +29,14 @@ from chainps.torch.sessions import (
     rebind_table,
     split_requests,
 )
-from chainps.torch.table_record import TableRecord, encode_placeholder, read_records, write_records
+from chainps.torch.table_record import (
+    CLAIM_ROW,
+    TableRecord,
+    encode_integer,
+    encode_placeholder,
+    read_records,
+    write_records,
+)
 
 CLAIM_TIMEOUT_S = 10.0  # A claim only orders the proposals, so taking it over too early loses no training.
 _FIRST_BACKOFF_S = 0.05
@@ -103,16 +110,27 @@ def store_placeholders(
 def await_claims(client: Client, row_counts: Mapping[Table, int], *, has_claim: bool) -> dict[Table, TableRecord]:
     """Waits while another worker is about to initialize the tables, or makes progress with it."""
     claim_times, delay_s = _claim_times.setdefault(client, {}), 0.005
+    own_claims = {0, client._native.get_worker_hash(), *(_make_table_claim(client, table) for table in row_counts)}
     while True:
         records = read_records(client, row_counts)
         pending = [record for table, record in records.items() if record.row_count < row_counts[table]]
-        claims = {record.claim for record in pending if record.is_partial or not has_claim}
-        claims -= {0, client._native.get_worker_hash()}
+        claims = {record.claim for record in pending if record.is_partial or not has_claim} - own_claims
         if all(
             time.monotonic() - claim_times.setdefault(claim, time.monotonic()) > CLAIM_TIMEOUT_S for claim in claims
         ):
             return records
         _sleep(delay_s := min(2 * delay_s, 1), next(iter(row_counts)).name)
+
+
+def await_turn(table: Table, row_count: int) -> None:
+    """Lets only the last of several racing workers open the session, so that they do not keep fencing each other."""
+    write_records(table.client, {table: encode_integer(CLAIM_ROW, _make_table_claim(table.client, table))})
+    await_claims(table.client, {table: row_count}, has_claim=False)
+
+
+def _make_table_claim(client: Client, table: Table) -> int:
+    """Unlike the claims of a rank's load, which expire together, it has its own timeout."""
+    return client._native.get_worker_hash() ^ table._native.get_id()
 
 
 def run_exclusively(client: Client, name: str, is_due: Callable[[], bool], run: Callable[[Client], None]) -> None:
