@@ -346,9 +346,10 @@ def test_edit_needs_training_or_a_forward_pass(client, name, is_dense):
 def interrupt_large_proposal(cluster, name, monkeypatch):
     """Stores only the first half of a proposal of ones."""
 
-    def write_and_fail(*arguments, write_records=proposals.write_records):
-        write_records(*arguments)
-        raise ZeroDivisionError
+    def write_and_fail(client, fields, pushes=(), write_records=proposals.write_records):
+        write_records(client, fields, pushes)
+        if pushes:
+            raise ZeroDivisionError
 
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError), cluster.connect() as client:
         patch.setattr(proposals, "write_records", write_and_fail)
