@@ -1,7 +1,6 @@
 """A worker's session with a cluster."""
 
 import atexit
-import collections
 import contextlib
 import logging
 import os
@@ -10,7 +9,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, NoReturn, Protocol, Self, TypeAlias
+from typing import NoReturn, Protocol, Self, TypeAlias
 
 from numpy.typing import ArrayLike
 
@@ -98,14 +97,6 @@ class Client:
         self.cluster_file = cluster_file
         self.worker_id = worker_id
         self._initial_step = native.get_last_step()
-        # By worker hash, the last steps of the DistributedDataParallel ranks at their latest common backward pass or
-        # write, and the number of optimizer steps that each shares with this rank since.
-        self._rank_steps: dict[int, int] = {}
-        self._shared_step_counts: collections.Counter[int] = collections.Counter()
-        self._rank_step_counts: dict[int, int] = {}  # Those numbers as of each rank's last step with a gradient.
-        self._has_rank_stepped = False  # Whether pulls may lack any of those steps.
-        self._pending_gradients: Any = None  # The chainps.torch.PendingGradients of that backward pass.
-        self._has_concurrent_pushes = False  # Whether any push was asynchronous, or not made by the main thread.
         self._is_bfloat16 = False
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
         self._sync_count = 0
@@ -227,7 +218,6 @@ class Client:
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         pushes = _make_pushes(updates, "gradients", lr)
-        self._has_concurrent_pushes = True
         if not self._admit_push(pushes, step, None):
             return Future(self._native.pull_async([]), None, self)  # Completes at once.
         return self._run_push(
@@ -402,10 +392,6 @@ class Client:
         finally:
             self._push_window, window.is_in_loop = previous_window, is_in_loop
 
-    def _reset_rank_step_counts(self) -> None:
-        self._shared_step_counts.clear()
-        self._rank_step_counts.clear()
-
     def _admit_push(
         self,
         pushes: list["_native.Push"],
@@ -425,10 +411,6 @@ class Client:
             return False
         if not is_write:
             self._interrupted_edits.clear()
-        if threading.get_ident() != threading.main_thread().ident:
-            self._has_concurrent_pushes = True
-        if self._pending_gradients is not None:
-            self._pending_gradients.prepare_push()
         return True
 
     def _mark_repeating_thread(self) -> None:

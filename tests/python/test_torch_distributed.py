@@ -4,10 +4,8 @@ import copy
 import datetime
 import functools
 import importlib
-import json
 import multiprocessing
 import os
-import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from unittest import mock
@@ -1134,27 +1132,18 @@ def test_overflow_of_an_unwrapped_layer_keeps_the_replicas_equal(run_ranks, name
     assert run_ranks(overflow_unwrapped_layer, name) == [-1, -1]
 
 
-def step_during_a_background_report(client, rank, name):
+def step_during_a_background_push(client, rank, name):
     embedding, wrapper = build_counters(client, name, 2), DistributedDataParallel(nn.Linear(1, 1))
-    optimizer, has_started = Optimizer(embedding), threading.Event()
     wrapper(embedding(torch.tensor([rank]))).sum().backward()
-
-    def encode_report(report, encode=json.dumps):
-        if not has_started.is_set():
-            has_started.set()
-            time.sleep(0.5)
-        return encode(report)
-
-    with mock.patch("json.dumps", encode_report), ThreadPoolExecutor(1) as executor:
+    with ThreadPoolExecutor(1) as executor:
         push = executor.submit(client.push, {})
-        assert has_started.wait(60)
-        optimizer.step()
+        Optimizer(embedding).step()
         push.result()
     return embedding.weight.tolist()
 
 
 def test_push_of_another_thread_does_not_block_the_reads_of_ranks(run_ranks, name):
-    first_rows, second_rows = run_ranks(step_during_a_background_report, name)
+    first_rows, second_rows = run_ranks(step_during_a_background_push, name)
     assert first_rows == second_rows
 
 
@@ -1166,7 +1155,6 @@ def test_client_releases_the_store_of_a_destroyed_group(cluster, run_script, nam
             embedding = chainps.torch.Embedding(1, 1, client=client, name=sys.argv[2])
             wrapper = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
             wrapper(embedding(torch.tensor(0))).backward()
-            assert client._pending_gradients is not None
 
         os.environ["GLOO_SOCKET_IFNAME"] = "lo"
         with chainps.connect(sys.argv[1]) as client:

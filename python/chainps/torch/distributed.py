@@ -9,7 +9,6 @@ import collections
 import contextlib
 import dataclasses
 import functools
-import os
 import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias
@@ -28,7 +27,7 @@ from chainps.torch.average_norms import GradientLayout, compute_average_norms
 from chainps.torch.gradient import GradientRows, ServerGradient, sum_rows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
-from chainps.torch.pending_gradients import PendingGradients
+from chainps.torch.ranks import CommonPass, common_passes
 
 # Identifies a parameter on all ranks: its table's name, and its index among the parameters of that table.
 _Key: TypeAlias = tuple[str, int]
@@ -41,11 +40,10 @@ class _Report:
 
     gradients: dict[_Key, _Gradient] = dataclasses.field(default_factory=dict)
     layouts: dict[_Key, GradientLayout] = dataclasses.field(default_factory=dict)  # Of the gradients that it keeps.
-    # For those, and the others of its optimizers: the hash and the last step of the worker that pushes it next.
+    # For those, the hash and the last step of the worker that pushes it next.
     last_steps: dict[_Key, tuple[int, int]] = dataclasses.field(default_factory=dict)
     keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
     frozen_keys: list[_Key] = dataclasses.field(default_factory=list)  # Of all that need no gradient.
-    pass_id: str = dataclasses.field(default_factory=lambda: os.urandom(8).hex())
 
 
 class _GradientExchange:
@@ -122,17 +120,11 @@ class _GradientExchange:
         own_gradients = {key: rows for key, p in other_parameters.items() if (rows := p.get_gradient_rows())}
         for key, rows in own_gradients.items():
             report.layouts[key] = GradientLayout(rows.ids, tuple(other_parameters[key].shape))
-        pushing_clients = set(filter(_can_await_push, {other_parameters[key].table.client for key in own_gradients}))
-        for key, parameter in other_parameters.items():
-            if (client := parameter.table.client) in pushing_clients and (
-                key in own_gradients or parameter.has_optimizer
-            ):
+            if _can_await_push(client := other_parameters[key].table.client):
                 report.last_steps[key] = (client._native.get_worker_hash(), client._native.get_last_step())
-        pass_ids = _track_pending_gradients(other_parameters, report, self._wrapper.process_group)
         reports = self._gather_reports(report)
         norms_by_key = self._compute_norms(reports, own_gradients)
         _expect_rank_pushes(other_parameters, reports)
-        pass_ids.update({worker: report.pass_id for report in reports for worker, _ in report.last_steps.values()})
         for key, parameter in self._wrapped_parameters.items():
             if gradients := [report.gradients[key] for report in reports if key in report.gradients]:
                 _set_average_gradient(parameter, gradients, len(reports))
@@ -180,32 +172,13 @@ def _notify_exchange(get_exchange: "weakref.ref[_GradientExchange]", parameter: 
 
 def _expect_rank_pushes(parameters: Mapping[_Key, ServerParameter], reports: list[_Report]) -> None:
     """A client waits only for pushes to its own parameters. Another model may keep a gradient that is never pushed."""
-    for parameter in parameters.values():
-        parameter.table.client._rank_steps, parameter.table.client._has_rank_stepped = {}, False
-        parameter.table.client._reset_rank_step_counts()
-    for key, parameter in parameters.items():
-        last_steps = dict(report.last_steps[key] for report in reports if key in report.last_steps)
-        parameter.table.client._rank_steps.update(last_steps)
-        parameter.stepping_workers = frozenset(last_steps)
-        parameter.pushing_workers = frozenset(
-            report.last_steps[key][0] for report in reports if key in report.last_steps and key in report.layouts
-        )
-
-
-def _track_pending_gradients(
-    parameters: Mapping[_Key, ServerParameter], own_report: _Report, group: "distributed.ProcessGroup"
-) -> dict[int, str]:
-    """Call it before the other ranks receive `own_report`. Returns the `pass_ids`, to which the caller adds theirs."""
-    pass_ids = {worker: own_report.pass_id for worker, _ in own_report.last_steps.values()}
-    tables = {key: parameters[key].table for key in own_report.last_steps}
-    for client in {parameter.table.client for parameter in parameters.values()}:
-        table_ids = {key: table._native.get_id() for key, table in tables.items() if table.client is client}
-        gradient_ids = {table_ids[key] for key in table_ids if key in own_report.layouts}
-        worker = client._native.get_worker_hash()
-        client._pending_gradients = PendingGradients(group, worker, pass_ids, set(table_ids.values()), gradient_ids)
-        if client._has_concurrent_pushes:  # A push in flight advances `last_step` as an optimizer step does.
-            client._pending_gradients.prepare_push()
-    return pass_ids
+    passes = {parameter.table.client: CommonPass() for parameter in parameters.values()}
+    for report in reports if len(reports) > 1 else ():
+        for key in report.last_steps.keys() & parameters.keys():
+            table, (worker, last_step) = parameters[key].table, report.last_steps[key]
+            passes[table.client].last_steps[worker] = last_step
+            passes[table.client].table_ids.setdefault(worker, set()).add(table._native.get_id())
+    common_passes.update(passes)
 
 
 def _can_await_push(client: Client) -> bool:

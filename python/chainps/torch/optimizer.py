@@ -12,7 +12,7 @@ from torch import distributed
 
 from chainps import _native
 from chainps._interrupts import collect_receipts, get_interrupted_step
-from chainps.client import Updates
+from chainps.client import Client
 from chainps.errors import (
     ArgumentTypeError,
     InvalidArgumentError,
@@ -28,8 +28,7 @@ from chainps.torch.module import get_common_client, run_eagerly
 from chainps.torch.optimizer_layout import match_table_names, record_table_names
 from chainps.torch.optimizer_state import load_optimizer_states, save_optimizer_state
 from chainps.torch.parameter import ServerParameter, select_server_parameters
-from chainps.torch.pending_gradients import PendingGradients
-from chainps.torch.ranks import await_rank_pushes
+from chainps.torch.ranks import await_rank_pushes, mark_step
 from chainps.torch.state_copies import StateCopies
 from chainps.torch.writes import forget_loaded_state
 
@@ -166,15 +165,16 @@ class Optimizer(torch.optim.Optimizer):
         self.client._optimizer_step_count += 1
         receipts: list[_native.PushReceipt] = []
         is_pushed = False
-        is_collective = bool(averaged_parameters) or any(parameter.has_common_step for parameter in parameters)
-        push = functools.partial(self.client.push, step=step, lr=learning_rates, timeout=timeout)
+        common_parameters = [parameter for parameter in parameters if parameter.has_common_step]
+        is_collective = bool(averaged_parameters or common_parameters)
+        marks = mark_step(self.client, [parameter.table for parameter in list_server_parameters(self)])
+        push = functools.partial(self.client.push, {**updates, **marks}, step=step, lr=learning_rates, timeout=timeout)
         try:
-            with self._order_ranks(averaged_parameters), self._refresh_dense_parameters(parameters):
+            with _order_ranks(self.client, averaged_parameters), _order_ranks(self.client, common_parameters):
                 try:
-                    with collect_receipts(receipts), self._track_step():
-                        _await_push_outcome(push, updates) if is_collective else push(updates)
-                        is_pushed = self.client._has_rank_stepped = True
-                    self._count_rank_steps()
+                    with collect_receipts(receipts):
+                        _await_push_outcome(push) if is_collective else push()
+                        is_pushed = True
                 except BaseException as error:
                     if (pending_step := get_interrupted_step(error)) is not None:
                         for parameter in parameters:
@@ -194,22 +194,6 @@ class Optimizer(torch.optim.Optimizer):
             if is_pushed and receipts:
                 receipts[-1].mark_interrupted()
             raise
-
-    def _track_step(self) -> contextlib.AbstractContextManager[None]:
-        pending_gradients: PendingGradients | None = self.client._pending_gradients
-        if pending_gradients is None:
-            return contextlib.nullcontext()
-        return pending_gradients.track_step({p.table._native.get_id() for p in list_server_parameters(self)})
-
-    def _count_rank_steps(self) -> None:
-        """A read waits for another rank's steps up to the last one that has a gradient."""
-        client = self.client
-        parameters = list_server_parameters(self) if client._rank_steps else []
-        client._shared_step_counts.update({worker for p in parameters for worker in p.stepping_workers})
-        for parameter in parameters:
-            for worker in client._rank_steps.keys() & parameter.pushing_workers:
-                client._rank_step_counts[worker] = client._shared_step_counts[worker]
-            parameter.stepping_workers = parameter.pushing_workers = frozenset()
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)
@@ -240,39 +224,28 @@ class Optimizer(torch.optim.Optimizer):
                 rows.unscale(1 / float(scale))
         return rows
 
-    @contextlib.contextmanager
-    def _order_ranks(self, parameters: list[ServerParameter]) -> Iterator[None]:
-        """Makes the push of gradients that DistributedDataParallel has averaged a synchronous step of all ranks."""
-        groups = list(dict.fromkeys(parameter.process_group for parameter in parameters))
-        is_writer = not all(parameter.is_written_by_other_rank() for parameter in parameters)
-        _wait_for_ranks(groups)  # A rank that has not reached its step must still read the old values.
-        if not is_writer:
-            _wait_for_ranks(groups)  # This rank's last_step must not count a step before rank 0 has applied it.
-        yield
-        if is_writer:
-            self.client.flush()
-            _wait_for_ranks(groups)
-        if stores := {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
-            for store in stores:
-                store.pull_parameters()
-            _wait_for_ranks(groups)  # A write after the step must start from the same values on all ranks.
 
-    @contextlib.contextmanager
-    def _refresh_dense_parameters(self, parameters: list[ServerParameter]) -> Iterator[None]:
-        """If each rank pushes its own gradient of a `Dense`, a write after the step must follow all those pushes."""
-        common_parameters = [p for p in parameters if isinstance(p, DenseParameter) and p.has_common_step]
-        groups = list(dict.fromkeys(parameter.setup.get_writer_group() for parameter in common_parameters))
-        if groups:
-            _wait_for_ranks(groups)  # The first rank has published the writes that precede the step.
-        yield
-        if groups:
-            self.client.flush()
-            _wait_for_ranks(groups)
-            for store in {parameter.store for parameter in common_parameters}:
-                store.pull_parameters()
-            _wait_for_ranks(groups)
-        for parameter in common_parameters:
-            parameter.has_common_step = False
+@contextlib.contextmanager
+def _order_ranks(client: Client, parameters: list[ServerParameter]) -> Iterator[None]:
+    """Makes a push a synchronous step of all ranks, for averaged gradients or for their own ones of a `Dense`."""
+    groups = list(
+        dict.fromkeys(p.setup.get_writer_group() if p.has_common_step else p.process_group for p in parameters)
+    )
+    is_writer = not all(parameter.is_written_by_other_rank() for parameter in parameters)
+    # A rank that has not reached its step must still read the old values, and the first has published its writes.
+    _wait_for_ranks(groups)
+    if not is_writer:
+        _wait_for_ranks(groups)  # This rank's last_step must not count a step before rank 0 has applied it.
+    yield
+    if is_writer:
+        client.flush()
+        _wait_for_ranks(groups)
+    if stores := {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
+        for store in stores:
+            store.pull_parameters()
+        _wait_for_ranks(groups)  # A write after the step must start from the same values on all ranks.
+    for parameter in parameters:
+        parameter.has_common_step = False
 
 
 def list_server_parameters(optimizer: torch.optim.Optimizer) -> list[ServerParameter]:
@@ -291,10 +264,10 @@ def _refuse_flattening() -> None:
         )
 
 
-def _await_push_outcome(push: Callable[[Updates], None], updates: Updates) -> None:
+def _await_push_outcome(push: Callable[[], None]) -> None:
     """The other ranks wait in a barrier, with which neither a retry nor the next step of this rank would match."""
     try:
-        push(updates)
+        push()
     except PushTimeoutError as error:
         error.future.result()
 

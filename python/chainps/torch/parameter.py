@@ -34,8 +34,6 @@ class ServerParameter(torch.nn.Parameter):
     backward_group: "distributed.ProcessGroup | None" = None
     # Whether all ranks take the next optimizer step together, although each pushes its own gradient.
     has_common_step = False
-    stepping_workers: frozenset[int] = frozenset()  # The hashes of the ranks' workers that take its next step.
-    pushing_workers: frozenset[int] = frozenset()  # Those of them that have a gradient.
     has_optimizer = False  # Whether a `chainps.torch.Optimizer` has received it.
     gradient_job_name: str | None = None  # Of the job whose batch has last added to the gradient.
     is_read = False  # Whether a forward pass has read the values since the last push.

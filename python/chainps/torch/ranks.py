@@ -1,6 +1,7 @@
 """What a process knows about the other ranks of torch.distributed."""
 
 import contextlib
+import dataclasses
 import datetime
 import time
 import weakref
@@ -11,12 +12,14 @@ from torch import distributed
 from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
 
+from chainps import _native
 from chainps._arguments import convert_timeout
-from chainps.client import FIRST_AUXILIARY_STEP, Client
+from chainps.client import Client, Updates
 from chainps.errors import TimeoutError
+from chainps.table import Table
+from chainps.torch.table_record import make_step_marks, read_step_marks
 
 _POLL_INTERVAL_S = 0.005
-_ANONYMOUS_WORKER_BIT = 1 << 63
 
 wrappers: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()
 
@@ -51,40 +54,55 @@ def remove_rank_workers(client: Client, workers: set[int]) -> set[int]:
     return workers
 
 
+@dataclasses.dataclass
+class CommonPass:
+    """A backward pass of several ranks, after which each pushes its own gradients.
+
+    Invariant: a worker's step marks each table that had a gradient with its `last_step` at this pass plus 1, in the
+    same push. No earlier mark is that high, and no other push changes it.
+    """
+
+    last_steps: dict[int, int] = dataclasses.field(default_factory=dict)  # By worker hash.
+    table_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # By worker hash, of its gradients.
+    stepped_tables: dict[int, _native.Table] = dataclasses.field(default_factory=dict)  # By this rank, and not awaited.
+
+
+common_passes: weakref.WeakKeyDictionary[Client, CommonPass] = weakref.WeakKeyDictionary()  # The latest of each client.
+
+
+def mark_step(client: Client, tables: list[Table]) -> Updates:
+    """Returns the part of a step's push from which the other ranks tell that it is applied."""
+    if (common_pass := common_passes.get(client)) is None:
+        return {}
+    common_pass.stepped_tables |= {table._native.get_id(): table._native for table in tables}
+    worker = client._native.get_worker_hash()
+    own_tables = [table for table in tables if table._native.get_id() in common_pass.table_ids.get(worker, ())]
+    return make_step_marks(client, own_tables, common_pass.last_steps.get(worker, 0) + 1)
+
+
 def await_rank_pushes(client: Client) -> None:
     """If this rank has pushed its share of a common backward pass, waits until pulls have the other ranks' shares too.
 
     An assignment of values that lack one of them would erase it.
     """
-    if not client._has_rank_stepped or not client._rank_step_counts.keys() - {client._native.get_worker_hash()}:
+    if (common_pass := common_passes.get(client)) is None or not common_pass.stepped_tables:
         return
     deadline = time.monotonic() + client._timeout
-    while True:
-        steps = _read_last_steps(client)
-        if all(_has_pushed(client, worker, steps) for worker in client._rank_step_counts):
-            break
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"another rank has not pushed its last gradients after {client._timeout} s")
-        time.sleep(_POLL_INTERVAL_S)
-    client._native.sync(convert_timeout(None))  # One range's report of a push does not mean that all have applied it.
-    client._has_rank_stepped = False
+    for worker in common_pass.table_ids.keys() - {client._native.get_worker_hash()}:
+        tables = [
+            Table(client, t) for key, t in common_pass.stepped_tables.items() if key in common_pass.table_ids[worker]
+        ]
+        while any(mark <= common_pass.last_steps[worker] for mark in read_step_marks(client, tables, worker)):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"another rank has not pushed its last gradients after {client._timeout} s")
+            time.sleep(_POLL_INTERVAL_S)
+    client._native.sync(convert_timeout(None))  # One range's mark does not mean that all have applied the push.
+    forget_rank_pushes(client)
 
 
-def _has_pushed(client: Client, worker: int, last_steps: dict[int, int]) -> bool:
-    if client._pending_gradients is not None and (result := client._pending_gradients.has_pushed(worker)) is not None:
-        return bool(result)
-    previous_step = client._rank_steps[worker]
-    if worker in last_steps or not worker & _ANONYMOUS_WORKER_BIT:
-        return last_steps.get(worker, 0) >= previous_step + client._rank_step_counts[worker]
-    # A worker that has pushed, and is not listed afterwards, has ended its session.
-    trainers = (trainer.worker_hash for trainer in client._native.list_anonymous_trainers(None, convert_timeout(None)))
-    return previous_step > 0 or (worker in trainers and worker not in _read_last_steps(client))
-
-
-def _read_last_steps(client: Client) -> dict[int, int]:
-    """Omits the sessions that write initial values and jobs."""
-    workers = client._native.list_workers(convert_timeout(None))
-    return {worker.worker_hash: worker.last_step for worker in workers if worker.last_step < FIRST_AUXILIARY_STEP}
+def forget_rank_pushes(client: Client) -> None:
+    if (common_pass := common_passes.get(client)) is not None:
+        common_pass.stepped_tables = {}
 
 
 def _register_wrapper(wrapper: torch.nn.Module, name: str, module: torch.nn.Module) -> None:

@@ -4,14 +4,14 @@ import dataclasses
 import struct
 import weakref
 from collections.abc import Callable, Iterable, Mapping
-from typing import TypeAlias, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from chainps import _native
 from chainps._arguments import convert_timeout
-from chainps.client import Client
+from chainps.client import Client, Updates
 from chainps.errors import NotFoundError
 from chainps.table import Table
 
@@ -20,11 +20,12 @@ _Result = TypeVar("_Result")
 
 # The prefix keeps it out of exports. A row's id is `table id << 32 | index`, and each value is one byte, which survives
 # bfloat16. Any worker assigns CLAIM_ROW, ORIGIN_ROW and the trainers' rows, each of which holds one 64-bit integer.
-# Only the holder of the table's initializer session writes the others.
+# So does each worker's step mark. Only the holder of the table's initializer session writes the others.
 _TABLE_NAME = "chainps.job/.tables"
 _ROW_BYTES = 32
 _HEADER_ROW, CLAIM_ROW, ORIGIN_ROW, _PLACEHOLDER_ROW, _TRAINER_ROW, _SIGNATURE_ROW = 0, 1, 2, 3, 64, 128
 _TRAINER_ROW_COUNT = _SIGNATURE_ROW - _TRAINER_ROW
+_STEP_MARK_ROW = 1 << 31  # Plus the low bits of a worker's hash.
 _HEADER = struct.Struct("<???QI")  # True, is_partial, keeps_stored_rows, row_count, and the signature's length.
 _FIRST_ROWS = struct.Struct(f"{_HEADER.format}17xQ24xQ24xqQI12x")
 
@@ -73,6 +74,29 @@ def read_trainers(table: Table) -> set[int]:
     """Returns the hashes of workers whose backward pass has reached `table`. Of many, it returns only the latest."""
     (content,) = _read_rows(table.client, {table: range(_TRAINER_ROW, _SIGNATURE_ROW)})
     return {worker_hash for (worker_hash,) in struct.iter_unpack("<Q24x", content)} - {0}
+
+
+class _AssignedTable(Table):
+    """Its part of a push of gradients is an assignment."""
+
+    def _make_push(self, *args: Any) -> "_native.Push":
+        return *super()._make_push(*args)[:3], _native.WriteKind.ASSIGN
+
+
+def make_step_marks(client: Client, tables: list[Table], number: int) -> Updates:
+    """Returns the part of a push that stores `number` for each of `tables` and the worker of `client`."""
+    ids = [_make_ids(table, _get_mark_range(client._native.get_worker_hash()))[0] for table in tables]
+    rows = np.tile(np.frombuffer(number.to_bytes(_ROW_BYTES, "little"), np.uint8), (len(ids), 1))
+    return {_AssignedTable(client, open_system_table(client)): (ids, rows)} if ids else {}
+
+
+def read_step_marks(client: Client, tables: list[Table], worker_hash: int) -> list[int]:
+    contents = _read_rows(client, dict.fromkeys(tables, _get_mark_range(worker_hash)))
+    return [int.from_bytes(content, "little") for content in contents]
+
+
+def _get_mark_range(worker_hash: int) -> range:
+    return range(index := _STEP_MARK_ROW + worker_hash % _STEP_MARK_ROW, index + 1)
 
 
 def read_records(client: Client, tables: Iterable[Table]) -> dict[Table, TableRecord]:

@@ -12,7 +12,6 @@ from torch import distributed
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from chainps._native import find_distinct_ids
-from chainps.client import Client
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
@@ -20,7 +19,7 @@ from chainps.torch.load_policy import is_keeping_rows, is_loading, is_loading_ti
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import ServerParameter
-from chainps.torch.ranks import await_rank_pushes
+from chainps.torch.ranks import await_rank_pushes, forget_rank_pushes
 from chainps.torch.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors, refuse_layout_change
 from chainps.torch.writes import EditKind, follow_edit, get_edit_kind, load_once
 
@@ -335,7 +334,7 @@ def _edit_rows(
     if group is not None:
         view.matrix.table.client._native.flush(None)
         _check_equal_writes(view, operator, (args, kwargs), group)  # The rows now include every rank's pushes.
-        view.matrix.table.client._reset_rank_step_counts()
+        forget_rank_pushes(view.matrix.table.client)
     if group is not None and group.rank() != 0:
         view.matrix.write_count += 1
         if not is_load:
@@ -354,15 +353,7 @@ def _edit_rows(
             if group is not None:
                 distributed.barrier(group)  # The other ranks have finished their reads of the old values.
     if group is not None:
-        _exchange_last_steps(view.matrix.table.client, group)
-
-
-def _exchange_last_steps(client: Client, group: "distributed.ProcessGroup") -> None:
-    """Waits for all ranks. In a job, a write takes a step, which must not be mistaken for that of an optimizer."""
-    last_steps = [(client._native.get_worker_hash(), client._native.get_last_step())] * group.size()
-    with torch.inference_mode(False):
-        distributed.all_gather_object(last_steps, last_steps[0], group)
-    client._rank_steps.update(last_steps)
+        distributed.barrier(group)
 
 
 def _convert_rows(rows: Rows, view: WeightView) -> torch.Tensor:

@@ -13,7 +13,7 @@ from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
-from chainps.torch.ranks import await_rank_pushes
+from chainps.torch.ranks import await_rank_pushes, forget_rank_pushes
 from chainps.torch.sessions import split_requests
 
 
@@ -57,7 +57,7 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
         await_rank_pushes(table.client)
     except TimeoutError as error:  # The load may be the rollback of a step that another rank has failed or omitted.
         logging.getLogger("chainps").warning("loading %r although %s", table.name, error)
-        table.client._has_rank_stepped = False
+        forget_rank_pushes(table.client)
     if (window := table.client._get_push_window()) is None:
         load()
         return
