@@ -36,7 +36,6 @@ constexpr std::underlying_type_t<Enum> to_underlying(Enum value) {
   return static_cast<std::underlying_type_t<Enum>>(value);
 }
 
-constexpr bool is_worker_client(ClientId client) { return (to_underlying(client) & kToolClientBit) == 0; }
 constexpr bool is_anonymous(WorkerId worker) { return (to_underlying(worker) & kAnonymousWorkerBit) != 0; }
 constexpr OwnerNumber get_anonymous_owner(WorkerId worker) { return to_underlying(worker) & ~kAnonymousWorkerBit; }
 

@@ -1,5 +1,7 @@
 #include "launcher/port_reservation.h"
 
+#include <sys/un.h>
+
 #include <atomic>
 
 #include "net/address.h"
@@ -31,6 +33,11 @@ std::string PortReservation::get_address() const { return HostPort{kLoopbackHost
 
 bool PortReservation::try_bind(uint16_t port, bool reuses_address) {
   port_ = port;
+  // An abstract name is in the same network namespace as the port, and is released with its socket.
+  name_lock_ = FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(&name.sun_path[1], "chainps-port-{}", port);
+  if (!name_lock_ || bind(name_lock_.get(), reinterpret_cast<const sockaddr*>(&name), sizeof(name)) != 0) return false;
   socket_ = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const SocketAddress address = *resolve_numeric_address({kLoopbackHost, port});
   const auto set_reuse = [this](int is_enabled) {

@@ -23,9 +23,9 @@ class PortReservation {
   [[nodiscard]] std::string get_address() const;
 
  private:
-  /// Without `reuses_address`, it fails for the port of another reservation too.
   bool try_bind(uint16_t port, bool reuses_address);
 
+  FileDescriptor name_lock_;  // Excludes other reservations, which SO_REUSEADDR would admit.
   FileDescriptor socket_;
   uint16_t port_ = 0;
 };

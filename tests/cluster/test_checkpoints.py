@@ -61,7 +61,8 @@ def test_down_under_load_keeps_every_acknowledged_push(cluster):
             cluster.stop()
         cluster.start()
         assert (check_counts(cluster) >= steps).all()
-    assert len(list_automatic_checkpoints(cluster)) == 2
+    cluster.wait_for_status(lambda status: not status["awaits_checkpoint"])  # A start takes a checkpoint too.
+    wait_until(lambda: len(list_automatic_checkpoints(cluster)) == 2)
 
 
 @pytest.mark.parametrize(("role", "durability"), [("manager", "memory"), ("etcd", "memory"), ("server", "disk")])

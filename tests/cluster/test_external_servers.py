@@ -1,5 +1,6 @@
 """The servers that `chainps server` adds to a local cluster stop, return and restore like any other."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -157,14 +158,16 @@ def test_servers_that_outlive_their_model_give_it_up(cluster, start_servers, tmp
     replace_own_servers(cluster, start_servers)
     push_row(cluster)
     cluster.run_command("checkpoint", "--output", tmp_path / "saved")
-    with chainps.connect(cluster.file, timeout=TIMEOUT_S) as client:
-        table = client.get_table("item")
-        cluster.stop("--discard") if ending == "discard" else crash_cluster(cluster)
-        table.push([7], [[-1]])  # The external servers need no manager for it.
-        run_up(cluster, *(["--restore", tmp_path / "saved"] if restores else []))
-        wait_for_ring(cluster, 6)
-        with pytest.raises(chainps.Error):
-            table.pull([7])
+    client = chainps.connect(cluster.file, timeout=TIMEOUT_S)
+    table = client.get_table("item")
+    cluster.stop("--discard") if ending == "discard" else crash_cluster(cluster)
+    table.push([7], [[-1]])  # The external servers need no manager for it.
+    run_up(cluster, *(["--restore", tmp_path / "saved"] if restores else []))
+    wait_for_ring(cluster, 6)
+    with pytest.raises(chainps.WrongClusterError):
+        table.pull([7])
+    with contextlib.suppress(chainps.WrongClusterError):
+        client.close()
     assert push_row(cluster) == (2 if restores else 1)
 
 

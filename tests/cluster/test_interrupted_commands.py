@@ -33,6 +33,10 @@ def run_command(*arguments, **options):
     return subprocess.run(command, capture_output=True, text=True, timeout=2 * TIMEOUT_S, **options)
 
 
+def parse_restore_advice(error):
+    return shlex.split(re.search("chainps (up .*--restore.*)", error)[1])
+
+
 def iterate_interruptions(get_arguments, steps=None, counts_sends=False):
     """Yields after each killed run of the command, and ends after the first run that completes.
 
@@ -49,7 +53,7 @@ def iterate_interruptions(get_arguments, steps=None, counts_sends=False):
 
 
 @pytest.mark.parametrize("first_step", [1, 2, 3, 4])  # Only divides the work.
-@pytest.mark.parametrize("origin", ["checkpoint", "disk"])
+@pytest.mark.parametrize("origin", ["down", "disk", "other ranges"])
 def test_killed_up(cluster, origin, first_step):
     arguments = ["up", "--detach", "--data-dir", cluster.data_directory, *SMALL_CLUSTER]
     run_chainps(*arguments, "--durability", "disk" if origin == "disk" else "memory")
@@ -57,10 +61,14 @@ def test_killed_up(cluster, origin, first_step):
 
     def end_cluster():
         crash_cluster(cluster) if origin == "disk" else cluster.stop()
+        if origin == "other ranges":
+            arguments[arguments.index("--ranges") + 1] = 3 + int(value) % 2
         return arguments
 
     for _ in iterate_interruptions(end_cluster, itertools.count(first_step, 4)):
         repeat = run_command(*arguments)
+        if origin == "other ranges" and "model is lost" in repeat.stderr:  # Only the new checkpoint has it.
+            repeat = run_command(*parse_restore_advice(repeat.stderr), *arguments[1:2], *arguments[4:])
         assert repeat.returncode == 0 or "already running" in repeat.stderr, repeat.stderr
         value += 1
         assert push_row(cluster) == value
@@ -81,8 +89,8 @@ def test_cluster_that_is_killed_with_up_keeps_the_model_of_its_stop(cluster, fir
     for _ in iterate_interruptions(stop_servers, itertools.count(first_step, 8)):
         crash_cluster(cluster)
         repeat = run_command(*arguments)
-        if repeat.returncode != 0:  # It had admitted workers.
-            run_chainps(*shlex.split(re.search("chainps (up .*--restore.*)", repeat.stderr)[1]), "--detach")
+        if repeat.returncode != 0:  # A checkpoint had replaced the servers' files.
+            run_chainps(*parse_restore_advice(repeat.stderr), "--detach")
         value += 1
         assert push_row(cluster) == value
     assert push_row(cluster) == value + 1
