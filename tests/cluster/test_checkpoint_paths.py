@@ -68,6 +68,8 @@ def test_client_refuses_a_url(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with pytest.raises(ValueError, match="URL scheme"):
         chainps.connect(URL)
+    with pytest.raises(ValueError, match="URL scheme"), chainps.LocalCluster(data_dir=URL):
+        pass
     cluster.start()
     with chainps.connect(cluster.file) as client, pytest.raises(ValueError, match="URL scheme"):
         client.save_checkpoint(URL)

@@ -144,6 +144,8 @@ def test_printed_restore_steps_discard_nothing_before_the_verification(cluster):
     push_row(cluster)
     cluster.stop()
     cluster.start()
+    # Until the managers have saved a checkpoint, the restarted ranges are on disk, and no crash loses them.
+    cluster.wait_for_status(lambda status: not status["awaits_checkpoint"] and status["healthy"])
     managers = ["manager-0", "manager-1", "manager-2"]
     cluster.control_nodes("pause", *managers)  # Otherwise the last servers could sync their ranges between the crashes.
     cluster.control_nodes("kill", "server-0", "server-1", "server-2")
@@ -152,7 +154,7 @@ def test_printed_restore_steps_discard_nothing_before_the_verification(cluster):
     script = "\n".join(line for line in text.splitlines() if line.startswith("  chainps "))
     cluster.control_nodes("restart", "server-0", "server-1", "server-2")
     cluster_id = cluster.get_status()["cluster_id"]
-    path = next(cluster.data_directory.glob("checkpoints/*/range-*"))
+    path = next(Path(cluster.get_status()["checkpoint"]["directory"]).glob("range-*"))
     content = path.read_bytes()
     os.truncate(path, 8)
     assert subprocess.run(["sh", "-c", script], timeout=TIMEOUT_S).returncode != 0

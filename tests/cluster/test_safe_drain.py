@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from harness import TIMEOUT_S, call_etcd, get_error, list_servers, wait_until
+from harness import TIMEOUT_S, call_etcd, get_error, list_servers, run_chainps, wait_until
 from test_command_outcomes import OWN_DISK
 from test_etcd_members import run_trainer
 from test_periodic_checkpoints import set_checkpoint_keys
@@ -62,6 +62,9 @@ def test_drain_hands_over_every_checkpoint(namespace_cluster, tmp_path):
     assert [entry["location"] for entry in checkpoints] == locations
     assert all(entry["holders"] == new_names for entry in checkpoints)
     assert not list(cluster.directory.glob("*/outdated"))
+    assert run_trainer(cluster, 2) == 7
+    run_chainps("restore", MANUAL_DIRECTORY, "--cluster", cluster.source_file)
+    assert run_trainer(cluster) == 5
 
 
 @pytest.mark.parametrize("is_simultaneous", [False, True])
