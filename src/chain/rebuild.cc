@@ -79,7 +79,7 @@ void RebuildTarget::plan_steps() {
       const auto has_log = [&, is_synced = !synced_members.empty()](ServerId writer) {
         const ServerInfo& holder = server_.map.find_server(source)->info;
         const ServerInfo& info = server_.map.find_server(writer)->info;
-        return is_synced ? holder.has_directory_of(info) : holder.has_data_of(info);
+        return is_synced ? holder.has_files_of(info) : holder.has_data_of(info);
       };
       if (std::ranges::none_of(joiners, has_log) && std::ranges::none_of(synced_members, has_log)) continue;
       auto link = source == server_.id ? nullptr : server_.acquire_link(config_, source, LinkDirection::kDownstream);

@@ -65,7 +65,7 @@ void DataDirectoryOptions::read_stop_markers(const std::function<Buffer(const st
 
 void DataDirectoryOptions::add_predecessors(ServerInfo& info) const {
   info.stopped_predecessors = list_stopped_servers();
-  if (info.disk_id != DiskId{}) return;
+  if (info.is_durable()) return;
   info.predecessors = list_writers(DataFileKind::kStartMarker);
   info.logging_predecessors = list_writers(DataFileKind::kJoinerLog);
   std::erase_if(info.logging_predecessors, [&](ServerId server) { return !contains_value(info.predecessors, server); });

@@ -63,7 +63,7 @@ struct DataDirectoryOptions {
 
   /// Fills `stop_markers`. `read_file` returns the content of the file at a path.
   void read_stop_markers(const std::function<Buffer(const std::string&)>& read_file);
-  /// Sets the lists of earlier processes in `info`, whose `disk_id` is set.
+  /// Sets the lists of earlier processes in `info`, whose `durability` is set.
   void add_predecessors(ServerInfo& info) const;
   /// Returns the earlier processes that have left a file of `kind`.
   [[nodiscard]] std::vector<ServerId> list_writers(DataFileKind kind) const;

@@ -1,6 +1,7 @@
 #include "manager/status_summary.h"
 
 #include "base/containers.h"
+#include "ring/restart.h"
 
 namespace chainps {
 
@@ -21,7 +22,7 @@ std::string describe_server_failure(const StatusResponse& status, const ServerSt
   if (!server.fault.empty()) return server.fault;
   const ServerRecord* record = status.map.find_server(server.info.id);
   const auto is_successor = [&](const ServerRecord& other) {
-    return other.is_available() && other.info.name == server.info.name;
+    return other.is_available() && classify_restart(other.info, server.info).may_be_restart();
   };
   if (record == nullptr || record->is_drain_requested || std::ranges::any_of(status.map.servers, is_successor))
     return {};

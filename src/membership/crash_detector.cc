@@ -21,7 +21,7 @@ MapVersion get_adopted_version(const ServerView& server) { return server.threads
 bool is_data_directory_taken(const ServerViews& servers, const ServerView& server, Duration timeout, TimePoint now) {
   return std::ranges::any_of(servers, [&](const auto& entry) {
     const ServerView& other = entry.second;
-    return &other != &server && other.info.has_directory_of(server.info) && other.is_heard_within(timeout, now) &&
+    return &other != &server && other.info.has_files_of(server.info) && other.is_heard_within(timeout, now) &&
            get_adopted_version(other) >= server.first_listed_version;
   });
 }

@@ -67,7 +67,7 @@ std::optional<ServerFailure> find_write_failure(const ClusterMap& map, const Ser
     const std::vector<ServerId> participants = range.list_participants();
     return range.is_synced() && participants.size() >= kMaxReplicaCount && contains_value(participants, server.info.id);
   };
-  if (server.info.disk_id == DiskId{} && std::ranges::none_of(map.ranges, is_held_up)) return std::nullopt;
+  if (!server.info.is_durable() && std::ranges::none_of(map.ranges, is_held_up)) return std::nullopt;
   for (const ThreadView& thread : server.threads) {
     if (!has_write_error(thread)) continue;
     return ServerFailure{server.info.id, ServerState::kEvicted, thread.heartbeat.write_error};

@@ -9,7 +9,7 @@ bool is_independent_of_participants(const ClusterMap& map, const RangeConfig& ra
   if (range.has_member(server)) return false;  // The common case, without a search of the servers.
   const ServerInfo& info = map.find_server(server)->info;
   return std::ranges::none_of(range.list_participants(), [&](ServerId participant) {
-    return info.has_directory_of(map.find_server(participant)->info);
+    return info.has_files_of(map.find_server(participant)->info);
   });
 }
 

@@ -74,7 +74,7 @@ void withdraw_verdict(MapDecision& decision, ServerId server) {
 void rule_out_stops(MapDecision& decision, const Observations& observations) {
   for (ServerRecord& record : decision.map.servers) {
     const auto lacks_marker = [&](const ServerRecord& successor) {
-      return successor.info.has_directory_of(record.info) && !successor.info.has_data_of(record.info);
+      return successor.info.has_files_of(record.info) && !successor.info.has_data_of(record.info);
     };
     if (!record.may_have_stopped || (!observations.witnessed_crashes.contains(record.info.id) &&
                                      std::ranges::none_of(decision.map.servers, lacks_marker))) {

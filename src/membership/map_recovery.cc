@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/test_hooks.h"
 #include "membership/cluster_status.h"
+#include "ring/restart.h"
 
 namespace chainps {
 namespace {
@@ -65,8 +66,8 @@ bool has_confirmed_replica(const ClusterMap& map, const RangeConfig& range, cons
   return std::ranges::any_of(writers, [&](ServerId writer) {
     const ServerInfo& info = map.find_server(writer)->info;
     return std::ranges::any_of(confirmers, [&](const auto& entry) {
-      return entry.second->has_data_of(info) || (entry.second->has_directory_of(info) &&
-                                                 std::ranges::any_of(servers.at(entry.first).threads, has_snapshot));
+      return entry.second->has_data_of(info) ||
+             (entry.second->has_files_of(info) && std::ranges::any_of(servers.at(entry.first).threads, has_snapshot));
     });
   });
 }
@@ -76,11 +77,10 @@ bool has_returned_without_data(const ServerInfo& witness, const ServerViews& ser
   // A later process with its data may still confirm, unless it has fallen silent before the return, as in a power loss.
   constexpr Duration kSuccessorSilence = 1s;
   const TimePoint witness_time = servers.at(witness.id).threads.front().receive_time;
-  // The default name is the address, which a scheduler may give to any other server.
-  const bool has_explicit_name = witness.name != witness.address;
   TimePoint data_time = witness_time;
   TimePoint name_time = witness_time;
   TimePoint directory_time = witness_time;
+  TimePoint address_time = witness_time;
   for (const auto& [id, server] : servers) {
     const TimePoint receive_time = server.threads.front().receive_time;
     // Only a new map can withdraw a false crash verdict, and there is none before the recovery ends.
@@ -90,13 +90,15 @@ bool has_returned_without_data(const ServerInfo& witness, const ServerViews& ser
     if (server.info.has_promises_of(witness)) {
       data_time = std::max(data_time, receive_time + kSuccessorSilence);
     } else {
-      // These may be two processes, if servers have exchanged their addresses.
-      if (server.info.name == witness.name) name_time = std::max(name_time, receive_time);
-      if (server.info.has_directory_of(witness)) directory_time = std::max(directory_time, receive_time);
+      const RestartEvidence evidence = classify_restart(server.info, witness);
+      if (evidence.has_same_name) name_time = std::max(name_time, receive_time);
+      if (evidence.has_same_directory) directory_time = std::max(directory_time, receive_time);
+      if (evidence.has_same_address) address_time = std::max(address_time, receive_time);
     }
   }
-  const TimePoint return_time = has_explicit_name ? name_time : std::min(name_time, directory_time);
-  return return_time > data_time;
+  // A copy of the directory may start while the witness still runs, so some process must also have its address. These
+  // are two processes if servers have exchanged their addresses.
+  return std::max(name_time, std::min(directory_time, address_time)) > data_time;
 }
 
 bool is_one_machine(const ClusterMap& map, const std::vector<ServerId>& servers) {

@@ -159,13 +159,14 @@ std::string ProgressMonitor::describe_disk_fault(const ServerProgress& progress)
   return fmt::format("an operation on its data directory takes {} ms", delay / 1ms);
 }
 
-// A rebuild could not tell their files apart. An earlier process on the same directory is soon no longer heard.
+// A rebuild could not tell their files apart, and each would pass for a restart of the other. An earlier process on the
+// same directory is soon no longer heard.
 const ServerView* ProgressMonitor::find_server_with_same_disk(const ServerView& server) const {
-  if (server.is_available() || server.info.disk_id == DiskId{} || is_bug_seeded("shared_disk_id")) return nullptr;
+  if (server.is_available() || server.info.directory_id == DiskId{} || is_bug_seeded("shared_disk_id")) return nullptr;
   for (const auto& [id, progress] : heard_servers_) {
     const auto other = servers_.find(id);
     if (other == servers_.end() || id == server.info.id || other->second.is_presumed_dead()) continue;
-    if (other->second.info.disk_id == server.info.disk_id) return &other->second;
+    if (other->second.info.directory_id == server.info.directory_id) return &other->second;
   }
   return nullptr;
 }

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "membership/crash_count.h"
 #include "ring/accepted_loss.h"
+#include "ring/restart.h"
 
 namespace chainps {
 namespace {
@@ -64,21 +65,17 @@ bool has_quorum(const std::vector<Copy>& copies) {
   return has_state(copies, CopyState::kCurrent) || (!may_copy_return(copies) && erased_disks.size() <= 1);
 }
 
-/// Whether a process with a new data directory has taken the name or the address of the crashed or stopped `server`.
-/// With `requires_name`, only a name other than the default, which is the address, counts.
-bool has_returned_empty(const ClusterMap& map, const ServerInfo& server, bool requires_name) {
-  const auto is_same_machine = [&](const ServerInfo& other) {
-    return other.name == server.name || other.address == server.address;
-  };
+/// Whether the crashed or stopped `server`, whose files no process has, has restarted according to `is_sufficient`.
+bool has_returned_empty(const ClusterMap& map, const ServerInfo& server,
+                        bool (RestartEvidence::*is_sufficient)() const) {
   return std::ranges::any_of(map.servers, [&](const ServerRecord& successor) {
-    const bool has_its_name = successor.info.name == server.name && server.name != server.address;
-    if (requires_name && !has_its_name) return false;
     // Otherwise two servers have merely exchanged their addresses.
-    const auto wrote_its_disk = [&](const ServerRecord& other) {
-      return successor.info.has_directory_of(other.info) && !is_same_machine(other.info);
+    const auto is_other_predecessor = [&](const ServerRecord& other) {
+      return classify_restart(successor.info, other.info).has_same_directory &&
+             !classify_restart(other.info, server).may_be_restart();
     };
-    return successor.is_available() && is_same_machine(successor.info) &&
-           std::ranges::none_of(map.servers, wrote_its_disk);
+    return successor.is_available() && std::invoke(is_sufficient, classify_restart(successor.info, server)) &&
+           std::ranges::none_of(map.servers, is_other_predecessor);
   });
 }
 
@@ -249,7 +246,7 @@ class RebuildPlanner {
   /// written that in a synced epoch.
   [[nodiscard]] Copy find_copy(ServerId writer, std::optional<ServerId> former_member, bool is_synced) const {
     const ServerInfo& info = map_.find_server(writer)->info;
-    const bool had_disk = info.disk_id != DiskId{};
+    const bool had_disk = info.is_durable();
     const bool has_left_files = had_disk || (is_synced && !map_.is_stopped(writer));
     std::optional<CopyState> unusable_state;  // Several processes may have had the directory without a crash verdict.
     for (const ServerRecord& record : std::views::reverse(map_.servers)) {
@@ -276,13 +273,13 @@ class RebuildPlanner {
     } else if (map_.is_removed(writer) || !has_left_files) {
       return {writer, CopyState::kGone};
     }
-    if (!has_returned_empty(map_, info, /*requires_name=*/false)) return {writer, CopyState::kAbsent};
+    if (!has_returned_empty(map_, info, &RestartEvidence::may_be_restart)) return {writer, CopyState::kAbsent};
     // A scheduler may give the address of a stopped server to any other.
-    if (map_.is_stopped(writer) && !has_returned_empty(map_, info, /*requires_name=*/true)) {
+    if (map_.is_stopped(writer) && !has_returned_empty(map_, info, &RestartEvidence::is_restart)) {
       if (!had_disk) return {writer, CopyState::kAbsent};
       if (!has_files_up_to_stop()) return {writer, CopyState::kDisplaced};
     }
-    const uint64_t disk = had_disk ? to_underlying(info.disk_id) : to_underlying(writer);
+    const uint64_t disk = had_disk ? to_underlying(info.directory_id) : to_underlying(writer);
     return {.writer = writer, .state = CopyState::kErased, .erased_disk = disk};
   }
 

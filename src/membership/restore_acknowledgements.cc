@@ -19,7 +19,7 @@ std::set<ServerId> list_last_members(const RangeConfig& range) {
 }
 
 bool is_successor_of(const ServerInfo& server, const ServerInfo& member) {
-  return server.id != member.id && server.has_directory_of(member);
+  return server.id != member.id && server.has_files_of(member);
 }
 
 template <class Relation>
@@ -61,7 +61,7 @@ std::vector<std::string> list_silent_names(const std::vector<AwaitedGroup>& grou
                                            const std::vector<ServerInfo>& servers) {
   std::set<std::string> names;
   for (const AwaitedGroup& group : groups) {
-    if (has_related_server(group, servers, &ServerInfo::has_directory_of)) continue;
+    if (has_related_server(group, servers, &ServerInfo::has_files_of)) continue;
     for (const ServerInfo& member : group) names.insert(member.name);
   }
   return {names.begin(), names.end()};

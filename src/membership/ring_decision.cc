@@ -7,6 +7,7 @@
 #include "membership/move_budget.h"
 #include "ring/balance.h"
 #include "ring/placement.h"
+#include "ring/restart.h"
 
 namespace chainps {
 namespace {
@@ -19,13 +20,13 @@ double get_memory_sufficiency(const ClusterMap& map, ServerId server, const Shar
 }
 
 /// Prefers enough memory, then a server that was not slow, then the failure domain of `replaced`, in which case no
-/// other chain changes, and then its name.
+/// other chain changes, and then a restart of it.
 ServerRecord* select_spare(ClusterMap& map, const ServerInfo& replaced, const Observations& observations) {
   const auto best = std::ranges::max_element(map.servers, {}, [&](const ServerRecord& record) {
     return std::tuple(record.state == ServerState::kSpare,
                       get_memory_sufficiency(map, record.info.id, observations.share_limits),
                       !observations.slow_servers.contains(record.info.id),
-                      record.info.failure_domain == replaced.failure_domain, record.info.name == replaced.name);
+                      record.info.failure_domain == replaced.failure_domain, classify_restart(record.info, replaced));
   });
   return best->state == ServerState::kSpare ? &*best : nullptr;
 }
@@ -47,19 +48,17 @@ std::vector<ServerId> list_new_servers(const ClusterMap& map) {
 bool has_restarted_ring_server(const ClusterMap& map, ServerId server) {
   const ServerInfo& info = map.find_server(server)->info;
   return std::ranges::any_of(map.servers, [&](const ServerRecord& record) {
-    return record.state == ServerState::kServing &&
-           (record.info.address == info.address || info.has_data_of(record.info));
+    return record.state == ServerState::kServing && classify_restart(info, record.info).may_be_restart();
   });
 }
 
-/// Returns the spare that has the data directory of `replaced`, or else its name.
+/// Returns the spare that is most likely a restart of `replaced`.
 ServerRecord* find_successor(ClusterMap& map, const ServerInfo& replaced) {
-  const auto get_rank = [&](const ServerRecord& record) {
-    const bool is_spare = record.state == ServerState::kSpare;
-    return std::pair(is_spare && record.info.has_directory_of(replaced), is_spare && record.info.name == replaced.name);
+  const auto get_evidence = [&](const ServerRecord& record) {
+    return record.state == ServerState::kSpare ? classify_restart(record.info, replaced) : RestartEvidence{};
   };
-  const auto best = std::ranges::max_element(map.servers, {}, get_rank);
-  return get_rank(*best) != std::pair(false, false) ? &*best : nullptr;
+  const auto best = std::ranges::max_element(map.servers, {}, get_evidence);
+  return get_evidence(*best).may_be_restart() ? &*best : nullptr;
 }
 
 /// Whether `server` is probably starting with the rest of the cluster, and no range needs another server to serve. A
@@ -73,7 +72,7 @@ bool awaits_restart(const ClusterMap& map, const ServerInfo& server, bool has_re
   const auto needs_files = [&](const RangeConfig& range) {
     return !can_use_joiner(range) && contains_value(range.list_referenced_servers(), server.id);
   };
-  const bool has_files = map.is_stopped(server.id) || (server.disk_id != DiskId{} && !map.is_removed(server.id));
+  const bool has_files = map.is_stopped(server.id) || (server.is_durable() && !map.is_removed(server.id));
   const size_t serving_count = std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state);
   return has_files && std::ranges::any_of(map.ranges, needs_files) &&
          (serving_count >= map.replica_count || std::ranges::none_of(map.ranges, can_use_joiner));

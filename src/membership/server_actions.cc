@@ -88,7 +88,7 @@ bool may_need_server(const ClusterMap& map, const RangeConfig& range, ServerId s
   return record != nullptr && std::ranges::any_of(range.list_referenced_servers(), [&](ServerId other) {
            const ServerRecord* other_record = map.find_server(other);
            if (other_record == nullptr) return false;
-           return range.has_synced_participant(other) ? record->info.has_directory_of(other_record->info)
+           return range.has_synced_participant(other) ? record->info.has_files_of(other_record->info)
                                                       : record->info.has_data_of(other_record->info);
          });
 }

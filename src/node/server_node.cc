@@ -211,7 +211,7 @@ bool ServerNode::replaces_cluster(const ClusterMap& map) const {
 }
 
 Status ServerNode::validate_map(const ClusterMap& map) {
-  if ((map.durability == Durability::kDisk) != (options_.info.disk_id != DiskId{})) {
+  if (map.durability != options_.info.durability) {
     return make_status(StatusCode::kConflict,
                        "the cluster was created with durability '{}', but the cluster file differs",
                        kDurabilityNames.at(map.durability == Durability::kDisk));

@@ -177,8 +177,7 @@ bool ClusterMap::has_redundant_server() const {
 
 bool ClusterMap::holds_data(ServerId holder, ServerId server) const {
   if (has_crashed(holder)) return false;
-  return holder == server ||
-         (has_crashed(server) && find_server(holder)->info.has_directory_of(find_server(server)->info));
+  return holder == server || (has_crashed(server) && find_server(holder)->info.has_files_of(find_server(server)->info));
 }
 
 bool ClusterMap::has_inherited_replica(ServerId server, const RangeConfig& range) const {

@@ -42,7 +42,7 @@ struct ServerInfo {
   uint32_t pid = 0;
   uint32_t thread_count = 1;
   bool starts_as_spare = false;
-  DiskId disk_id{};  // 0 unless the durability is kDisk.
+  DiskId directory_id{};  // Up to format version 3, it is 0 with durability kMemory.
   /// The earlier processes that saved all their data to its data directory when they stopped.
   std::vector<ServerId> stopped_predecessors;
   /// With durability kMemory, the earlier processes that started on its data directory, however they ended.
@@ -51,20 +51,29 @@ struct ServerInfo {
   std::vector<ServerId> logging_predecessors;
   /// Equal for the servers that divide the free space of one file system among themselves. 0 if it is unknown.
   uint64_t file_system_id = 0;
+  Durability durability = Durability::kMemory;  // According to its cluster file.
 
   static constexpr std::array kEarlierFieldCounts = {9, 10, 12};
 
+  void upgrade_stored_fields(uint32_t format_version) {
+    if (format_version <= 3 && directory_id != DiskId{}) durability = Durability::kDisk;
+  }
+
+  /// Whether it keeps all that it acknowledges in its data directory.
+  [[nodiscard]] bool is_durable() const { return durability == Durability::kDisk; }
+
   /// Whether this process is `other`, or has a data directory to which `other` wrote all its data.
   [[nodiscard]] bool has_data_of(const ServerInfo& other) const {
-    return id == other.id || (disk_id != DiskId{} && disk_id == other.disk_id) ||
+    return id == other.id || (is_durable() && other.is_durable() && directory_id == other.directory_id) ||
            contains_value(stopped_predecessors, other.id);
   }
   /// Whether this process is `other`, or has started from the map and the fence that `other` stored.
   [[nodiscard]] bool has_promises_of(const ServerInfo& other) const {
     return has_data_of(other) || contains_value(logging_predecessors, other.id);
   }
-  /// Unlike has_data_of(), also true if `other` wrote only the entries of its synced epochs there.
-  [[nodiscard]] bool has_directory_of(const ServerInfo& other) const {
+  /// Unlike has_data_of(), also true if `other` wrote only the entries of its synced epochs there. With durability
+  /// kMemory that takes its start marker, which an older copy of the directory lacks although it has the same id.
+  [[nodiscard]] bool has_files_of(const ServerInfo& other) const {
     return has_data_of(other) || contains_value(predecessors, other.id);
   }
 
@@ -103,8 +112,7 @@ struct ServerRecord {
   [[nodiscard]] bool is_available() const { return chainps::is_available(state); }
   /// False if an operator has removed the server, or if it is presumed to have crashed without leaving files.
   [[nodiscard]] bool may_have_data() const {
-    return state != ServerState::kRemoved &&
-           (state != ServerState::kCrashed || info.disk_id != DiskId{} || may_have_stopped);
+    return state != ServerState::kRemoved && (state != ServerState::kCrashed || info.is_durable() || may_have_stopped);
   }
 
   bool operator==(const ServerRecord&) const = default;

@@ -85,7 +85,7 @@ uint64_t count_other_file_bytes(const ClusterFile& cluster, const DataDirectoryL
 uint32_t count_file_system_servers(const ClusterMap& map, const ServerInfo& server) {
   return 1 + std::ranges::count_if(map.servers, [&](const ServerRecord& record) {
            return record.is_available() && record.info.file_system_id == server.file_system_id &&
-                  !server.has_directory_of(record.info);
+                  !server.has_files_of(record.info);
          });
 }
 

@@ -48,10 +48,8 @@ DataDirectoryLock::DataDirectoryLock(const std::filesystem::path& path, Durabili
   for (const std::string& name : directory_->list_files())
     name.ends_with(kTemporaryFileExtension) ? directory_->remove_file(name) : options_.file_names.push_back(name);
   options_.read_stop_markers(read_content);
-  current_id_ = read_or_create_directory_id(*directory_);
-  if (durability == Durability::kDisk) {
-    disk_id_ = current_id_;
-  } else {
+  id_ = read_or_create_directory_id(*directory_);
+  if (durability == Durability::kMemory) {
     const std::string marker_name = DataFileName::make_start_marker(server).format_text();
     directory_->replace_file(marker_name, {});
     directory_->require_file(marker_name);
@@ -95,12 +93,12 @@ std::shared_ptr<LockedDirectory> DataDirectoryLock::open_save_directory(bool is_
   if (directory_->is_at_path(options_.path)) directory_->unlock();
   auto directory = std::make_shared<LockedDirectory>(options_.path);
   // The save would overwrite the other server's stored map.
-  if (directory->has_file(kIdFileName) && read_directory_id(*directory) != current_id_)
+  if (directory->has_file(kIdFileName) && read_directory_id(*directory) != id_)
     throw_error(StatusCode::kConflict, "{:?} is now the data directory of another server", options_.path);
   if (is_intact) copy_stored_files(*directory);
   // An emptied directory gets a new id and no start marker, because each would claim files that it lacks: those of
   // earlier processes, and the logs of this one. Only the stop marker then tells the next process what it has.
-  current_id_ = read_or_create_directory_id(*directory);
+  id_ = read_or_create_directory_id(*directory);
   return directory;
 }
 

@@ -19,8 +19,7 @@ class DataDirectoryLock {
   /// Throws an Error that names the path if the directory is unusable or another server holds it.
   DataDirectoryLock(const std::filesystem::path& path, Durability durability, ServerId server);
 
-  /// The id at the start of the process.
-  [[nodiscard]] DiskId get_disk_id() const { return disk_id_; }
+  [[nodiscard]] DiskId get_directory_id() const { return id_; }
   [[nodiscard]] const DataDirectoryOptions& get_options() const { return options_; }
   [[nodiscard]] const StoredConfiguration& get_configuration() const { return configuration_; }
   /// Thread-safe.
@@ -41,8 +40,7 @@ class DataDirectoryLock {
   ServerId server_;
   DataDirectoryOptions options_;
   StoredConfiguration configuration_;
-  DiskId disk_id_{};
-  DiskId current_id_{};                  // Of `directory_`.
+  DiskId id_{};                          // Of `directory_`.
   std::filesystem::path resolved_path_;  // The configured one, when `directory_` was opened.
   TimePoint next_move_time_;
   mutable std::mutex mutex_;

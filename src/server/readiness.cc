@@ -3,6 +3,7 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "ring/placement.h"
+#include "ring/restart.h"
 
 namespace chainps {
 namespace {
@@ -17,7 +18,7 @@ bool is_replacing_predecessor(const ClusterMap& map, const RangeConfig& range, c
   if (server.state == ServerState::kSpare && member_count < map.replica_count) return true;
   return std::ranges::any_of(range.list_referenced_servers(), [&](ServerId other) {
     const ServerRecord* record = map.find_server(other);
-    return record != nullptr && (server.info.name == record->info.name || server.info.has_directory_of(record->info));
+    return record != nullptr && classify_restart(server.info, record->info).may_be_restart();
   });
 }
 

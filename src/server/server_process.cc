@@ -113,7 +113,8 @@ class ServerProcess::State {
     ServerInfo info = describe_server(options, listener_, metrics_socket);
     const std::filesystem::path data_directory = choose_data_directory(options, info.name);
     directory_.emplace(data_directory, options.cluster.durability, info.id);
-    info.disk_id = directory_->get_disk_id();
+    info.directory_id = directory_->get_directory_id();
+    info.durability = options.cluster.durability;
     directory_->get_options().add_predecessors(info);
     capacity_.emplace(options.capacity, options.cluster, *directory_, memory_);
     info.file_system_id = capacity_->get_file_system_id();

@@ -21,8 +21,8 @@
 //
 //     static constexpr std::array kEarlierFieldCounts = {9};
 //
-// The fields that a stored value lacks keep their default values. tests/unit/manager/stored_layout_test.cc fails on
-// any other change of a stored layout.
+// The fields that a stored value lacks keep their default values, unless upgrade_stored_fields() derives them.
+// tests/unit/manager/stored_layout_test.cc fails on any other change of a stored layout.
 namespace chainps {
 
 /// The format version of the files and etcd records that this build writes. It reads all versions from 1.
@@ -121,6 +121,8 @@ struct Reader {
       boost::pfr::for_each_field(value, [this](auto& field, size_t field_index) {
         if (field_index < get_stored_field_count<T>(format_version)) this->read_value(field);
       });
+      if constexpr (requires { value.upgrade_stored_fields(format_version); })
+        value.upgrade_stored_fields(format_version);
     }
   }
 };

@@ -39,11 +39,11 @@ SimulatedServer::SimulatedServer(VirtualNetwork& network, Host& host, VirtualDis
   const DataDirectoryOptions& directory = options.data_directory = list_data_directory(data_disk);
   directory.add_predecessors(info);
   options.info = info;
-  if (info.disk_id == DiskId{}) {
+  if (!info.is_durable()) {
     data_disk.files["data/" + DataFileName::make_start_marker(info.id).format_text()] =
         std::make_shared<VirtualDisk::File>(VirtualDisk::File{.is_name_synced = true});
   }
-  const bool inherits_configuration = info.disk_id != DiskId{} || directory.has_cluster_files();
+  const bool inherits_configuration = info.is_durable() || directory.has_cluster_files();
   if (inherits_configuration && !is_bug_seeded("no_stored_configuration")) {
     options.inherited_configuration = read_configuration(data_disk);
   }
@@ -195,7 +195,8 @@ SimulatedServer& Cluster::start_server(Host& host, const std::string& address, b
   }
   VirtualDisk& disk = data_disks_[host.address];
   if (disk.id == DiskId{}) disk.id = DiskId{to_underlying(info.id)};
-  if ((options_.durability == Durability::kDisk) != is_misconfigured) info.disk_id = disk.id;
+  info.directory_id = disk.id;
+  if ((options_.durability == Durability::kDisk) != is_misconfigured) info.durability = Durability::kDisk;
   disk.users.push_back(info.id);
   VirtualDisk& checkpoints =
       options_.has_local_checkpoint_disks ? local_checkpoint_disks_[host.address] : checkpoint_disk;

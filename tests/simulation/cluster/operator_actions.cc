@@ -17,7 +17,7 @@ void send_to_managers(Simulation& simulation, const Buffer& frame) {
 }
 
 bool has_left_files(const SimulatedServer& server) {
-  return server.info.disk_id != DiskId{} || server.has_stopped || server.has_log_files();
+  return server.info.is_durable() || server.has_stopped || server.has_log_files();
 }
 
 /// Whether `server` is dead, and no process has or will have its files.
@@ -35,7 +35,7 @@ bool is_gone(Cluster& cluster, const SimulatedServer& server) {
 bool has_returned_empty(Cluster& cluster, const SimulatedServer& server) {
   return std::ranges::any_of(cluster.list_live_servers(), [&](const SimulatedServer* other) {
     return &other->get_host() == &server.get_host() && !other->info.has_promises_of(server.info) &&
-           (server.info.name != server.info.address || other->info.has_directory_of(server.info));
+           (server.info.name != server.info.address || other->info.has_files_of(server.info));
   });
 }
 
@@ -56,7 +56,7 @@ void remove_dead_witnesses(Simulation& simulation) {
   for (const ServerRecord& record : stored.map.servers) {
     const SimulatedServer& server = cluster.get_server(record.info.id);
     // The recovery of the map waits for the process that will find the logs of a crashed witness.
-    if (server.info.disk_id == DiskId{} && server.has_log_files() && server.get_host().process == nullptr)
+    if (!server.info.is_durable() && server.has_log_files() && server.get_host().process == nullptr)
       cluster.restart_server(cluster.get_server(record.info.id));
     if (!is_gone(cluster, server)) continue;
     // The checkers accept no loss, so this operator finds a backup if a lost epoch has served. No witness has the maps
@@ -94,7 +94,9 @@ void remove_erased_participants(Simulation& simulation) {
     for (const EpochJoiners& entry : range.joiner_history) {
       const std::vector<ServerId> servers = list_erased_participants(simulation.cluster, range, entry);
       std::set<DiskId> disks;
-      for (const ServerId server : servers) disks.insert(map.find_server(server)->info.disk_id);
+      for (const ServerId server : servers) {
+        if (const ServerInfo& info = map.find_server(server)->info; info.is_durable()) disks.insert(info.directory_id);
+      }
       if (disks.size() < 2) continue;
       record_probe("erased_disks_removed");
       send_to_managers(simulation,

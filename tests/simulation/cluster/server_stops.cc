@@ -21,7 +21,7 @@ void advance_server_stop(Simulation& simulation, SimulatedServer& server, const 
     stop.write_marker(marker);
     server.has_stopped = stop.build_notice().phase == StopPhase::kStopped;
   }
-  const bool may_exit = server.info.disk_id != DiskId{} || simulation.cluster.get_map().is_stopped(server.info.id) ||
+  const bool may_exit = server.info.is_durable() || simulation.cluster.get_map().is_stopped(server.info.id) ||
                         scheduler.get_time() >= *server.stop_time + kUnconfirmedStopDuration;
   // The machine may be switched off, perhaps before the managers have heard of the stop.
   const bool loses_power = random.draw_boolean(power_loss_percent);

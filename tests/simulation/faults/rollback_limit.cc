@@ -15,8 +15,9 @@ std::pair<ServerInfo, MapVersion> get_machine_state(const SimulatedServer& serve
     return {server.info, version};
   }
   const DataDirectoryOptions directory = list_data_directory(server.data_disk);
-  return {{.disk_id = server.info.disk_id != DiskId{} ? server.data_disk.id : DiskId{},
-           .stopped_predecessors = directory.list_stopped_servers()},
+  return {{.directory_id = server.data_disk.id,
+           .stopped_predecessors = directory.list_stopped_servers(),
+           .durability = server.info.durability},
           read_configuration(server.data_disk).map.version};
 }
 

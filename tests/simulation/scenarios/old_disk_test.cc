@@ -97,7 +97,7 @@ TEST(OldDisk, TwoOfThemWaitForTheThirdWhetherOrNotTheManagersRestart) {
   }
 }
 
-TEST(OldDisk, AServerWithTheDiskIdOfAnotherIsNotAdmitted) {
+TEST(OldDisk, AServerWithTheDirectoryIdOfAnotherIsNotAdmitted) {
   run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
     SimulatedServer& first = scenario.cluster.add_server();
     first.crash();

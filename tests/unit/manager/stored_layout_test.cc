@@ -84,6 +84,17 @@ TEST(StoredLayout, Version3) {
   EXPECT_EQ(describe_layout<StopMarker>(3), "{[{[1]8}]}");
 }
 
+TEST(StoredLayout, ADirectoryIdMeansDiskDurabilityUpToVersion3) {
+  for (const DiskId id : {DiskId{}, DiskId{7}}) {
+    const ServerInfo info{.directory_id = id};
+    std::vector<std::byte> bytes(get_encoded_size(info));
+    encode_value(info, bytes.data());
+    EXPECT_FALSE(decode_value<ServerInfo>(bytes, 4).value().is_durable());
+    bytes.resize(bytes.size() - sizeof(info.file_system_id) - sizeof(info.durability));
+    EXPECT_EQ(decode_value<ServerInfo>(bytes, 3).value().is_durable(), id != DiskId{});
+  }
+}
+
 struct ExtendedRecord {
   static constexpr std::array kEarlierFieldCounts = {1};
   uint32_t original = 0;

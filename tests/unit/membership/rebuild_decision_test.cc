@@ -22,28 +22,33 @@ class RebuildFromFiles : public testing::Test {
     if (index) stored_replicas_.applied_indexes[key] = *index;
   }
 
-  void add_process(uint64_t id, uint64_t disk_id, ServerState state) {
-    const std::string name = std::to_string(disk_id);
-    map_.servers.push_back({{.id = ServerId{id}, .name = name, .address = name, .disk_id = DiskId{disk_id}}, state});
+  void add_process(uint64_t id, uint64_t directory_id, ServerState state) {
+    const std::string name = std::to_string(directory_id);
+    map_.servers.push_back({{.id = ServerId{id},
+                             .name = name,
+                             .address = name,
+                             .directory_id = DiskId{directory_id},
+                             .durability = Durability::kDisk},
+                            state});
   }
 
-  /// The new process has the id 10 + `disk_id`.
-  void return_disk(uint64_t disk_id, LogPosition position) {
-    add_process(10 + disk_id, disk_id, ServerState::kServing);
-    stored_replicas_.file_positions[{range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}] = position;
+  /// The new process has the id 10 + `directory_id`.
+  void return_disk(uint64_t directory_id, LogPosition position) {
+    add_process(10 + directory_id, directory_id, ServerState::kServing);
+    stored_replicas_.file_positions[{range_.id, ServerId{directory_id}, ServerId{10 + directory_id}}] = position;
   }
 
   void set_stored_index(LogIndex index) { range_.min_rebuilt_index = index; }
 
-  void return_corrupt_disk(uint64_t disk_id) {
-    return_disk(disk_id, {});
-    stored_replicas_.file_positions.at({range_.id, ServerId{disk_id}, ServerId{10 + disk_id}}).reset();
+  void return_corrupt_disk(uint64_t directory_id) {
+    return_disk(directory_id, {});
+    stored_replicas_.file_positions.at({range_.id, ServerId{directory_id}, ServerId{10 + directory_id}}).reset();
   }
 
   void reuse_address_after_stop(uint64_t id) {
     map_.find_server(ServerId{id})->state = ServerState::kStopped;
     add_process(20 + id, id, ServerState::kServing);
-    map_.servers.back().info.disk_id = DiskId{20 + id};
+    map_.servers.back().info.directory_id = DiskId{20 + id};
   }
 
   [[nodiscard]] RebuildPlan make_plan() const { return plan_rebuild(map_, range_, stored_replicas_); }
@@ -101,7 +106,7 @@ TEST_F(RebuildFromFiles, OneDiskThatReachesTheIndexOfTheStopDecidesBesideAReused
 TEST_F(RebuildFromFiles, TwoDisksNeedNoHeardIndexBesideAStoppedServerWhoseAddressIsReused) {
   reuse_address_after_stop(3);
   set_last_heard_index(std::nullopt);
-  for (const uint64_t disk_id : {1, 2}) return_disk(disk_id, {Epoch{5}, LogIndex{10}});
+  for (const uint64_t directory_id : {1, 2}) return_disk(directory_id, {Epoch{5}, LogIndex{10}});
   EXPECT_TRUE(make_plan().rebuild);
 }
 

@@ -276,8 +276,11 @@ TEST_F(ResizeTest, ARepeatedRemovalSucceedsAfterTheRecordIsDeleted) {
 TEST_F(ResizeTest, ARestartedServerIsNeededForTheFilesOfItsPredecessor) {
   start_cluster(6, 6, 1);
   map.durability = Durability::kDisk;
-  for (ServerRecord& record : map.servers) record.info.disk_id = DiskId{to_underlying(record.info.id)};
-  map.find_server(ServerId{7})->info.disk_id = DiskId{1};
+  for (ServerRecord& record : map.servers) {
+    record.info.directory_id = DiskId{to_underlying(record.info.id)};
+    record.info.durability = Durability::kDisk;
+  }
+  map.find_server(ServerId{7})->info.directory_id = DiskId{1};
   for (const ServerId server : make_ids({1, 2, 3})) map.find_server(server)->state = ServerState::kCrashed;
   EXPECT_EQ(count_needed_ranges(map, ServerId{7}), 3);
   EXPECT_THAT(apply_action(ServerAction::kRemove, make_ids({7})), HasSubstr("s7 is alive and holds 3 ranges"));

@@ -11,7 +11,8 @@ using SilentNames = std::vector<std::string>;
 class RestoreAcknowledgements : public testing::Test {
  protected:
   RestoreAcknowledgements() {
-    for (uint64_t id = 1; id <= 4; ++id) map_.servers.push_back({{ServerId{id}, std::string(1, char('a' + id - 1))}});
+    for (uint64_t id = 1; id <= 4; ++id)
+      map_.servers.push_back({{ServerId{id}, std::string(1, static_cast<char>('a' + id - 1))}});
     map_.ranges.push_back({.members = {ServerId{1}, ServerId{2}, ServerId{3}}});
   }
 
@@ -51,10 +52,13 @@ TEST_F(RestoreAcknowledgements, OnlyTheNextProcessOnItsDirectoryShowsTheEndOfAMe
 }
 
 TEST_F(RestoreAcknowledgements, AnEarlierProcessOnTheSameDiskDoesNotShowTheEndOfAMember) {
-  map_.servers[2].info.disk_id = DiskId{7};
-  map_.servers.insert(map_.servers.begin(), {{.id = ServerId{8}, .disk_id = DiskId{7}}, ServerState::kCrashed});
+  map_.servers[2].info.directory_id = DiskId{7};
+  map_.servers[2].info.durability = Durability::kDisk;
+  map_.servers.insert(
+      map_.servers.begin(),
+      {{.id = ServerId{8}, .directory_id = DiskId{7}, .durability = Durability::kDisk}, ServerState::kCrashed});
   EXPECT_EQ(list_awaited_names().size(), 3);
-  map_.servers.push_back({{.id = ServerId{9}, .disk_id = DiskId{7}}});
+  map_.servers.push_back({{.id = ServerId{9}, .directory_id = DiskId{7}, .durability = Durability::kDisk}});
   EXPECT_EQ(list_awaited_names(), SilentNames{});
 }
 

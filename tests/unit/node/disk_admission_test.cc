@@ -8,7 +8,10 @@ class DiskAdmissionTest : public ScriptedServerTest {
  protected:
   DiskAdmissionTest() {
     map_.durability = Durability::kDisk;
-    for (ServerRecord& server : map_.servers) server.info.disk_id = DiskId{to_underlying(server.info.id)};
+    for (ServerRecord& server : map_.servers) {
+      server.info.directory_id = DiskId{to_underlying(server.info.id)};
+      server.info.durability = Durability::kDisk;
+    }
   }
 
   void report_limit(uint64_t limit_bytes) {

@@ -24,7 +24,10 @@ TEST_F(MemberTest, AReconnectedLinkCarriesNoEntryBeforeTheSuccessorOffersItsLog)
 
 TEST_F(MemberTest, AReconnectedLinkRepeatsTheDurableIndex) {
   map_.durability = Durability::kDisk;
-  for (ServerRecord& server : map_.servers) server.info.disk_id = DiskId{to_underlying(server.info.id)};
+  for (ServerRecord& server : map_.servers) {
+    server.info.directory_id = DiskId{to_underlying(server.info.id)};
+    server.info.durability = Durability::kDisk;
+  }
   start_server(1);
   const ConnectionId link = accept_link_at(2);
   deliver_frame(client_, allocate_frame(make_header(Operation::kCommit), 0));
@@ -38,7 +41,10 @@ TEST_F(MemberTest, AReconnectedLinkRepeatsTheDurableIndex) {
 
 TEST_F(MemberTest, TheSoleMemberOfANewDurableRangeAnswersOnlyAfterAPromotion) {
   map_.durability = Durability::kDisk;
-  for (ServerRecord& server : map_.servers) server.info.disk_id = DiskId{to_underlying(server.info.id)};
+  for (ServerRecord& server : map_.servers) {
+    server.info.directory_id = DiskId{to_underlying(server.info.id)};
+    server.info.durability = Durability::kDisk;
+  }
   start_server(1);
   get_range().epoch = Epoch{2};
   get_range().members = make_ids({1});

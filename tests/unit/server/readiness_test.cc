@@ -9,7 +9,8 @@ namespace {
 class ServerReadinessTest : public testing::Test {
  protected:
   ServerReadinessTest() {
-    for (uint64_t id = 1; id <= 5; ++id) map_.servers.push_back({{.id = ServerId{id}, .name = std::to_string(id)}});
+    for (uint64_t id = 1; id <= 5; ++id)
+      map_.servers.push_back({{.id = ServerId{id}, .name = std::to_string(id), .address = std::to_string(id)}});
     map_.servers.front().state = ServerState::kStopped;
     map_.servers.back().state = ServerState::kSpare;
     map_.ring = {ServerId{4}, ServerId{2}, ServerId{3}};
