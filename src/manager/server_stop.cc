@@ -68,6 +68,13 @@ StatusResponse stop_running_servers(const ClusterFile& cluster, Duration timeout
                   timeout / 1s);
     }
     if (request.servers.empty()) continue;
+    // A drained server goes first. It would become a joiner while the others stop, and the next start would need it.
+    const auto drained_server = std::ranges::find_if(status.servers, [&](const ServerStatus& server) {
+      const ServerRecord* record = status.map.find_server(server.info.id);
+      return record != nullptr && record->is_drain_requested && status.map.count_held_ranges(server.info.id) == 0 &&
+             server.is_reachable && server.stop_phase == StopPhase::kRunning && !has_stopped(status, server);
+    });
+    if (drained_server != status.servers.end()) request.servers = {drained_server->info.id};
     asked_servers.insert(request.servers.begin(), request.servers.end());
     call_manager<ServerActionResponse>(cluster, request, timeout);
   }
