@@ -17,7 +17,6 @@ from chainps.torch.dense_store import DenseStore
 from chainps.torch.load_policy import is_keeping_rows, is_omitting_values
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
 from chainps.torch.parameter import select_server_parameters
-from chainps.torch.ranks import await_rank_pushes
 from chainps.torch.tables import TableSettings
 
 
@@ -95,7 +94,7 @@ class Dense(ServerModule):
     def _prepare_forward(self) -> None:
         refuse_tracing(None)
         self._store.check_parameters()
-        self._store.admit_read()
+        self._store.setup.admit_read()
         self._store.check_buffers()
         self._is_comparison_due |= bool(self._prefetches)
         if self._has_forward_writes:  # A write must not start from prefetched or rounded values.
@@ -140,9 +139,7 @@ class Dense(ServerModule):
 
     def _save_to_state_dict(self, *args: Any, **kwargs: Any) -> None:
         if not is_keeping_rows():
-            self._store.copies.collect_modifications()
-            await_rank_pushes(self.client)
-            self.client._native.sync(None)
+            self._store.setup.copies.prepare_save()
         if not is_omitting_values():
             self._prefetches.clear()
             self.pull_parameters()

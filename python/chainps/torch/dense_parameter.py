@@ -27,7 +27,6 @@ class ParameterStore(Protocol):
 
     ids: dict[Table, NDArray[np.int64] | None]
 
-    def admit_read(self) -> None: ...
     def pull_parameters(self) -> None: ...
     def pull_stepped_parameters(self, timeout: float | None) -> None: ...
     def invalidate_parameters(self, parameters: Iterable["DenseParameter"]) -> None: ...
@@ -161,7 +160,7 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
             return function(*args, **kwargs)
     for leaf in tree_leaves((args, kwargs)):
         if function.__name__ not in ("__get__", "detach") and (parameter := _find_parameter(leaf)) is not None:
-            parameter.store.admit_read()
+            parameter.setup.admit_read()
         if type(leaf) is StaleParameter:
             with torch._C._DisableFuncTorch():  # The transforms of torch.func would wrap the pull's tensors.
                 leaf.store.pull_parameters()

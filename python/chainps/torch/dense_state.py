@@ -10,7 +10,8 @@ import torch
 from chainps.torch.dense_parameter import DenseParameter
 from chainps.torch.dense_store import DenseStore
 from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping_rows, is_omitting_values
-from chainps.torch.state_aliases import find_copied_entry, register_copied_entry
+from chainps.torch.loads import check_load
+from chainps.torch.state_aliases import add_copied_entry
 
 # The store of each layer inside a `Dense`. A copy of a layer has the hook too, but is local.
 _layers: weakref.WeakKeyDictionary[torch.nn.Module, weakref.ref[DenseStore]] = weakref.WeakKeyDictionary()
@@ -47,11 +48,9 @@ def _save_to_state_dict(self: torch.nn.Module, destination: dict[str, Any], pref
         for name, key in keys_by_name.items():
             if is_omitting_values():
                 del destination[prefix + name]
-                continue
-            if (entry := find_copied_entry(destination, getattr(self, name))) is None:
-                entry = store.copy_entry(key, prefix + name)
-            destination[prefix + name] = entry
-            register_copied_entry(destination, prefix + name, getattr(self, name))
+            else:
+                add_copy = functools.partial(store.save_entry, key, destination, prefix + name)
+                add_copied_entry(destination, prefix + name, getattr(self, name), add_copy)
 
 
 @functools.wraps(_load_local_entries)
@@ -69,7 +68,8 @@ def _load_from_state_dict(
 
 def _check_entries(layer: torch.nn.Module, state: Mapping[str, Any], prefix: str) -> None:
     for store, keys_by_name in _find_stored_tensors(layer).items():
-        store.check_load(_select_entries(layer, keys_by_name, state, prefix))
+        for key, entry in _select_entries(layer, keys_by_name, state, prefix).items():
+            check_load(store.convert_entry(key, entry))
 
 
 def _is_inside_dense(layer: torch.nn.Module) -> bool:

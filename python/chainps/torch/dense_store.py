@@ -21,13 +21,12 @@ from chainps.torch import job_gate
 from chainps.torch.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
 from chainps.torch.load_policy import is_keeping_rows, is_loading, is_overwriting_rows, write_detectors
-from chainps.torch.loads import Changes, apply_load, can_propose_load, check_load, propose_load
+from chainps.torch.loads import Load, apply_loads
 from chainps.torch.module import run_eagerly
 from chainps.torch.module_setup import UNTRACKED_WRITE, ModuleSetup
 from chainps.torch.parameter import ServerParameter
 from chainps.torch.proposals import store_placeholders
-from chainps.torch.sessions import get_auxiliary_client, rebind_table
-from chainps.torch.state_copies import StateCopies
+from chainps.torch.sessions import get_exact_table
 from chainps.torch.tables import TableSettings
 from chainps.torch.write_flags import WriteFlags
 from chainps.torch.writes import (
@@ -38,8 +37,6 @@ from chainps.torch.writes import (
     is_next_write_skipped,
     send_transform,
 )
-
-_PUSH_ERROR_ATTRIBUTE = "_chainps_is_push_error"
 
 # The store that has taken the last step, by the id() of its client and its name.
 _stepping_stores: "weakref.WeakValueDictionary[tuple[int, str], DenseStore]" = weakref.WeakValueDictionary()
@@ -61,7 +58,6 @@ class DenseStore:
         self._module = module
         self._name = name
         self._client = settings.client
-        self.copies = StateCopies(self._client)
         self._lock = self._client._deferred_write_lock  # Any thread may flush the client.
         self._parameter_keys = [key for key, _ in module.named_parameters()]
         persistent_keys = module.state_dict().keys()
@@ -72,20 +68,20 @@ class DenseStore:
         self._known_values = {key: self._read_local(key) for key in self._parameter_keys + self._buffer_keys}
         for key, values in list(self._known_values.items()):
             self._open_tensor(key, values.shape, settings)
-        auxiliary_client = get_auxiliary_client(self._client)
-        self._auxiliary_tables = {key: rebind_table(table, auxiliary_client) for key, table in self.tables.items()}
-        self._proposal = {key: self._known_values[key] for key in self.tables}  # Only in setup.
-        blocks = {self.tables[key]: self._split_blocks(key, values) for key, values in self._proposal.items()}
+        self._auxiliary_tables = {key: get_exact_table(table) for key, table in self.tables.items()}
+        blocks = {table: self._split_blocks(key, self._known_values[key]) for key, table in self.tables.items()}
         row_counts = {table: len(ids) for table, (ids, _) in blocks.items()}
         # An embedding may have the same name, and must not fence this module's initializer session.
-        self.setup = ModuleSetup(f"{name}.*", row_counts, self._get_proposal, self._drop_proposal)
+        self.setup = ModuleSetup(f"{name}.*", row_counts, lambda table: blocks.pop(table)[1])
+        self.setup.enclose_storing = self._enclose_storing
         self.setup.is_sparse, self.setup.can_adopt = False, settings.create
         self.setup.finish_rivals()
         if names := [table.name for table, status in self.setup.get_statuses().items() if not status.is_initialized]:
             if not settings.create:
                 raise NotFoundError(f"tensor {names[0]!r} has no values yet, because no worker has finished its setup")
             store_placeholders(f"{name}.*", blocks, lambda table: table.count_rows() == 0)
-        self.setup.begin_proposal()
+        for table in row_counts:
+            self.setup.propose_rows(table)
         for key, parameter in module.named_parameters():
             self.adopt_parameter(key, parameter)
         self.pull_parameters()
@@ -154,14 +150,11 @@ class DenseStore:
         while self._hook_handles:
             self._hook_handles.pop().remove()
 
-    def _get_proposal(self) -> dict[Table, Rows]:
+    @contextlib.contextmanager
+    def _enclose_storing(self) -> Iterator[None]:
         self.publish_writes()
-        return {self.tables[key]: self._split_blocks(key, values)[1] for key, values in self._proposal.items()}
-
-    def _drop_proposal(self) -> None:
-        """Another worker's values may have been stored instead."""
-        self._proposal = {}
-        self.invalidate_parameters(self.parameters.values())
+        yield
+        self.invalidate_parameters(self.parameters.values())  # Another worker's values may have been stored instead.
         self._synchronize_buffers()
 
     @functools.cached_property
@@ -169,11 +162,6 @@ class DenseStore:
         group = self.setup.get_writer_group()
         assert group is not None
         return WriteFlags(group, self._name)
-
-    def admit_read(self) -> None:
-        self.copies.check_entries()
-        for table in self.tables.values() if job_gate.get_gate(self._client).earlier_loads else ():
-            job_gate.admit_read(table)
 
     def select_parameters(self) -> dict[Table, NDArray[np.int64] | None]:
         return {parameter.table: self.ids[parameter.table] for parameter in self.parameters.values()}
@@ -188,11 +176,12 @@ class DenseStore:
         if not keys or (self.setup.is_finished and not self._client._is_bfloat16):
             return self._pull(self.tables, keys)
         self._client._native.flush(convert_timeout(None))
-        statuses = self.setup.get_statuses(is_current=True) if self.setup.is_proposing else None
-        proposal = {
-            key: self._proposal[key] for key in keys if statuses and not statuses[self.tables[key]].is_initialized
-        }
-        return proposal | self._pull(self._auxiliary_tables, [key for key in keys if key not in proposal])
+        statuses = self.setup.get_statuses(is_current=True) if self.setup.is_proposing else {}
+        values = self._pull(self._auxiliary_tables, keys)
+        for key in keys if statuses else ():
+            if not statuses[self.tables[key]].is_initialized:
+                values[key] = np.resize(self.setup.proposal[self.tables[key]], values[key].shape)  # Without padding.
+        return values
 
     def invalidate_parameters(self, parameters: Iterable[DenseParameter]) -> None:
         """Makes their next use pull, unless this rank must keep its replica."""
@@ -212,20 +201,11 @@ class DenseStore:
 
     def _synchronize_parameters(self) -> None:
         """Runs in each flush and sync of the client, after which reads must reflect all acknowledged pushes."""
-        try:
+        if any(map(self._is_modified, self.tables)):
+            self._client._native.flush(convert_timeout(None))  # The failure of an earlier push must still raise.
+        with contextlib.suppress(NotFoundError):  # A write to a dropped tensor is void.
             self.publish_writes()
-        except NotFoundError as error:  # A write to a dropped tensor is void, but an earlier push may have failed.
-            if vars(error).get(_PUSH_ERROR_ATTRIBUTE) or not self._has_dropped_tensor():
-                raise
         self.invalidate_parameters(self.parameters.values())
-
-    def _has_dropped_tensor(self) -> bool:
-        try:
-            for table in self._auxiliary_tables.values():
-                table.count_rows()
-        except NotFoundError:
-            return True
-        return False
 
     def _synchronize_buffers(self) -> None:
         """Runs after each sync of the client, because the use of a buffer cannot trigger a pull."""
@@ -293,12 +273,11 @@ class DenseStore:
                 parameter.__class__ = watched_class
 
     @torch.inference_mode(False)  # An inference tensor has no version counter.
-    def copy_entry(self, key: str, entry_key: str) -> torch.Tensor:
-        entry = self._get_data(key).clone()
+    def save_entry(self, key: str, state: dict[str, Any], entry_key: str) -> None:
+        state[entry_key] = self._get_data(key).clone()
         if not is_keeping_rows():
             job_gate.admit_read(self.tables[key])
-            self.copies.watch_entry(self.tables[key].name, entry_key, entry)
-        return entry
+            self.setup.copies.watch_entry(self.tables[key].name, entry_key, state[entry_key])
 
     def _record_writes(self, values: Mapping[str, Rows]) -> None:
         self._known_values.update(values)
@@ -407,8 +386,10 @@ class DenseStore:
             self.setup.add_write(self.tables[key], UNTRACKED_WRITE)
         elif key in self.parameters:
             self.setup.admit_write(self.tables[key], UNTRACKED_WRITE, range(1))
-        elif not self.setup.is_proposing and not self._is_written_by_other_rank(key):
-            job_gate.admit_write(self.tables[key], "a change")
+        elif not (
+            self.setup.is_proposing or self._is_written_by_other_rank(key) or self._client._get_abandoned_window()
+        ):
+            job_gate.admit_write(self.tables[key], "a change")  # The forward pass of an abandoned batch is exempt.
 
     def _send_writes(self, keys: list[str], operator_name: str | None) -> None:
         if self.setup.is_proposing:
@@ -416,7 +397,8 @@ class DenseStore:
                 if self.setup.get_statuses()[self.tables[key]].is_initialized:
                     self._restore_tensor(key, self._known_values[key])
                 else:
-                    self._proposal[key] = self._known_values[key] = self._read_local(key)
+                    self._known_values[key] = self._read_local(key)
+                    self.setup.propose_rows(self.tables[key], self._split_blocks(key, self._known_values[key])[1])
             return
         for key in keys:
             if key in self.parameters and self._is_written_by_other_rank(key):
@@ -444,33 +426,15 @@ class DenseStore:
     def load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
         """Overwrites the servers' tensors or the proposal. The caller then copies the same values to the module."""
         with self._lock:
-            self.copies.collect_modifications([self.tables[key].name for key in tensors])
             self.publish_writes()
-            values = {key: self._encode_entry(key, tensor) for key, tensor in tensors.items()}
-            stored_values = {key: values[key] for key in values if not can_propose_load(self.setup, self.tables[key])}
-            for key in values.keys() - stored_values.keys():
-                if not np.array_equal(values[key], self._proposal[key]):
-                    propose_load(self.setup, self.tables[key], values[key])
-                    self._proposal[key] = values[key]
-            if stored_values:
-                tables = [self.tables[key] for key in stored_values]
-                apply_load(self.setup, tables, lambda: self._list_changes(stored_values))
-            for key in values.keys() & self.parameters.keys():
+            apply_loads(self.setup, [self.convert_entry(key, tensor) for key, tensor in tensors.items()])
+            for key in tensors.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
-            self._record_writes(values)
+            self._record_writes({key: self._encode_entry(key, tensor) for key, tensor in tensors.items()})
 
-    def check_load(self, tensors: Mapping[str, torch.Tensor]) -> None:
-        """Raises what `load_tensors` would, and changes no tensor on the servers."""
-        self.copies.collect_modifications([self.tables[key].name for key in tensors])
-        for key, tensor in tensors.items():
-            check_load(self.tables[key], functools.partial(self._list_changes, {key: self._encode_entry(key, tensor)}))
-
-    def _list_changes(self, values: Mapping[str, Rows]) -> list[Changes]:
-        """Compares whole tensors first, because an optimizer may change the padding of the last block."""
-        self._client._native.sync(convert_timeout(None))
-        old_values = self._pull(self._auxiliary_tables, list(values))
-        keys = [key for key in values if not np.array_equal(values[key], old_values[key])]
-        return [Changes.compare_rows(self.tables[key], *self._split_blocks(key, values[key])) for key in keys]
+    def convert_entry(self, key: str, entry: torch.Tensor) -> Load:
+        self.setup.copies.collect_modifications([self.tables[key].name])
+        return Load(self.tables[key], *self._split_blocks(key, self._encode_entry(key, entry)))
 
     def _open_tensor(self, key: str, shape: tuple[int, ...], settings: TableSettings) -> None:
         name = f"{self._name}.{key}" if self._name else key
@@ -490,11 +454,7 @@ class DenseStore:
 
     def _edit_tensors(self, values: dict[str, Rows], operator_name: str | None) -> None:
         """Elements that the program has not changed keep their precision, and other workers' updates."""
-        try:
-            self._client._native.flush(convert_timeout(None))
-        except NotFoundError as error:
-            vars(error)[_PUSH_ERROR_ATTRIBUTE] = True
-            raise
+        self._client._native.flush(convert_timeout(None))
         for key, new_values in values.items():
             ids, rows = self._split_blocks(key, new_values)
             window, is_skipped = self._client._get_push_window(), is_next_write_skipped(self.tables[key])

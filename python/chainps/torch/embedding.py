@@ -23,10 +23,10 @@ from chainps.optimizers import Optimizer
 from chainps.table import Rows, Table
 from chainps.torch.columns import column_predictor
 from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping_rows
-from chainps.torch.loads import Changes, check_load
+from chainps.torch.loads import check_load
 from chainps.torch.matrix import TableMatrix
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
-from chainps.torch.state_aliases import find_copied_entry, register_copied_entry
+from chainps.torch.state_aliases import add_copied_entry
 from chainps.torch.table_record import ORIGIN_ROW, encode_integer, write_records
 from chainps.torch.tables import TableSettings
 from chainps.torch.weight import TableWeight
@@ -87,11 +87,11 @@ class _EmbeddingBase(ServerModule):
         settings = TableSettings(client, optimizer, required_initializer, initializer or Normal(), create)
         table, is_created = settings.open_table(name, embedding_dim)
         matrix = TableMatrix(table, num_embeddings)
-        matrix.setup.can_adopt = create
+        matrix.setup.can_adopt, matrix.setup.is_sparse = create, _weight is None
         if is_created:
             write_records(client, {table: encode_integer(ORIGIN_ROW, matrix.setup.row_counts[table])})
         if _weight is not None:
-            matrix.propose_rows(_weight)
+            matrix.setup.propose_rows(table, _weight.to(torch.float32, copy=True).numpy(force=True))
         elif self.padding_idx is not None:
             matrix.initialize_padding(self.padding_idx)
         template = (torch.empty if _weight is None else _weight.new_empty)(0, device=device, dtype=dtype)
@@ -211,11 +211,7 @@ class _EmbeddingBase(ServerModule):
         if is_keeping_rows():
             del destination[key]
         elif not keep_vars:
-            if (entry := find_copied_entry(destination, weight)) is not None:
-                destination[key] = entry
-            else:
-                save_entry(weight.matrix, destination, key)
-            register_copied_entry(destination, key, weight)
+            add_copied_entry(destination, key, weight, lambda: save_entry(weight.matrix, destination, key))
 
     def _load_from_state_dict(
         self,
@@ -238,11 +234,11 @@ class _EmbeddingBase(ServerModule):
         if strict:
             missing_keys.remove(key)
         if is_keeping_rows() or entry is weight:
-            weight.matrix.copies.collect_modifications([weight.table.name])
+            weight.setup.copies.collect_modifications([weight.table.name])
         elif isinstance(entry, torch.Tensor) and entry.shape != (shape := (self.num_embeddings, self.embedding_dim)):
             error_msgs.append(f"size mismatch for {key}: expected shape {shape}, got {tuple(entry.shape)}")
         else:
-            weight.matrix.load_rows(*convert_entry(weight.matrix, key, entry), is_matrix=torch.is_tensor(entry))
+            weight.matrix.load_rows(convert_entry(weight.matrix, key, entry))
 
 
 def _check_entries(module: torch.nn.Module, state: Mapping[str, Any], prefix: str) -> None:
@@ -250,10 +246,7 @@ def _check_entries(module: torch.nn.Module, state: Mapping[str, Any], prefix: st
         return
     shape = (module.num_embeddings, module.embedding_dim)
     if entry is not module._get_weight() and (not isinstance(entry, torch.Tensor) or entry.shape == shape):
-        matrix = module.weight.matrix
-        matrix.copies.collect_modifications([matrix.table.name])
-        ids, rows = convert_entry(matrix, key, entry)
-        check_load(matrix.table, lambda: [Changes.compare_rows(matrix.table, ids, rows)])
+        check_load(convert_entry(module.weight.matrix, key, entry))
 
 
 entry_checks.append(_check_entries)

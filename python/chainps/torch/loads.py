@@ -1,7 +1,7 @@
 """Loads the values or the optimizer state of rows, without erasing the training of other workers."""
 
 import functools
-from collections.abc import Callable
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -14,31 +14,32 @@ from chainps.torch import job_gate
 from chainps.torch.load_policy import is_overwriting_rows
 from chainps.torch.module_setup import ModuleSetup
 from chainps.torch.ranks import has_other_ranks
-from chainps.torch.sessions import compute_checksum, get_auxiliary_client, pull_rows, rebind_table
+from chainps.torch.sessions import compute_checksum, get_exact_table, pull_rows
 from chainps.torch.trainers import count_other_trainers, find_other_job, list_trainers
 from chainps.torch.writes import load_once, overwrite_rows
 
 
-class Changes(NamedTuple):
-    """The rows in which a load differs from `table`. The others need no write, and no memory if they are unwritten."""
-
+class Load(NamedTuple):
     table: Table
     ids: NDArray[np.int64]
     rows: Rows
-    old_rows: Rows
-    is_state: bool
+    is_state: bool = False  # Whether `rows` hold optimizer state.
+    old_rows: Rows | None = None
 
-    @classmethod
-    def compare_rows(cls, table: Table, ids: NDArray[np.int64], rows: Rows, *, is_state: bool = False) -> "Changes":
-        table.client._native.sync(convert_timeout(None))
-        old_rows = pull_rows(rebind_table(table, get_auxiliary_client(table.client)), ids, is_state=is_state)
-        is_changed = (old_rows != rows) | (is_state & (np.signbit(old_rows) != np.signbit(rows)))  # As FTRL has -0.0.
+    def select_changes(self) -> "Load":
+        """Adds `old_rows`, and omits the rows that equal them, so that an unwritten row still takes no memory."""
+        self.table.client._native.sync(convert_timeout(None))
+        rows, old_rows = self.rows, pull_rows(get_exact_table(self.table), self.ids, is_state=self.is_state)
+        is_changed = (old_rows != rows) | (self.is_state & (np.signbit(old_rows) != np.signbit(rows)))  # FTRL has -0.0.
+        if self.table.shape and not self.is_state:  # An optimizer may change the padding of a tensor's last block.
+            is_changed.ravel()[math.prod(self.table.shape) :] = False
         (indices,) = is_changed.any(1).nonzero()
-        return cls(table, ids[indices], rows[indices], old_rows[indices], is_state)
+        return self._replace(ids=self.ids[indices], rows=rows[indices], old_rows=old_rows[indices])
 
 
-def check_load(table: Table, list_changes: Callable[[], list[Changes]]) -> None:
-    """Raises if a load must not make its changes to `table`. It compares the rows only in case of a conflict."""
+def check_load(load: Load) -> None:
+    """Raises if `load` must not change its table. It compares the rows only in case of a conflict."""
+    table = load.table
     if is_overwriting_rows():
         return
     if (window := table.client._get_push_window()) is not None:
@@ -52,46 +53,53 @@ def check_load(table: Table, list_changes: Callable[[], list[Changes]]) -> None:
         reason = f"may hold later pushes or writes of other workers ({count});"
     else:
         return
-    if any(len(changes.ids) > 0 for changes in list_changes()):
+    if load.old_rows is not None or _list_changes([load]):
         raise ConflictError(
             f"load_state_dict() would overwrite rows of {table.name!r} that {reason} load inside `with "
             "chainps.torch.keep_server_rows()` to keep them, or `with chainps.torch.overwrite_server_rows()`"
         )
 
 
-def can_propose_load(setup: ModuleSetup, table: Table) -> bool:
-    if not setup.is_proposing or is_overwriting_rows():
+def apply_loads(setup: ModuleSetup, loads: list[Load]) -> None:
+    """Applies those of one layer. In setup, they end the proposing only if they change initialized values."""
+    if not (loads := [load for load in loads if not _propose_load(setup, load)]):
+        return
+    if setup.client._get_push_window() is not None or job_gate.is_buffering(setup.client):
+        setup.finish()
+    if is_change := setup.is_finished or bool(_list_changes(loads)):
+        setup.store_proposal()
+    for load in loads:
+        job_gate.admit_load(load.table, is_change=is_change)
+    if is_change:
+        load_once(loads[0].table, lambda: _write_changes(_list_changes(loads)))
+
+
+def _propose_load(setup: ModuleSetup, load: Load) -> bool:
+    """Returns whether the proposal takes `load`. Unlike other writes, it is skipped only for an equal load."""
+    table, ids, rows = load[:3]
+    if not setup.is_proposing or load.is_state:
         return False
     setup.finish_rivals()
-    return not setup.get_statuses()[table].is_initialized
+    if is_overwriting_rows() or len(ids) < setup.row_counts[table] or setup.get_statuses()[table].is_initialized:
+        if table in setup.proposal and not setup.get_statuses()[table].test_initialized(ids).all():
+            setup.store_proposal()  # The load must also replace the proposal's values.
+        return False
+    if not np.array_equal(rows, (setup.proposal[table] if setup.proposal else setup.make_default_rows(table))[ids]):
+        setup.add_write(table, "load_state_dict() of these values", compute_checksum(rows))
+        setup.propose_rows(table)[ids] = rows
+        if has_other_ranks():  # The others may load nothing, and must not start before these values are stored.
+            setup.claim_tables()
+    return True
 
 
-def propose_load(setup: ModuleSetup, table: Table, rows: Rows) -> None:
-    """Call it if a load changes the proposal. Unlike other writes, it is skipped only for an equal load."""
-    setup.add_write(table, "load_state_dict() of these values", compute_checksum(rows))
-    setup.begin_proposal()
-    if has_other_ranks():  # The others may load nothing, and must not start before these values are stored.
-        setup.claim_tables()
+def _list_changes(loads: list[Load]) -> list[Load]:
+    return [changes for load in loads if len((changes := load.select_changes()).ids) > 0]
 
 
-def apply_load(setup: ModuleSetup, tables: list[Table], list_changes: Callable[[], list[Changes]]) -> None:
-    """A load in setup that changes nothing leaves the module in setup."""
-    client = setup.client
-    if client._get_push_window() is not None or job_gate.is_buffering(client):
-        setup.finish()
-    is_change = setup.is_finished or any(len(changes.ids) > 0 for changes in list_changes())
-    if is_change:
-        setup.store_proposal()
-    for table in tables:
-        job_gate.admit_load(table, is_change=is_change)
-    if is_change:
-        load_once(tables[0], lambda: _write_changes([changes for changes in list_changes() if len(changes.ids) > 0]))
-
-
-def _write_changes(all_changes: list[Changes]) -> None:
+def _write_changes(all_changes: list[Load]) -> None:
     """Invariant: a checked load erases no push. It reads, checks, and then replaces only rows that are unchanged."""
     for changes in all_changes:
-        check_load(changes.table, lambda: all_changes)
+        check_load(changes)
     for changes in all_changes:
         table, client = changes.table, changes.table.client
         if client._native.get_last_step() == client._initial_step > 0 and (

@@ -1,26 +1,22 @@
 """Reads and writes the rows of an embedding's table as one matrix."""
 
 import contextlib
-import functools
 import weakref
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
-import torch
 from numpy.typing import NDArray
 
 from chainps._arguments import convert_timeout
 from chainps.errors import UnsupportedOperationError
 from chainps.table import Rows, Table
-from chainps.torch import job_gate
 from chainps.torch.load_policy import check_whole_load, is_keeping_rows, is_loading, is_overwriting_rows
-from chainps.torch.loads import Changes, apply_load, can_propose_load, propose_load
+from chainps.torch.loads import Load, apply_loads
 from chainps.torch.module_setup import ModuleSetup
 from chainps.torch.proposals import store_placeholders
 from chainps.torch.ranks import await_rank_pushes
-from chainps.torch.sessions import compute_initial_rows, get_auxiliary_client, pull_rows, rebind_table, split_requests
-from chainps.torch.state_copies import StateCopies
+from chainps.torch.sessions import compute_initial_rows, get_exact_table, pull_rows, split_requests
 from chainps.torch.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
 from chainps.torch.writes import EditKind, edit_rows, load_once, overwrite_rows
 
@@ -33,20 +29,10 @@ class TableMatrix:
         self.row_count = row_count
         self.is_bounded = row_count is not None and row_count * table.dim <= _MAX_TENSOR_ELEMENT_COUNT
         self.shape = (row_count if row_count and self.is_bounded else 1, table.dim)
-        self.setup = ModuleSetup(table.name, {table: row_count or 2**63}, self._get_proposal, self._drop_proposal)
-        self.copies = StateCopies(table.client)
+        self.setup = ModuleSetup(table.name, {table: row_count or 2**63}, self._make_default_matrix)
         self.write_count = 0
         self.views: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # Tensors, by id().
         self._padding_id: int | None = None
-        self._proposal: Rows | None = None  # None stands for the table's initializer, with a zero padding row.
-
-    def propose_rows(self, weight: torch.Tensor) -> None:
-        self._proposal = weight.to(torch.float32, copy=True).numpy(force=True)
-        self.setup.is_sparse = False
-        self.setup.begin_proposal()
-
-    def has_proposal(self) -> bool:
-        return self._proposal is not None
 
     def initialize_padding(self, padding_id: int) -> None:
         """Stores zeros in the row, unless something else has replaced its initial value."""
@@ -59,11 +45,11 @@ class TableMatrix:
 
     def reset_rows(self) -> None:
         """Returns to the table's initializer."""
-        if self.setup.is_proposing and self._proposal is None and not is_overwriting_rows():
+        if self.setup.is_proposing and not self.setup.proposal and not is_overwriting_rows():
             return
         self.write_count += 1
         if self.admit_write("reset_parameters", None):
-            self._proposal = self._compute_default_rows(np.arange(self.shape[0]))
+            self.setup.propose_rows(self.table, self._make_default_matrix(self.table))
         else:
             load_once(self.table, self._reset_stored_rows)
 
@@ -85,8 +71,7 @@ class TableMatrix:
             )
 
     def admit_read(self) -> None:
-        self.copies.check_entries()
-        job_gate.admit_read(self.table)
+        self.setup.admit_read()
 
     def admit_write(self, operator_name: str, ids: range | None, extent: object = None) -> bool:
         """Returns whether the write stays in this process. See `ModuleSetup.admit_write`."""
@@ -102,7 +87,7 @@ class TableMatrix:
         """In setup, returns the proposal for those that are not initialized."""
         await_rank_pushes(self.table.client)
         table = self.get_exact_table()
-        if (proposal := self._proposal) is None:
+        if (proposal := self.setup.proposal.get(self.table)) is None:
             return pull_rows(table, ids)
         rows, is_initialized = proposal[ids], self.setup.get_statuses(is_current=True)[self.table].test_initialized(ids)
         rows[is_initialized] = pull_rows(table, ids[is_initialized])
@@ -116,35 +101,20 @@ class TableMatrix:
             check_whole_load()
             yield (rows := self.read_rows(ids))
             if not is_keeping_rows():
-                self.load_rows(np.arange(ids.start, ids.stop), rows)
+                self.load_rows(Load(self.table, np.arange(ids.start, ids.stop), rows))
         elif self.setup.is_proposing:
-            yield self._get_proposal()[self.table][ids.start : ids.stop]
+            yield self.setup.propose_rows(self.table)[ids.start : ids.stop]
         else:
             old_rows = self.read_rows(ids)
             yield (rows := old_rows.copy())
             edit_rows(self.table, np.arange(ids.start, ids.stop), old_rows, rows, kind, operator_name)
 
-    def load_rows(self, ids: NDArray[np.int64], rows: Rows, *, is_matrix: bool = True) -> None:
+    def load_rows(self, load: Load) -> None:
         self.write_count += 1
-        self.copies.collect_modifications([self.table.name])
-        if is_matrix and self.can_materialize(self.shape[0]) and can_propose_load(self.setup, self.table):
-            if not np.array_equal(
-                self._compute_default_rows(ids) if self._proposal is None else self._proposal[ids], rows
-            ):
-                propose_load(self.setup, self.table, rows)
-                self._get_proposal()[self.table][ids] = rows
-            return
-        if self._proposal is not None and not self.setup.get_statuses()[self.table].is_complete:
-            self.setup.store_proposal()  # The load must also replace the proposal's values.
-        apply_load(self.setup, [self.table], lambda: [Changes.compare_rows(self.table, ids, rows)])
+        apply_loads(self.setup, [load])
 
-    def _get_proposal(self) -> dict[Table, Rows]:
-        if self._proposal is None:
-            self._proposal = self._compute_default_rows(np.arange(self.shape[0]))
-        return {self.table: self._proposal}
-
-    def _drop_proposal(self) -> None:
-        self._proposal = None
+    def _make_default_matrix(self, _: Table) -> Rows:
+        return self._compute_default_rows(np.arange(self.shape[0]))
 
     def _compute_default_rows(self, ids: NDArray[np.int64]) -> Rows:
         rows = compute_initial_rows(self.table, ids)
@@ -156,11 +126,7 @@ class TableMatrix:
         """Returns a handle that reads unrounded values, with all pushes of the module's client."""
         self.setup.finish_rivals()
         self.table.client._native.flush(convert_timeout(None))
-        return self._auxiliary_table
-
-    @functools.cached_property
-    def _auxiliary_table(self) -> Table:
-        return rebind_table(self.table, get_auxiliary_client(self.table.client))
+        return get_exact_table(self.table)
 
 
 class ReplacedMatrix(TableMatrix):

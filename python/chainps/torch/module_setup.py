@@ -23,6 +23,7 @@ from chainps.torch.proposals import (
     write_proposal,
 )
 from chainps.torch.ranks import find_wrapper_group, has_other_ranks, publish_rank_worker
+from chainps.torch.state_copies import StateCopies
 from chainps.torch.table_record import CLAIM_ROW, encode_integer, open_system_table, write_records
 
 # In-place operators whose result does not depend on the old values.
@@ -41,22 +42,19 @@ class ModuleSetup:
     or load that must reach the servers stores the proposal, after which only loads still count as part of the setup.
     """
 
-    def __init__(
-        self,
-        name: str,
-        row_counts: Mapping[Table, int],
-        get_proposal: Callable[[], Mapping[Table, Rows]],
-        drop_proposal: Callable[[], None],
-    ) -> None:
+    def __init__(self, name: str, row_counts: Mapping[Table, int], make_default_rows: Callable[[Table], Rows]) -> None:
         self.row_counts = row_counts
         self.client = next(iter(row_counts)).client
         self.is_proposing = True
+        self.proposal: dict[Table, Rows] = {}  # Without an entry, the module has the result of `make_default_rows`.
+        self.enclose_storing: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
+        self.copies = StateCopies(self.client)
         self.is_sparse = True  # Whether the servers need not store the rows that equal the table's initializer.
         self.can_adopt = True  # Whether its writes may be those of the unknown setup of imported or older rows.
         self.has_gradients = False
         self._writer_group: distributed.ProcessGroup | None = None
-        self._name, self._get_proposal, self._drop_proposal = name, get_proposal, drop_proposal
-        self._has_proposal = self._has_claim = self._has_values = False
+        self._name, self.make_default_rows = name, make_default_rows
+        self._has_claim = self._has_values = False
         self._writes: dict[Table, dict[int, str]] = {table: {} for table in row_counts}  # Descriptions, by hash.
         self._statuses: dict[Table, TableStatus] = {}
         self._first_step_count = self.client._optimizer_step_count
@@ -84,16 +82,25 @@ class ModuleSetup:
 
     def finish_rivals(self) -> None:
         """Lets the earlier proposals of this client's other modules for the same tables take precedence."""
-        if not self._has_proposal and not self.is_finished:
+        if not self.proposal and not self.is_finished:
             with self.client._deferred_write_lock:
                 for setup, names in list(self.client._setups.items()):
-                    if isinstance(setup, ModuleSetup) and setup._has_proposal and names & self._table_names:
+                    if isinstance(setup, ModuleSetup) and setup.proposal and names & self._table_names:
                         setup.finish()
 
-    def begin_proposal(self) -> None:
+    def propose_rows(self, table: Table, rows: Rows | None = None) -> Rows:
+        """Returns the proposal for `table`, to modify in place."""
         self.finish_rivals()
-        self._has_proposal = True
+        if rows is not None or table not in self.proposal:
+            self.proposal[table] = self.make_default_rows(table) if rows is None else rows
         self.client._defer_write(self, self.finish)
+        return self.proposal[table]
+
+    def admit_read(self) -> None:
+        """Call it before a forward pass, or a read of a parameter."""
+        self.copies.check_entries()
+        for table in self.row_counts if job_gate.get_gate(self.client).earlier_loads else ():
+            job_gate.admit_read(table)
 
     def admit_write(self, table: Table, operator_name: str, rows: range | None, extent: object = None) -> bool:
         """Call it before each write. Returns True if it is for the proposal, and False if it is for the servers.
@@ -107,7 +114,6 @@ class ModuleSetup:
             if not is_keeping_rows() and operator_name != "reset_parameters" and not _is_in_initializer():
                 description = operator_name if rows is None else f"{operator_name} of these elements"
                 self.add_write(table, description, extent, 0 if rows is None else rows.start)
-            self.begin_proposal()
             return True
         self.store_proposal()
         job_gate.admit_write(table, operator_name)
@@ -143,7 +149,7 @@ class ModuleSetup:
 
     def claim_tables(self) -> None:
         """Makes other workers wait for this one's proposal, unless they have claimed the tables themselves."""
-        if self._has_proposal:
+        if self.proposal:
             claim = encode_integer(CLAIM_ROW, self.client._native.get_worker_hash())
             if tables := [table for table, status in self.get_statuses().items() if not status.is_initialized]:
                 write_records(self.client, dict.fromkeys(tables, claim))
@@ -173,16 +179,13 @@ class ModuleSetup:
 
     def store_proposal(self) -> None:
         """After an error, the module remains in setup, and the next call continues."""
-        with self.client._deferred_write_lock:
-            if had_proposal := self._has_proposal:
-                with contextlib.suppress(NotFoundError):  # The initialization of a dropped table is void.
-                    self._store_rows(self._get_proposal())
-            self._has_proposal, self.is_proposing, self._statuses = False, False, {}
+        with self.client._deferred_write_lock, self.enclose_storing() if self.proposal else contextlib.nullcontext():
+            with contextlib.suppress(NotFoundError):  # The initialization of a dropped table is void.
+                self._store_rows()
+            self.proposal, self.is_proposing, self._statuses = {}, False, {}
             self.client._remove_deferred_write(self)
-            if had_proposal:
-                self._drop_proposal()
 
-    def _store_rows(self, rows: Mapping[Table, Rows]) -> None:
+    def _store_rows(self) -> None:
         def is_due() -> bool:
             if not all(status.is_complete for status in self.get_statuses().values()):
                 await_claims(self.client, self.row_counts, has_claim=self._has_claim)
@@ -194,14 +197,13 @@ class ModuleSetup:
             if statuses := self._select_due_tables(read_statuses(session, self.row_counts)):
                 for table, status in statuses.items():
                     if status.adopts_signature and self._writes[table]:
-                        _logger.warning(
-                            "%r has values of an unknown setup, which this one leaves unchanged", table.name
-                        )
+                        _logger.warning("%r keeps the values of its unknown setup", table.name)
                     status.record.signature |= self._writes[table].keys()
-                write_proposal(session, statuses, rows, is_sparse=self.is_sparse)
+                write_proposal(session, statuses, self.proposal, is_sparse=self.is_sparse)
 
-        run_exclusively(self.client, self._name, is_due, write_rows)
-        self._has_values = True
+        if self.proposal:
+            run_exclusively(self.client, self._name, is_due, write_rows)
+            self._has_values = True
 
     def _select_due_tables(self, statuses: dict[Table, TableStatus]) -> dict[Table, TableStatus]:
         """Returns those that lack rows or a signature. Raises if another worker's setup has lacked a write."""

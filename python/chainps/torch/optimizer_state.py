@@ -2,7 +2,6 @@
 
 import collections
 import functools
-import zlib
 from collections.abc import Mapping
 from typing import Any
 
@@ -12,9 +11,9 @@ from numpy.typing import NDArray
 
 from chainps.errors import ConflictError
 from chainps.table import Table
-from chainps.torch.loads import Changes, apply_load, check_load
+from chainps.torch.loads import Load, apply_loads, check_load
 from chainps.torch.parameter import ServerParameter
-from chainps.torch.sessions import get_auxiliary_client, rebind_table, split_requests
+from chainps.torch.sessions import compute_checksum, get_exact_table, split_requests
 from chainps.torch.state_copies import StateCopies
 from chainps.torch.stored_rows import StoredRows, convert_to_rows
 from chainps.torch.writes import keep_state_after_overwrite, overwrite_rows
@@ -25,7 +24,7 @@ _VALUES_CHECKSUM_KEY = -(1 << 62)
 
 def save_optimizer_state(table: Table, states: dict[Any, Any], index: int, copies: StateCopies) -> None:
     """Adds the entry `index` to `Optimizer.state_dict()["state"]`."""
-    spec, table = table._native.get_spec(), rebind_table(table, get_auxiliary_client(table.client))
+    spec, table = table._native.get_spec(), get_exact_table(table)
     state: dict[str, Any] = collections.OrderedDict(rule=spec.optimizer.get_name(), worker_steps=())
     states[index] = state
     if spec.get_state_dim() > 0:
@@ -43,9 +42,9 @@ def load_optimizer_states(states: list[tuple[ServerParameter, Mapping[str, Any]]
         (parameter, state, rows) for parameter, state in states if (rows := _convert_state(parameter.table, state))
     ]
     for parameter, _, saved in loads:
-        check_load(parameter.table, functools.partial(_compare_states, parameter.table, saved))
+        check_load(_make_load(parameter.table, saved))
     for parameter, state, saved in loads:
-        apply_load(parameter.setup, [parameter.table], functools.partial(_compare_states, parameter.table, saved))
+        apply_loads(parameter.setup, [_make_load(parameter.table, saved)])
         if (checksum := dict(state["worker_steps"]).get(_VALUES_CHECKSUM_KEY)) is not None:
             keep_state_after_overwrite(parameter.table, functools.partial(_restore_linear_terms, saved, checksum))
 
@@ -64,23 +63,23 @@ def _convert_state(table: Table, state: Mapping[str, Any]) -> StoredRows | None:
     return saved._replace(values=torch.from_numpy(convert_to_rows(key, saved.values)))
 
 
-def _compare_states(table: Table, saved: StoredRows) -> list[Changes]:
+def _make_load(table: Table, saved: StoredRows) -> Load:
     """The stored rows that `saved` lacks return to the initial state."""
     ids, stored_ids = saved.ids.numpy(force=True), table.client._native.list_ids(table._native, None).view(np.int64)
     new_ids, initial_state = np.setdiff1d(stored_ids, ids), table._native.get_spec().compute_initial_state()
     rows = np.concatenate([saved.values.numpy(), np.tile(initial_state, (len(new_ids), 1))])
-    return [Changes.compare_rows(table, np.concatenate([ids, new_ids]), rows, is_state=True)]
+    return Load(table, np.concatenate([ids, new_ids]), rows, is_state=True)
 
 
 def _restore_linear_terms(saved: StoredRows, checksum: int, table: Table) -> None:
     """FTRL computes the values from these terms, so with other values than the saved ones they would undo the load."""
     if _compute_values_checksum(table, saved.ids.numpy(force=True)) == checksum:
-        (changes,) = _compare_states(table, saved)
+        changes = _make_load(table, saved).select_changes()
         overwrite_rows(table, changes.ids, changes.rows, is_state=True)
 
 
 def _compute_values_checksum(table: Table, ids: NDArray[np.int64]) -> int:
-    exact_table, checksum = rebind_table(table, get_auxiliary_client(table.client)), 0
+    exact_table, checksum = get_exact_table(table), 0
     for part in split_requests(len(ids), table.dim):
-        checksum = zlib.crc32((exact_table.pull(ids[part]) + 0).data, checksum)  # The sum turns -0.0 into 0.0.
+        checksum = compute_checksum(exact_table.pull(ids[part]), checksum)
     return checksum

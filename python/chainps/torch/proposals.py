@@ -24,9 +24,8 @@ from chainps.torch.sessions import (
     REQUEST_ELEMENT_COUNT,
     compute_checksum,
     compute_initial_rows,
-    get_auxiliary_client,
+    get_exact_table,
     pull_rows,
-    rebind_table,
     split_requests,
 )
 from chainps.torch.table_record import (
@@ -82,7 +81,7 @@ def read_statuses(client: Client, row_counts: Mapping[Table, int]) -> dict[Table
     for table, record in records.items():
         ids, placeholder_ids = stored_ids[table], record.get_placeholder_ids()
         if np.isin(placeholder_ids, ids).any():
-            exact_table = rebind_table(table, client if client._is_auxiliary else get_auxiliary_client(client))
+            exact_table = get_exact_table(Table(client, table._native))
             if compute_checksum(pull_rows(exact_table, placeholder_ids)) == record.placeholder_checksum:
                 ids = np.setdiff1d(ids, placeholder_ids)
         statuses[table] = TableStatus(record, row_counts[table], ids)
@@ -96,7 +95,7 @@ def store_placeholders(
     client = next(iter(placeholders)).client
 
     def select_tables(session: Client) -> dict[Table, tuple[NDArray[np.int64], Rows]]:
-        tables = {rebind_table(table, session): rows for table, rows in placeholders.items()}
+        tables = {Table(session, table._native): rows for table, rows in placeholders.items()}
         return {table: rows for table, rows in tables.items() if is_unwritten(table)}
 
     def assign_rows(session: Client) -> None:
@@ -104,7 +103,7 @@ def store_placeholders(
             fields = encode_placeholder(int(ids[0]), len(ids), compute_checksum(rows))
             write_records(session, {table: fields}, [table._make_push((ids, rows), "initial values", None)])
 
-    run_exclusively(client, name, lambda: bool(select_tables(get_auxiliary_client(client))), assign_rows)
+    run_exclusively(client, name, lambda: bool(select_tables(client._get_auxiliary_client())), assign_rows)
 
 
 def await_claims(client: Client, row_counts: Mapping[Table, int], *, has_claim: bool) -> dict[Table, TableRecord]:
@@ -164,7 +163,7 @@ def write_proposal(
                 record.is_partial, record.claim = True, random.SystemRandom().getrandbits(63)
             write_records(session, {table: record.encode_setup() for table, record in records.items()}, pushes)
             pushes = []
-        pushes.append(rebind_table(table, session)._make_push((ids, rows[table][ids]), "initial values", None))
+        pushes.append(Table(session, table._native)._make_push((ids, rows[table][ids]), "initial values", None))
     for table, record in records.items():
         record.is_partial, record.claim, record.row_count = False, 0, max(record.row_count, len(rows[table]))
     write_records(session, {table: record.encode_setup() for table, record in records.items()}, pushes)

@@ -6,15 +6,14 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from chainps.client import Client
 from chainps.table import Rows, Table
 
 REQUEST_ELEMENT_COUNT = 1 << 22
 
 
-def get_auxiliary_client(client: Client) -> Client:
-    """Returns an anonymous float32 session that is closed with `client`. Its reads end no module's setup."""
-    return client._get_auxiliary_client()
+def get_exact_table(table: Table) -> Table:
+    """Returns a handle of an auxiliary session, which does not round values, and whose reads end no module's setup."""
+    return table if table.client._is_auxiliary else Table(table.client._get_auxiliary_client(), table._native)
 
 
 def split_requests(row_count: int, dim: int) -> Iterator[slice]:
@@ -36,10 +35,5 @@ def compute_initial_rows(table: Table, ids: NDArray[np.int64]) -> Rows:
     return table._native.get_spec().compute_initial_rows(ids.view(np.uint64))
 
 
-def compute_checksum(rows: Rows) -> int:
-    return zlib.crc32(np.ascontiguousarray(rows + 0).data)  # The sum turns -0.0 into 0.0.
-
-
-def rebind_table(table: Table, client: Client) -> Table:
-    """Returns the same table for `client`. Opening it by name could return a successor of a dropped table."""
-    return Table(client, table._native)
+def compute_checksum(rows: Rows, previous_checksum: int = 0) -> int:
+    return zlib.crc32(np.ascontiguousarray(rows + 0).data, previous_checksum)  # The sum turns -0.0 into 0.0.

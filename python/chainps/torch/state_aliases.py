@@ -6,6 +6,7 @@ optimizer updates entries of the first kind, the copies in that dictionary are r
 
 import weakref
 from collections import OrderedDict
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import torch
@@ -21,19 +22,18 @@ class _CopiedEntry(NamedTuple):
 _copied_entries: dict[tuple[int, str], _CopiedEntry] = {}  # By id() of the state dictionary, and key.
 
 
-def register_copied_entry(state: dict[str, Any], key: str, source: torch.Tensor) -> None:
-    if isinstance(state, OrderedDict) and key in state:  # As by default. A plain dictionary has no weak references.
+def add_copied_entry(state: dict[str, Any], key: str, source: torch.Tensor, add_copy: Callable[[], None]) -> None:
+    """Tied parameters share one entry, so that a change to either takes effect when the state is loaded."""
+    for get_state, tied_key, entry_id, get_source in _copied_entries.copy().values():
+        if get_state() is state and get_source() is source and id(state.get(tied_key)) == entry_id:
+            state[key] = state[tied_key]
+            break
+    else:
+        add_copy()
+    if isinstance(state, OrderedDict):  # As by default. A plain dictionary has no weak references.
         index = (id(state), key)
         get_state = weakref.ref(state, lambda _: _copied_entries.pop(index, None))
         _copied_entries[index] = _CopiedEntry(get_state, key, id(state[key]), weakref.ref(source))
-
-
-def find_copied_entry(state: dict[str, Any], source: torch.Tensor) -> Any:
-    """Tied parameters share one entry, so that a change to either takes effect when the state is loaded."""
-    entries = (entry for entry in _copied_entries.copy().values() if entry.get_state() is state)
-    return next(
-        (state[e.key] for e in entries if e.get_source() is source and id(state.get(e.key)) == e.entry_id), None
-    )
 
 
 def replace_copied_entries(optimizer: torch.optim.Optimizer) -> None:

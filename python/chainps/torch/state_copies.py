@@ -14,6 +14,7 @@ import torch
 from chainps.client import Client
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.load_policy import is_loading
+from chainps.torch.ranks import await_rank_pushes
 
 _MAX_RECHECKED_BYTES = 1 << 16
 
@@ -54,6 +55,12 @@ class StateCopies:
         self._client = client
         self._entries: list[_Entry] = []
         self._modified_keys: dict[str, str] = {}  # By table name.
+
+    def prepare_save(self) -> None:
+        """Waits until reads have every acknowledged push, and the last step of every rank."""
+        self.collect_modifications()
+        await_rank_pushes(self._client)
+        self._client._native.sync(None)
 
     def watch_entry(
         self,

@@ -14,7 +14,7 @@ from chainps.errors import ResourceExhaustedError
 from chainps.table import Table
 from chainps.torch.job_store import list_training_jobs
 from chainps.torch.ranks import publish_rank_worker, remove_rank_workers
-from chainps.torch.sessions import get_auxiliary_client, rebind_table
+from chainps.torch.sessions import get_exact_table
 from chainps.torch.table_record import ORIGIN_ROW, encode_integer, encode_trainer, read_trainers, write_records
 
 
@@ -55,10 +55,11 @@ def count_other_trainers(table: Table) -> int:
 
 def find_other_job(table: Table) -> str | None:
     """Returns the table of a job that has trained `table`, possibly with this worker id, and that was not resumed."""
-    client = get_auxiliary_client(table.client)
-    if _find_start(table) is not None or rebind_table(table, client).count_rows() == 0:
+    if _find_start(table) is not None or get_exact_table(table).count_rows() == 0:
         return None
-    return min(list_training_jobs(client, table.name).keys() - table.client._resumed_jobs, default=None)
+    return min(
+        list_training_jobs(get_exact_table(table).client, table.name).keys() - table.client._resumed_jobs, default=None
+    )
 
 
 def _find_start(table: Table) -> _Start | None:

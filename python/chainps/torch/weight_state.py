@@ -5,13 +5,12 @@ from typing import Any
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 
 from chainps.errors import ConflictError, InvalidArgumentError
 from chainps.table import Rows, Table
 from chainps.torch import job_gate
+from chainps.torch.loads import Load
 from chainps.torch.matrix import TableMatrix
-from chainps.torch.ranks import await_rank_pushes
 from chainps.torch.sessions import compute_initial_rows
 from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_rows
 
@@ -20,34 +19,33 @@ _MAX_MATRIX_BYTES = 1 << 30  # A larger table is saved as StoredRows.
 
 def save_entry(matrix: TableMatrix, state: dict[str, Any], key: str) -> None:
     job_gate.admit_read(matrix.table)
-    matrix.copies.collect_modifications()
-    await_rank_pushes(matrix.table.client)
-    matrix.table.client._native.sync(None)
+    matrix.setup.copies.prepare_save()
     if matrix.is_bounded and (byte_count := 4 * matrix.shape[0] * matrix.table.dim) <= _MAX_MATRIX_BYTES:
         check_free_memory(matrix.table, byte_count)
         with torch.inference_mode(False):  # An inference tensor has no version counter.
             state[key] = torch.from_numpy(matrix.read_rows(range(matrix.shape[0])))
-        matrix.copies.watch_entry(matrix.table.name, key, state[key])
+        matrix.setup.copies.watch_entry(matrix.table.name, key, state[key])
         return
-    if matrix.has_proposal():
+    if matrix.setup.proposal:
         matrix.setup.store_proposal()
     table = matrix.get_exact_table()
     state[key] = StoredRows.read_table(table, table.pull, _compute_initial_row(table))
     if isinstance(state, collections.OrderedDict):  # As by default. A plain one has no weak references.
-        matrix.copies.watch_entry(table.name, key, state, lambda state: _identify_unpickled_rows(state.get(key)))
+        matrix.setup.copies.watch_entry(table.name, key, state, lambda state: _identify_unpickled_rows(state.get(key)))
 
 
-def convert_entry(matrix: TableMatrix, key: str, entry: object) -> tuple[NDArray[np.int64], Rows]:
-    """Returns the ids and values to load. They include the initial values of rows that were written after the save."""
+def convert_entry(matrix: TableMatrix, key: str, entry: object) -> Load:
+    """The result includes the initial values of rows that were written after the save."""
+    matrix.setup.copies.collect_modifications([matrix.table.name])
     if isinstance(entry, torch.Tensor):
-        return np.arange(len(entry)), convert_to_rows(key, entry)
+        return Load(matrix.table, np.arange(len(entry)), convert_to_rows(key, entry))
     saved, row_count = StoredRows.convert_entry(key, entry, matrix.table.dim), matrix.row_count
     if not np.array_equal(saved.initial_row.numpy(force=True), _compute_initial_row(matrix.table)):
         raise ConflictError(
             f"{key} omits the rows that were never written, and the table {matrix.table.name!r} gives those other "
             "values; construct the module with the name and initializer of the saved one"
         )
-    if matrix.has_proposal():
+    if matrix.setup.proposal:
         matrix.setup.store_proposal()
     ids, stored_ids = saved.ids.numpy(force=True), matrix.get_exact_table().list_ids().view(np.int64)
     if row_count is not None:
@@ -56,7 +54,7 @@ def convert_entry(matrix: TableMatrix, key: str, entry: object) -> tuple[NDArray
         stored_ids = stored_ids[stored_ids.view(np.uint64) < row_count]
     new_ids = np.setdiff1d(stored_ids, ids)
     rows = [convert_to_rows(key, saved.values), compute_initial_rows(matrix.table, new_ids)]
-    return np.concatenate([ids, new_ids]), np.concatenate(rows)
+    return Load(matrix.table, np.concatenate([ids, new_ids]), np.concatenate(rows))
 
 
 def _identify_unpickled_rows(entry: object) -> int | None:
