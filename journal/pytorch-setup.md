@@ -31,7 +31,30 @@ state. Eight known issues remained, and most fixes had caused a regression, beca
 ## Cost
 
 - A worker's first backward pass makes one write and flush per table, and three listings in all. Its first forward pass pulls each module's record.
-- This part did not shrink the package, against an estimate of about 900 lines. Seven new files have 901 lines, and the others lost 911. Most of the old code
-  was not guessing: fencing, drafts, the comparison of loads and the watching of entries are still needed. Deleting more would remove features, such as the
-  wait for other ranks' pushes (about 200 lines) or the ranks' replicas of a `Dense` (about 90), which was not tried.
-- A load inside `run_once` is committed without the compare-and-swap, so it reports a simultaneous push only afterwards.
+- 24 workers that started together with 26 tables took 57 s, against 17 s for 0.3.0, because they kept fencing each other's session. With a claim before the
+  session they took 17 and 11 s, against 14 and 12 s. Each figure is one run on an overloaded machine.
+
+## Size
+
+The estimate was 900 lines fewer for this part. The first version had 10 fewer: seven new files had 901 lines, and the others lost 911. Most of the old code was not
+guessing, since fencing, drafts, the comparison of loads and the watching of entries are still needed. Sharing the proposal, loads and state entries between
+embeddings and `Dense` removed about 80 more. A search for unused names found none, and one for duplicated lines only signatures and decorators. What remains is documented behavior:
+
+| Feature | Lines |
+|---|---|
+| Setup: signature, claims, placeholders, the table record | 580 |
+| Loads and their conflicts | 316 |
+| State dictionaries of rows, tensors and optimizers | 496 |
+| `Dense`: pulls, aliases, writes in a forward pass, buffers, the ranks' replicas | 1027 |
+| `weight` as a tensor, and its edits | 751 |
+| Embedding modules, collections and prefetching | 641 |
+| One pull for separate modules | 186 |
+
+Not tried, because each breaks a documented program: making the writes of a `Dense` collective, instead of keeping replicas (about 90 lines), and refusing
+`backup = weight.data` before a replacement (about 30).
+
+## Found by an independent, model-run check
+
+- A `Dense` assigned its buffers without a job step, and skipped them if the batch's next push was applied. A batch without a push therefore counted twice. The
+  assignment is now a numbered write.
+- DDP's constructor emptied the signature of the other ranks. If one of them then loaded and stored first, every start of rank 0 raised. They now keep it, and claim nothing.

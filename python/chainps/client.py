@@ -425,11 +425,11 @@ class Client:
                 window.release_refused_push()
             raise
 
-    def _send_write(self, push: "_native.Push", *, has_job_step: bool) -> None:
-        """Sends a write to a parameter of chainps.torch. Returns when all workers see it."""
+    def _send_write(self, *parts: "_native.Push", has_job_step: bool) -> None:
+        """Sends one atomic write to tensors of chainps.torch. Returns when all workers see it."""
         if not has_job_step:
-            self._assign_without_step([push])
-        elif self._admit_push(pushes := [push], None, None, is_write=True):
+            self._assign_without_step(list(parts))
+        elif self._admit_push(pushes := list(parts), None, None, is_write=True):
             self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
         self._native.flush(convert_timeout(None))
 

@@ -148,6 +148,23 @@ def test_reset_of_trained_buffers_in_setup_needs_an_overwrite(client, name, is_o
         model(torch.tensor([[1.0], [3.0]]))
 
 
+@pytest.mark.parametrize("accumulation_steps", [1, 3])
+def test_repeated_batches_do_not_update_the_buffers_again(cluster, name, accumulation_steps):
+    for stop_index in (5, None):
+        with cluster.connect(name) as client:
+            model = Dense(nn.BatchNorm1d(1, momentum=None), client=client, name=name)
+            job = resume(client, {"model": model})
+            for index in job.iterate_batches(range(6), accumulation_steps=accumulation_steps):
+                model(torch.full((2, 1), float(index))).sum().backward()
+                if index == stop_index:
+                    break
+                if job.is_step_due:
+                    Optimizer(model).step()
+                    model.zero_grad()
+            state = model.state_dict()
+    assert (state["module.num_batches_tracked"], state["module.running_mean"]) == (6, pytest.approx(2.5))
+
+
 def test_reset_of_buffers_between_the_epochs_of_a_job_is_refused(cluster, name):
     with cluster.connect(name) as client:
         model = Dense(layer := nn.BatchNorm1d(1, momentum=1), client=client, name=name)
@@ -400,6 +417,21 @@ def load_on_one_rank(client, rank, name, is_dense, is_wrapped):
 @pytest.mark.parametrize("is_wrapped", [False, True])
 def test_ranks_start_from_the_load_of_a_slower_rank(run_ranks, name, is_dense, is_wrapped):
     assert run_ranks(load_on_one_rank, name, is_dense, is_wrapped) == [[5, 5]] * RANK_COUNT
+
+
+def load_after_an_edit_and_the_wrapper(client, rank, name, is_dense):
+    model, layer = build_model(client, name, is_dense)
+    layer.weight.data.normal_()
+    DistributedDataParallel(model)
+    time.sleep(0.3 * (1 - rank))
+    load_weight(layer, 5)
+    time.sleep(0.3 * (1 - rank))
+    return read_values(model)
+
+
+def test_faster_rank_keeps_the_signature_of_the_setup(run_ranks, name, is_dense):
+    for _ in range(2):
+        assert run_ranks(load_after_an_edit_and_the_wrapper, name, is_dense) == [[5, 5]] * RANK_COUNT
 
 
 def halve_weight_of_each_rank(client, rank, name, is_dense):

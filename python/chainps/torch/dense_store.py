@@ -314,15 +314,24 @@ class DenseStore:
             self._known_values[key] = encode_buffer(buffer)
 
     def publish_buffers(self) -> None:
-        """Assigns the buffers that have changed. Statistics are not additive, so the last writer's values remain."""
+        """Assigns those that a forward pass has changed. Statistics are not additive, so the last writer's remain.
+
+        In a batch, a pass in training mode takes one job step even if it changes none, so later steps do not shift.
+        """
         with self._lock:
-            if values := {key: self._read_local(key) for key in self._buffer_keys if self._is_modified(key)}:
-                if (window := self._client._get_push_window()) is not None and window.is_next_push_skipped():
-                    self._set_buffers({key: self._known_values[key] for key in values})  # They include this batch.
-                    return
-                if not any(parameter.is_written_by_other_rank() for parameter in self.parameters.values()):
-                    updates = {self.tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
-                    self._client._assign_without_step(_make_pushes(updates, "values", None))
+            values = {key: self._read_local(key) for key in self._buffer_keys if self._is_modified(key)}
+            if not values and not (self._buffer_keys and self._module.training):
+                return
+            table, window = self.tables[self._buffer_keys[0]], self._client._get_push_window()
+            if not values or any(parameter.is_written_by_other_rank() for parameter in self.parameters.values()):
+                is_skipped = follow_edit(table, 1)
+            else:
+                is_skipped = is_next_write_skipped(table)
+                updates = {self.tables[key]: (self.ids[self.tables[key]], array) for key, array in values.items()}
+                self._client._send_write(*_make_pushes(updates, "values", None), has_job_step=window is not None)
+            if is_skipped:  # The known values include the first run of this pass.
+                self._set_buffers({key: self._known_values[key] for key in values})
+            else:
                 self._known_values |= values
 
     @contextlib.contextmanager

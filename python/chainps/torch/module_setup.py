@@ -54,7 +54,7 @@ class ModuleSetup:
         self.has_gradients = False
         self._writer_group: distributed.ProcessGroup | None = None
         self._name, self.make_default_rows = name, make_default_rows
-        self._has_claim = self._has_values = False
+        self._has_claim = self._is_following = self._has_values = False
         self._writes: dict[Table, dict[int, str]] = {table: {} for table in row_counts}  # Descriptions, by hash.
         self._statuses: dict[Table, TableStatus] = {}
         self._first_step_count = self.client._optimizer_step_count
@@ -149,15 +149,16 @@ class ModuleSetup:
 
     def claim_tables(self) -> None:
         """Makes other workers wait for this one's proposal, unless they have claimed the tables themselves."""
-        if self.proposal:
+        if self.proposal and not self._is_following:
             claim = encode_integer(CLAIM_ROW, self.client._native.get_worker_hash())
             if tables := [table for table, status in self.get_statuses().items() if not status.is_initialized]:
                 write_records(self.client, dict.fromkeys(tables, claim))
             self._has_claim = True
 
     def follow_claim(self) -> None:
-        """Call it if another rank's values replace this one's, as in a broadcast."""
-        self._has_claim, self._writes = False, {table: {} for table in self.row_counts}
+        """Call it if another rank's values replace this one's, as in a broadcast. Its writes may then differ."""
+        self._has_claim, self._is_following = False, bool(self.proposal)
+        self._writes = {table: dict.fromkeys(writes, UNTRACKED_WRITE) for table, writes in self._writes.items()}
 
     def prepare_forward_pass(self) -> None:
         """Ends the setup. A module without a proposal must not read half of another worker's."""
@@ -206,7 +207,10 @@ class ModuleSetup:
             self._has_values = True
 
     def _select_due_tables(self, statuses: dict[Table, TableStatus]) -> dict[Table, TableStatus]:
-        """Returns those that lack rows or a signature. Raises if another worker's setup has lacked a write."""
+        """Returns those that lack rows or a signature. Raises if another worker's setup has lacked a write.
+
+        Untracked writes are exempt, because the broadcast of a `Dense` writes only on the receiving ranks.
+        """
         due_statuses = {}
         for table, status in statuses.items():
             writes = {key: write for key, write in self._writes[table].items() if write != UNTRACKED_WRITE}
