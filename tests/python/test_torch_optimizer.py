@@ -73,7 +73,7 @@ def save_and_load(state):
     return torch.load(io.BytesIO(file.getvalue()), weights_only=True)
 
 
-@pytest.mark.parametrize("loaded_keys", ["ba", "cab", "b"])
+@pytest.mark.parametrize("loaded_keys", ["ba", "cab", "b", "bc"])
 def test_state_is_matched_by_table_name(client, name, loaded_keys):
     modules = {key: build_embedding(client, name + key, chainps.Adagrad(lr=1)) for key in "abc"}
 

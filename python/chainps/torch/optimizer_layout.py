@@ -16,12 +16,12 @@ def record_table_names(states: dict[Any, Any], table_names: list[str]) -> dict[A
 def match_table_names(state_dict: dict[str, Any], groups: list[dict[str, Any]], names: list[str]) -> dict[str, Any]:
     """Returns `state_dict` in the layout of `groups`, whose tables are `names`. A new table keeps its current state.
 
-    Renamed tables, and those of a state without names, are matched by position, as in `torch.optim`.
+    If no table has moved or the state has no names, tables are matched by position as in `torch.optim`, renamed or not.
     """
     saved_entries = [(key, group) for group in state_dict["param_groups"] for key in group["params"]]
     saved_names = getattr(state_dict["state"], "table_names", [])
-    is_renamed = len(saved_names) == len(names) and set(saved_names) != set(names)
-    if saved_names == names or len(saved_names) != len(saved_entries) or is_renamed:
+    has_moved_table = any(new != old and new in saved_names for new, old in zip(names, saved_names, strict=False))
+    if len(saved_names) != len(saved_entries) or (len(saved_names) == len(names) and not has_moved_table):
         if len(saved_entries) != len(names):
             raise ConflictError(
                 f"the optimizer state has {len(saved_entries)} parameters and no table names, but this optimizer has "
