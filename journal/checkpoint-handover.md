@@ -26,12 +26,16 @@ The holders in the catalog decide only whether a server that cannot list its fil
 A drain ends once the catalog lists the server as released. A status computed from each manager's cached catalog would race with a checkpoint that is
 being recorded, and with another manager's handover. In one record, a compare-and-swap orders them:
 
-- A release is dropped, and the handover repeated, if a checkpoint or another release was recorded since it began.
+- A release is dropped, and the handover repeated, if another release, or a checkpoint with files on a draining server, was recorded since it began.
 - A checkpoint is refused if some range is only on servers that were released since it began.
 
 Each half of the first condition was removed in turn, to see whether `tests/simulation/scenarios/handover_test.cc` notices. Without the comparison of checkpoints, the
 random scenario failed. Without the comparison of releases it passed: a later map also shows the earlier servers as draining, so the second handover moves their files too.
 The loss needs a second manager that ignores them, as after a false crash verdict, and has a directed scenario now.
+
+At first any new checkpoint dropped a release. A soak test on real processes replaced one to four servers at a time under load, with a periodic checkpoint every 3 s and up to eight
+manual ones. In 45 rounds it lost no file, but drains grew from 1 s to 18 s, and one round gave up: a handover of all checkpoints took longer than the interval. A handover now also
+remembers the checkpoints that it has completed, until the draining, remaining or released servers change.
 
 The first version never withdrew a release. A repair may use a drained server again, though, and checkpoints of its ranges would then have been
 refused when they matter most. A release now has its map version, and a checkpoint from a later map withdraws it.

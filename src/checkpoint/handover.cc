@@ -105,16 +105,18 @@ HandoverServers::HandoverServers(const ClusterMap& map, const CheckpointCatalog&
   }
 }
 
-// Invariant: a release is based on the current checkpoints and releases. A new checkpoint has not been handed over, and
-// a server that was released meanwhile may have received the last copy from this handover after its own had ended.
+// Invariant: a release covers every checkpoint and follows every other release. A checkpoint that was saved since has
+// not been handed over, and a server that was released since may have received a last copy from this handover.
 void HandoverResult::apply_to_catalog(const HandoverServers& servers, const ClusterMap& map,
                                       CheckpointCatalog& catalog) const {
-  const bool is_current = std::ranges::equal(catalog.list_saved(), checkpoints,
-                                             [](const CatalogEntry& first, const CatalogEntry& second) {
-                                               return first.directory == second.directory && first.id == second.id;
-                                             }) &&
-                          catalog.released_servers == earlier_releases;
-  if (!is_current) return;
+  const auto is_covered = [&](const CatalogEntry& entry) {
+    const CatalogEntry* handed_over = find_element(checkpoints, entry.directory, &CatalogEntry::directory);
+    if (handed_over != nullptr && handed_over->id == entry.id) return true;
+    // Otherwise frequent checkpoints of the remaining servers would prevent every release.
+    const auto is_holder = [&](const ServerInfo& server) { return contains_value(entry.holders, server.name); };
+    return !entry.holders.empty() && std::ranges::none_of(servers.leaving, is_holder);
+  };
+  if (!std::ranges::all_of(catalog.list_saved(), is_covered) || catalog.released_servers != earlier_releases) return;
   std::set<std::string> released_names;
   for (const ServerInfo& server : servers.leaving) {
     if (!contains_value(servers.drained, server.id) || failures.contains(server.id)) continue;
@@ -126,8 +128,9 @@ void HandoverResult::apply_to_catalog(const HandoverServers& servers, const Clus
     return release.map_version <= map.version && map.find_server(release.server) == nullptr;
   });
   for (const auto& [directory, names] : keepers) {
-    std::vector<std::string>& holders = find_element(catalog.checkpoints, directory, &CatalogEntry::directory)->holders;
-    if (holders.empty()) continue;  // Unknown.
+    CatalogEntry* entry = find_element(catalog.checkpoints, directory, &CatalogEntry::directory);
+    if (entry == nullptr || entry->holders.empty()) continue;  // It has expired, or its holders are unknown.
+    std::vector<std::string>& holders = entry->holders;
     std::set<std::string> new_holders = names;
     std::ranges::set_difference(holders, released_names, std::inserter(new_holders, new_holders.end()));
     holders.assign(new_holders.begin(), new_holders.end());
@@ -138,12 +141,24 @@ HandoverResult CheckpointHandover::hand_over_checkpoints(const CheckpointCatalog
                                                          const HandoverServers& servers) {
   HandoverResult result{catalog.list_saved(), catalog.released_servers};
   silent_servers_.clear();
+  Conditions conditions{servers.leaving, servers.remaining, catalog.released_servers};
+  if (std::exchange(conditions_, conditions) != conditions) completed_checkpoints_.clear();
   // A deadline may end the drain, so the ranges that surely need a download come first, and of those the newest.
-  HandoverResult preliminary_result;
-  for (const CatalogEntry& entry : result.checkpoints | std::views::reverse)
-    hand_over_checkpoint(entry, servers, /*skips_listed_copies=*/true, preliminary_result);
-  for (const CatalogEntry& entry : result.checkpoints | std::views::reverse)
-    hand_over_checkpoint(entry, servers, /*skips_listed_copies=*/false, result);
+  for (const bool skips_listed_copies : {true, false}) {
+    for (const CatalogEntry& entry : result.checkpoints | std::views::reverse) {
+      const std::pair key(entry.directory, entry.id);
+      if (completed_checkpoints_.contains(key)) {
+        result.keepers[entry.directory] = completed_checkpoints_.at(key);
+        continue;
+      }
+      HandoverResult part;
+      hand_over_checkpoint(entry, servers, skips_listed_copies, part);
+      if (skips_listed_copies) continue;
+      result.keepers[entry.directory] = part.keepers[entry.directory];
+      if (part.failures.empty()) completed_checkpoints_[key] = part.keepers[entry.directory];
+      result.failures.merge(part.failures);
+    }
+  }
   return result;
 }
 

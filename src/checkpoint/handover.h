@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "checkpoint/catalog.h"
 #include "checkpoint/file_calls.h"
@@ -69,6 +70,9 @@ class CheckpointHandover {
   LoopRunner run_loop_;
   using KeptFile = std::pair<ServerId, std::string>;  // A server and a path.
   std::map<ServerId, Status> silent_servers_;         // Each costs one timeout per handover, not one per checkpoint.
+  using Conditions = std::tuple<std::vector<ServerInfo>, std::vector<ServerInfo>, std::vector<ServerRelease>>;
+  Conditions conditions_;  // The leaving, remaining and released servers for which the following holds.
+  std::map<std::pair<std::string, CheckpointId>, std::set<std::string>> completed_checkpoints_;  // With their keepers.
   std::set<KeptFile> kept_files_;
   std::map<KeptFile, uint64_t> progress_bytes_;
 };

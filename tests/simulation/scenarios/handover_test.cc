@@ -19,6 +19,7 @@ class HandoverRun {
   [[nodiscard]] const std::vector<SimulatedServer*>& get_servers() const { return servers_; }
   [[nodiscard]] const Manifest& get_manifest() const { return checkpoints_.front()->coordinator.get_manifest(); }
   [[nodiscard]] bool is_released(ServerId server) const { return catalog_.is_released(server); }
+  CheckpointCatalog& get_catalog() { return catalog_; }
   ClusterMap& get_map() { return map_; }
   VirtualDisk& get_disk(ServerId server) { return scenario_.cluster.get_server(server).checkpoint_disk; }
   std::shared_ptr<VirtualDisk::File>& get_file(const RangeFile& file) {
@@ -172,6 +173,22 @@ TEST(Handover, DownloadsTheLastCopiesOfAllCheckpointsBeforeItVerifiesOthers) {
     scenario.network.remove_rule(rule);
     for (const RangeFile& file : run.get_manifest().ranges.front()) run.get_disk(file.server).files.clear();
     run.check_checkpoints();
+  });
+}
+
+TEST(Handover, CheckpointsOfOtherServersDoNotDelayARelease) {
+  run_scenario(kLocalStorageOptions, [](Scenario& scenario) {
+    HandoverRun run(scenario);
+    Manifest manifest = run.get_manifest();
+    const ServerId server = manifest.ranges.front().front().server;
+    for (std::vector<RangeFile>& copies : manifest.ranges)
+      std::erase_if(copies, [&](const RangeFile& file) { return file.server == server; });
+    run.drain_server(server);
+    run.run_handover([&] {
+      manifest.id = CheckpointId{to_underlying(manifest.id) + 1};
+      EXPECT_TRUE(run.get_catalog().record_saved("later", CheckpointOrigin::kManual, manifest, false).is_ok());
+    });
+    EXPECT_TRUE(run.is_released(server));
   });
 }
 
