@@ -3,10 +3,12 @@
 import copy
 
 import pytest
+import torch
 from job_support import CounterPair, crash_if, load_counter, open_attempt
 
 import chainps
-from chainps.torch import keep_server_rows, resume
+from chainps.torch import Embedding, keep_server_rows, resume
+from chainps.torch.job_store import JobStore
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
@@ -124,3 +126,27 @@ def test_load_of_a_saved_job_before_resume_is_reported(run_program, cluster, nam
         load_counter(model := CounterPair(client, name, request.node.callspec.params["run_program"]), 7.0)
         with pytest.raises(chainps.ConflictError, match="before resume"):
             resume(client, {"model": model})
+
+
+@pytest.mark.parametrize("event", ["deletion", "saves"])
+def test_load_succeeds_while_an_unrelated_job_changes(cluster, client, name, event, monkeypatch):
+    def change_job_and_read(store):
+        if store.table.name == f"chainps.job/{name}":
+            monkeypatch.undo()
+            if event == "deletion":
+                other_client.drop_table(store.table.name)
+            for key in ("first", "second") if event == "saves" else ():
+                job.run_once(key, lambda: None)
+        return read_record(store)
+
+    with cluster.connect(name) as other_client:
+        (job := resume(other_client, {})).run_once("initial", lambda: None)
+        model, read_record = (
+            Embedding.from_pretrained(torch.zeros(2, 1), client=client, name=name),
+            JobStore.read_record,
+        )
+        client.flush()
+        monkeypatch.setattr(JobStore, "read_record", change_job_and_read)
+        model.load_state_dict({"weight": torch.ones(2, 1)})
+        assert JobStore.read_record is read_record
+        assert model.weight.tolist() == [[1], [1]]

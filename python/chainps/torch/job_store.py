@@ -21,7 +21,6 @@ from chainps.torch.sessions import pull_rows, split_requests
 # Starts the name of a job's table, which is also the worker id that writes it. src/safetensors/export.cc omits these.
 JOB_PREFIX = "chainps.job/"
 
-_STAGING_PREFIX = f"{JOB_PREFIX}.staging/"
 _FORMAT_VERSION = 4
 _DIM = 1024
 _BYTES_PER_VALUE = 3  # Rows hold only finite values, and float32 represents every 24-bit integer.
@@ -179,7 +178,7 @@ class JobStore:
                 session.drop_table(name)
 
     def _get_staging_prefix(self) -> str:
-        return f"{_STAGING_PREFIX}{self.table._native.get_id()}/"
+        return f"{JOB_PREFIX}.staging/{self.table._native.get_id()}/"
 
     def _read_region(self, region: int, byte_count: int) -> bytes:
         words = pull_rows(self.table, _make_ids(region, byte_count)).astype("<u4")
@@ -207,8 +206,20 @@ def record_load(job_table: _native.Table, save_count: int, table: Table) -> None
 def list_training_jobs(client: Client, *table_names: str) -> dict[str, JobRecord]:
     """Returns the records of the jobs that train any of `table_names`, by the names of their own tables."""
     tables = [table for table in client.list_tables() if table.name.startswith(JOB_PREFIX) and table.dim == _DIM]
-    records = {table.name: JobStore(table).read_record() for table in tables if _STAGING_PREFIX not in table.name}
+    records = {table.name: _read_foreign_record(table) for table in tables}
     return {name: record for name, record in records.items() if record and set(table_names) & set(record.table_names)}
+
+
+def _read_foreign_record(table: Table, attempt_count: int = 10) -> JobRecord | None:
+    """The job may be deleted meanwhile, or save twice and so overwrite the slot that is being read."""
+    try:
+        return JobStore(table).read_record()
+    except NotFoundError:
+        return None
+    except ValueError:
+        if attempt_count == 1:
+            raise
+        return _read_foreign_record(table, attempt_count - 1)
 
 
 def _make_assignment(table: _native.Table, region: int, index: int, number: int) -> "_native.Push":
