@@ -31,6 +31,6 @@ The aim was a package 800 lines smaller than the 6,891 of release 0.3.0. Lines o
 | Its record, store and staging | 370 | The stored formats 1 to 4 |
 | Its objects, and telling repeats from new changes | 329 | Rule 5, with a refusal instead of a warning |
 | Its gate, and gradients across batches | 221 | Rules 4 and 8, and the load after the loop |
-| The sparse gradient tensor | 434 | Clipping and `GradScaler`. Flattened gradients are a small part, and release 0.3.0 promises their norm |
+| The sparse gradient tensor | 366 | Clipping and `GradScaler`. Tracking a rank's own gradient through flat views and concatenations took 70 more, and is now one refusal |
 | DDP's exchange, the norms of the average, and the order of ranks | 519 | Rule 9 |
 | Optimizers, their state and layout | 583 | Documented behavior, including wrapped and local optimizers |

@@ -385,7 +385,7 @@ def push_restored_gradient(client, rank, name, wraps_whole_model):
     model = nn.Sequential(embedding, tower if wraps_whole_model else DistributedDataParallel(tower))
     model = DistributedDataParallel(model) if wraps_whole_model else model
     model(torch.tensor([0])).sum().backward()
-    gradient = embedding.weight.grad.flatten().clone()
+    gradient = torch.tensor(embedding.weight.grad.tolist())
     model.zero_grad()
     embedding.weight.grad = gradient.view(1, 1)
     Optimizer(embedding).step()
@@ -844,27 +844,31 @@ FLAT_NORMS = {
 }
 
 
-def clip_by_flat_norm(client, rank, name, norm_name):
+def compute_flat_norm(client, rank, name, norm_name, wrapped_part):
     local = nn.Sequential(nn.Embedding(ID_COUNT, DIM), nn.Linear(DIM, DIM))
-    options = {"client": client, "name": name, "optimizer": chainps.SGD(1)}
-    embedding = Embedding.from_pretrained(local[0].weight, False, **options)
-    remote = nn.Sequential(embedding, DistributedDataParallel(copy.deepcopy(local[1])))
-    norms = []
-    for model in (remote, DistributedDataParallel(local)):
+    embedding, tower = (
+        Embedding.from_pretrained(local[0].weight, False, client=client, name=name),
+        copy.deepcopy(local[1]),
+    )
+    remote = nn.Sequential(embedding, DistributedDataParallel(tower) if wrapped_part == "tower" else tower)
+    models = [DistributedDataParallel(remote) if wrapped_part == "model" else remote, DistributedDataParallel(local)]
+    for model in models:
         model(torch.tensor([[0, 0, 1], [5, 5, 1]])[rank]).square().mean().backward()
-        norms.append(FLAT_NORMS[norm_name]([parameter.grad for parameter in model.parameters()]))
-        for parameter in model.parameters():
-            parameter.grad.view(-1).div_(norms[-1])
-            parameter.grad.view(-1).add_(parameter.grad.view(-1))
-    assert_close(*norms)
-    Optimizer(remote).step()
-    expected = local[0].weight - local[0].weight.grad
-    assert_close(torch.tensor(read_rows_of_all_ranks(embedding.table, ALL_IDS)), expected.flatten())
+    gradients = [[parameter.grad for parameter in model.parameters()] for model in models]
+    if wrapped_part == "model":
+        assert_close(*map(FLAT_NORMS[norm_name], gradients))
+        return
+    with pytest.raises(chainps.UnsupportedOperationError, match=r"cannot be flattened.*clip_grad_norm_"):
+        FLAT_NORMS[norm_name](gradients[0])
+    if wrapped_part == "tower":
+        assert_close(*(parts[0].pow(2).sum() for parts in gradients))
+        assert_close(*(parts[0].abs().max() for parts in gradients))
 
 
 @pytest.mark.parametrize("norm_name", FLAT_NORMS)
-def test_norm_of_flattened_gradients_is_that_of_their_average(run_ranks, name, norm_name):
-    run_ranks(clip_by_flat_norm, name, norm_name)
+@pytest.mark.parametrize("wrapped_part", ["model", "tower", None])
+def test_only_an_averaged_gradient_can_be_flattened(run_ranks, name, norm_name, wrapped_part):
+    run_ranks(compute_flat_norm, name, norm_name, wrapped_part)
 
 
 def sum_local_gradients_with_all_reduce(client, rank, name):
@@ -881,25 +885,11 @@ def test_padding_batch_has_no_gradient_in_the_objects_of_the_job(run_ranks, name
     assert run_ranks(sum_local_gradients_with_all_reduce, name) == [[1, 1, 1]] * RANK_COUNT
 
 
-def gather_flat_gradients(client, rank, name):
-    embedding, tower = build_counters(client, name, RANK_COUNT), nn.Linear(1, 1, bias=False)
-    nn.init.ones_(tower.weight)
-    wrapper = DistributedDataParallel(tower)
-    wrapper(embedding(torch.tensor([rank]))).sum().backward()
-    gradients = [torch.empty(RANK_COUNT) for _ in range(RANK_COUNT)]
-    distributed.all_gather(gradients, torch.cat([embedding.weight.grad.view(-1)]))
-    return [gradient.tolist() for gradient in gradients]
-
-
-def test_copy_of_the_flattened_gradients_can_be_gathered(run_ranks, name):
-    assert run_ranks(gather_flat_gradients, name) == [[[1, 0], [0, 1]]] * RANK_COUNT
-
-
 def reshape_in_place(client, rank, name):
     embedding, wrapper = Embedding(ID_COUNT, DIM, client=client, name=name), DistributedDataParallel(nn.Linear(DIM, 1))
     wrapper(embedding(torch.tensor([rank]))).sum().backward()
     gradient = embedding.weight.grad
-    for tensor in (torch.cat([gradient.flatten()]), gradient, embedding.weight.data):
+    for tensor in (gradient, embedding.weight.data):
         with pytest.raises(chainps.UnsupportedOperationError, match=r"use unsqueeze\(\)"):
             tensor.unsqueeze_(0)
         assert (tensor.squeeze_() + 1).shape == tensor.shape
@@ -951,50 +941,6 @@ def save_after_a_slower_rank(anonymous_client, rank, name, has_write, is_in_job)
 @pytest.mark.parametrize("is_in_job", [False, True])
 def test_state_has_all_pushes_after_a_write_or_a_second_optimizer(run_ranks, name, has_write, is_in_job):
     assert run_ranks(save_after_a_slower_rank, name, has_write, is_in_job) == [[1 + 10 * has_write] * 2] * RANK_COUNT
-
-
-def average_flat_gradients(client, rank, name):
-    embedding = build_counters(client, name)
-    embedding(torch.tensor([0])).neg().sum().backward()
-    try:
-        distributed.all_reduce(gradients := torch.cat([embedding.weight.grad.view(-1)]))
-        embedding.weight.grad.copy_(gradients.view(1, 1) / RANK_COUNT)
-        Optimizer(embedding).step()
-    except chainps.UnsupportedOperationError:
-        return None
-    return read_rows_of_all_ranks(embedding.table, [0])
-
-
-def test_manual_average_of_concatenated_gradients_is_applied_once_or_refused(run_ranks, name):
-    assert run_ranks(average_flat_gradients, name)[0] in (None, [1])
-
-
-def use_flat_gradients_without_wrapper(client, rank, name):
-    models = build_models(client, name, chainps.SGD(1), nn.Linear(DIM, DIM), nn.Linear(DIM, 1))
-    results = []
-    for model in models:
-        model(torch.tensor([rank]))["scores"].sum().backward()
-        gradients = [parameter.grad for parameter in model.parameters()]
-        flat = torch.cat([gradient.flatten() for gradient in gradients])
-        distributed.all_reduce(norm_sum := flat.norm())
-        distributed.all_gather(gathered := [torch.empty(flat.shape) for _ in range(RANK_COUNT)], flat)
-        parts = flat.split([gradient.numel() for gradient in gradients])
-        scaled = flat / norm_sum
-        flat.zero_()
-        assert not any(part.any() for part in parts)
-        flat.copy_(scaled)
-        for gradient, part in zip(gradients, parts, strict=True):
-            gradient.view(-1).copy_(part)
-        results.append([gathered, flat.numpy(), flat.mean(), flat.dot(flat), [g.tolist() for g in gradients]])
-    assert_close(*results)
-    gradients = [parameter.grad for parameter in models[0].parameters()]
-    for flat in (gradients[0].view(-1), nn.utils.parameters_to_vector(gradients).div_(RANK_COUNT).half()):
-        with pytest.raises(chainps.UnsupportedOperationError, match="DistributedDataParallel"):
-            distributed.all_reduce(flat)
-
-
-def test_flat_gradients_of_independent_ranks_refuse_only_all_reduce(run_ranks, name):
-    run_ranks(use_flat_gradients_without_wrapper, name)
 
 
 def omit_step_without_gradient(client, rank, name):
@@ -1249,18 +1195,6 @@ def resume_rank_state(anonymous_client, rank, name, has_own_table):
 def test_restart_keeps_the_buffers_and_tables_of_each_rank(run_ranks, name, has_own_table):
     for _ in range(2):
         assert run_ranks(resume_rank_state, name, has_own_table) == [0, 1]
-
-
-def sum_flattened_gradients(client, rank, name):
-    embedding = build_counters(client, name, 2)
-    embedding([rank]).sum().backward()
-    distributed.all_reduce(total := torch.cat([embedding.weight.grad.reshape(-1)]).clone())
-    return total.tolist()
-
-
-@pytest.mark.xfail(strict=True, raises=chainps.UnsupportedOperationError, reason="the copy counts as a gradient")
-def test_copy_of_flattened_gradients_can_be_reduced_for_statistics(run_ranks, name):
-    assert run_ranks(sum_flattened_gradients, name) == [[1, 1]] * 2
 
 
 def scale_gradients_in_buffer(client, rank, name):

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.utils._pytree import tree_leaves, tree_map_only
+from torch.utils._pytree import tree_map_only
 
 from chainps._native import find_distinct_ids, sum_rows_by_index
 from chainps.errors import UnsupportedOperationError
@@ -43,8 +43,6 @@ class GradientRows:
     is_cleared: bool = False
     is_unscaled: bool = False
     is_pushed: bool = False
-    is_flattened: bool = False  # Whether it derives from a flat view or a concatenation of gradients.
-    is_independent: bool = False  # Whether each of several ranks pushes any of those as its own, undivided step.
     is_averaged: bool = False  # Whether all ranks hold this gradient, so that only one may push it.
     # If each of several ranks pushes its own gradient: their number, and the results of reductions over all of them, by
     # norm order, "sum" or "max". Clipping by a rank's own norm would make the replicas of the local layers diverge.
@@ -72,7 +70,6 @@ class ServerGradient(VirtualTensor):
     """Elementwise operators and reductions cost time in proportion to the stored rows. Others use a dense copy."""
 
     rows: GradientRows
-    base_rows: GradientRows | None = None  # Of the gradient of which this one is a flat view.
 
     def __new__(cls, rows: GradientRows, shape: Sequence[int]) -> "ServerGradient":
         gradient = torch.Tensor._make_wrapper_subclass(cls, shape, dtype=rows.values.dtype, device=rows.values.device)
@@ -112,23 +109,11 @@ class ServerGradient(VirtualTensor):
         if operator is aten.detach.default:
             return _alias(operator, *args)
         if operator.namespace == "c10d":
-            gradients = [leaf for leaf in tree_leaves(args) if isinstance(leaf, ServerGradient)]
-            is_manual_average = "allreduce" in operator.name() and any(g.rows.is_independent for g in gradients)
-            if all(gradient.rows.is_flattened for gradient in gradients) and not is_manual_average:
-                for gradient in gradients if "gather" not in operator.name() else ():  # It becomes the program's own.
-                    gradient.base_rows = gradient.rows.global_reductions = None
-                return _apply_densely(operator, args, kwargs)
             raise UnsupportedOperationError(
                 f"after {operator.name()} on the gradient of a server parameter, every rank would push the result; use "
                 "DistributedDataParallel, or skip each chainps.torch.ServerParameter, whose pushes the servers combine"
             )
         result = NotImplemented
-        if isinstance(args[0], ServerGradient) and args[0].rows.is_independent and operator._schema.is_mutable:
-            return _apply_densely(operator, args, kwargs)  # The write must reach the slices of a concatenation.
-        if isinstance(args[0], ServerGradient) and args[0].base_rows is not None:
-            if operator._schema.is_mutable:
-                return _apply_densely(operator, args, kwargs)
-            args[0].rows.global_reductions = _get_reductions(args[0])
         if isinstance(args[0], ServerGradient) and "out" not in kwargs:
             if handler := _HANDLERS.get(operator.overloadpacket):
                 result = handler(operator, *args, **kwargs)
@@ -157,68 +142,26 @@ def sum_by_index(terms: torch.Tensor, indices: torch.Tensor, row_count: int) -> 
 
 def _apply_densely(operator: Operator, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     refuse_layout_change(operator, args, kwargs)
+    _refuse_flattening(operator, args)
     # A write, possibly through a view, must reach the gradient, which therefore stays dense.
     for tensor in args[:1] if operator.is_view else iterate_written_tensors(operator, args, kwargs):
         if isinstance(tensor, ServerGradient):
             tensor.rows.values, tensor.rows.ids = tensor.materialize().contiguous(), None
             if not operator.is_view and tensor.rows.global_reductions:
                 tensor.rows.global_reductions = {}
-            if not operator.is_view and tensor.base_rows is not None and tensor.base_rows.global_reductions:
-                tensor.base_rows.global_reductions = {}
-    dense_args, kwargs = tree_map_only(ServerGradient, ServerGradient.materialize, (args, kwargs))
-    result = operator(*dense_args, **kwargs)
-    # A hand-written norm flattens and concatenates the gradients, and must still be equal on all ranks.
-    # A hand-written average does the same, and must be refused.
-    if operator is aten.view.default and result.dim() == 1 and _differs_between_ranks(args[0]):
-        rows = GradientRows(None, result, is_flattened=True, is_independent=_is_independent(args[0]))
-        with torch._C._InferenceMode(args[0].is_inference()):
-            view = ServerGradient(rows, result.shape)
-        view.base_rows = args[0].base_rows or args[0].rows
-        return view
-    if operator is aten.cat.default and any(map(_differs_between_ranks, args[0])):
-        rows = GradientRows(None, result, is_flattened=True, is_independent=any(map(_is_independent, args[0])))
-        if any(_get_reductions(part) is not None for part in args[0]):
-            rows.global_reductions = _combine_norms(args[0])
-        return ServerGradient(rows, result.shape)
-    return result
+    args, kwargs = tree_map_only(ServerGradient, ServerGradient.materialize, (args, kwargs))
+    return operator(*args, **kwargs)
 
 
-def _differs_between_ranks(tensor: torch.Tensor) -> bool:
-    return _get_reductions(tensor) is not None or _is_independent(tensor)
-
-
-def _is_independent(tensor: torch.Tensor) -> bool:
-    """Returns whether there are several ranks, and DistributedDataParallel has not combined this server gradient."""
-    if not isinstance(tensor, ServerGradient):
-        return False
-    if (rows := tensor.rows).is_averaged or rows.rank_count > 1:
-        return False
-    if rows.is_flattened:
-        return rows.is_independent
-    return has_other_ranks()
-
-
-def _get_reductions(tensor: torch.Tensor) -> dict[float | str, float] | None:
-    if not isinstance(tensor, ServerGradient):
-        return None
-    if tensor.base_rows is None or tensor.rows.is_independent:
-        return tensor.rows.global_reductions
-    is_current = tensor.base_rows.values.data_ptr() == tensor.rows.values.data_ptr()
-    return tensor.base_rows.global_reductions if is_current else {}
-
-
-def _combine_norms(parts: Sequence[torch.Tensor]) -> dict[float | str, float]:
-    """Returns the global norms of the concatenation of `parts`, of which the ordinary ones are equal on all ranks."""
-    norms: dict[float | str, list[float]] = {order: [] for order in NORM_ORDERS}
-    for part in filter(torch.Tensor.numel, parts):
-        reductions = _get_reductions(part)
-        if reductions is not None and 2 not in reductions:
-            return {}
-        for order, values in norms.items():
-            values.append(
-                float(torch.linalg.vector_norm(part.double(), order)) if reductions is None else reductions[order]
-            )
-    return {order: float(np.linalg.norm(values, float(order))) for order, values in norms.items()}
+def _refuse_flattening(operator: Operator, args: tuple[Any, ...]) -> None:
+    """A hand-written norm of a flat gradient would differ between ranks, and each would push a hand-written average."""
+    parts = args[0] if operator is aten.cat.default else []
+    parts = args[:1] if operator is aten.view.default and len(args[1]) == 1 else parts
+    if has_other_ranks() and any(isinstance(part, ServerGradient) and not part.rows.is_averaged for part in parts):
+        raise UnsupportedOperationError(
+            "each rank has its own gradient of a server parameter, which cannot be flattened or concatenated; use "
+            "clip_grad_norm_(), grad.norm() or grad.rows.values, or wrap the whole model in DistributedDataParallel"
+        )
 
 
 def _make_result(operator: Operator, gradient: ServerGradient, rows: GradientRows) -> ServerGradient:
@@ -343,13 +286,9 @@ def _clear(operator: Operator, gradient: ServerGradient) -> ServerGradient:
 
 
 def _alias(operator: Operator, gradient: ServerGradient) -> ServerGradient:
-    with torch._C._InferenceMode(
-        gradient.is_inference()
-    ):  # Every backward pass calls this, and the public API is slow.
-        alias = ServerGradient(gradient.rows, gradient.shape)
-    if gradient.base_rows is not None:
-        alias.base_rows = gradient.base_rows
-    return alias
+    # Every backward pass calls this, and the public API is slow.
+    with torch._C._InferenceMode(gradient.is_inference()):
+        return ServerGradient(gradient.rows, gradient.shape)
 
 
 def _clone(operator: Operator, gradient: ServerGradient, **kwargs: Any) -> Any:
@@ -368,12 +307,7 @@ def _allocate(operator: Operator, gradient: ServerGradient, shape: Sequence[int]
 
 
 def _copy(operator: Operator, gradient: ServerGradient, source: Any, *_: Any) -> Any:
-    if (
-        not isinstance(source, ServerGradient)
-        or source.shape != gradient.shape
-        or source.rows.fill_value
-        or source.rows.is_independent
-    ):
+    if not isinstance(source, ServerGradient) or source.shape != gradient.shape or source.rows.fill_value:
         gradient.rows.start_reuse()
         return NotImplemented
     values = source.rows.values.to(gradient.rows.values, copy=True)

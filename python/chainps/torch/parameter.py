@@ -61,8 +61,6 @@ class ServerParameter(torch.nn.Parameter):
     def get_gradient_rows(self) -> GradientRows | None:
         """Returns the contents of `grad`, which becomes a `ServerGradient` if it is an ordinary tensor."""
         gradient = self.grad
-        if isinstance(gradient, ServerGradient) and gradient.rows.is_independent:
-            gradient = gradient.materialize()  # The program has assigned a flat copy.
         if gradient is None or isinstance(gradient, ServerGradient):
             return None if gradient is None else gradient.rows
         rows = GradientRows(None, gradient.detach().to_dense())
