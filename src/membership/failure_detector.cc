@@ -32,6 +32,8 @@ constexpr int kWorkingServerTimeoutFactor = 10;
 constexpr int kStalledCatalogTimeoutFactor = 2;
 /// Servers that register within this many failure timeouts of each other join the ring together.
 constexpr int kRegistrationTimeoutFactor = 4;
+/// 30 s by default: a restarted process or pod is back by then, and finds the plan unchanged.
+constexpr int kIdleMapTimeoutFactor = 60;
 /// Servers that get SIGTERM within this of each other give up their drains before any range moves. The last three would
 /// otherwise receive all replicas, and might have neither the disk space nor the time to save them.
 constexpr Duration kStopDrainDelay = 1s;
@@ -352,7 +354,8 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .isolated_ranges = find_isolated_ranges(map, servers_, failure_timeout_, now),
       .snapshot_epochs = collect_snapshot_epochs(map, servers_),
       .last_applied_indexes = collect_last_applied_indexes(map, servers_, report_lifetime_, now),
-      .has_recent_stop_drain = now < move_resume_time_};
+      .has_recent_stop_drain = now < move_resume_time_,
+      .is_map_idle = now - map_time_ >= kIdleMapTimeoutFactor * failure_timeout_};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   const auto witnessed_failures =

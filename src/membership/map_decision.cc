@@ -10,6 +10,7 @@
 #include "membership/map_invariants.h"
 #include "membership/range_decision.h"
 #include "membership/ring_decision.h"
+#include "membership/target_chains.h"
 #include "ring/chain_order.h"
 #include "ring/placement.h"
 
@@ -111,11 +112,12 @@ std::string describe_epoch(const ClusterMap& map, const RangeConfig& range) {
 
 void reconfigure_ranges(MapDecision& decision, const Observations& observations) {
   MoveBudget budget(decision.map, observations.share_limits);
+  const TargetChains targets(decision.map, observations, budget);
   std::vector<RangeConfig*> changed_ranges;
   std::vector<std::string> reasons;
   for (RangeConfig& range : decision.map.ranges) {
     budget.remove_range(range);
-    auto [next, cause] = decide_range(decision.map, range, observations, budget);
+    auto [next, cause] = decide_range(decision.map, range, targets.choose_chain(range), observations, budget);
     budget.add_range(next);
     if (cause) {
       changed_ranges.push_back(&range);
@@ -164,6 +166,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
                                       const ManagerSettings& settings) {
   if (map.ranges.empty()) return bootstrap_cluster(observations.candidates, settings.apply_origin(map.origin));
   MapDecision decision{map};
+  plan_ring_chains(decision.map);
   for (const ServerFailure& failure : observations.failures) apply_failure(decision, failure);
   for (const ServerId server : observations.false_crashes) withdraw_verdict(decision, server);
   for (const ServerInfo& server : observations.candidates)
@@ -171,7 +174,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   rule_out_stops(decision, observations);
   assign_spares(decision, observations);
   restore_failure_domains(decision, observations);
-  grow_ring(decision, observations);
+  resize_ring(decision, observations);
   reconfigure_ranges(decision, observations);
   prune_servers(decision.map);
   if (decision.map == map) return std::nullopt;

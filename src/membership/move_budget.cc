@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "ring/placement.h"
 #include "rows/memory_source.h"
 
 namespace chainps {
@@ -75,18 +74,9 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
 MoveBudget::MoveBudget(const ClusterMap& map, const ShareLimits& limits)
     : limits_(limits), max_copy_count_(compute_max_copy_count(map)) {
   for (const ServerRecord& record : map.servers) usages_.try_emplace(record.info.id);
-  if (!limits.empty()) compute_ring_shares(map);
-  for (const RangeConfig& range : map.ranges) add_range(range);
-}
-
-void MoveBudget::compute_ring_shares(const ClusterMap& map) {
-  ClusterMap complete_map = map;
-  for (ServerRecord& record : complete_map.servers) record.state = ServerState::kServing;
   for (const RangeConfig& range : map.ranges) {
-    for (const ServerId server : get_target_chain(complete_map, range)) {
-      usages_[server].ring_share += range.arc.get_share();
-      own_ranges_.insert({server, range.id});
-    }
+    for (const ServerId server : range.planned_chain) usages_[server].ring_share += range.arc.get_share();
+    add_range(range);
   }
 }
 
@@ -98,7 +88,7 @@ bool MoveBudget::has_memory_for(ServerId server, double added_share) const {
 bool MoveBudget::has_memory_for_replica(ServerId server, const RangeConfig& range) const {
   const Usage& usage = usages_.at(server);
   constexpr double kRoundingTolerance = 1e-9;
-  if (!is_own_range(server, range)) {
+  if (!contains_value(range.planned_chain, server)) {
     return has_memory_for(server, range.arc.get_share() + usage.ring_share - usage.own_share - kRoundingTolerance);
   }
   if (has_memory_for(server, range.arc.get_share())) return true;
@@ -116,7 +106,7 @@ void MoveBudget::update_usage(const RangeConfig& range, int sign) {
   if (range.rebuild) holders.push_back(range.rebuild->target);
   for (const ServerId server : holders) {
     usages_[server].share += sign * range.arc.get_share();
-    if (is_own_range(server, range)) usages_[server].own_share += sign * range.arc.get_share();
+    if (contains_value(range.planned_chain, server)) usages_[server].own_share += sign * range.arc.get_share();
   }
   if (range.members.size() == 1 && !range.joiners.empty()) usages_[range.members.front()].sole_member_count += sign;
   for (const ServerId joiner : range.joiners) {

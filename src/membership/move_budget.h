@@ -1,7 +1,6 @@
 #pragma once
 
-#include <map>
-#include <set>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "membership/observations.h"
 #include "membership/server_view.h"
@@ -33,8 +32,13 @@ class MoveBudget {
   /// That makes it no fuller than the server that it replaces. Any other replica must leave room for that share, or
   /// servers would fill up with each other's replicas and could never exchange them.
   [[nodiscard]] bool has_memory_for_replica(ServerId server, const RangeConfig& range) const;
-  /// Returns the share of `server` once every server of the ring serves. 0 if there are no limits.
+  /// Returns the share of `server` once every server of the ring serves.
   [[nodiscard]] double get_ring_share(ServerId server) const { return usages_.at(server).ring_share; }
+  /// Returns get_share() and the share of the planned replicas that `server` does not hold yet.
+  [[nodiscard]] double get_expected_share(ServerId server) const {
+    const Usage& usage = usages_.at(server);
+    return usage.share + usage.ring_share - usage.own_share;
+  }
   /// Whether `server` is the head, the tail and the copy source of some range.
   [[nodiscard]] bool is_sole_member(ServerId server) const { return usages_.at(server).sole_member_count > 0; }
   /// `range` must not be counted in the budget.
@@ -43,24 +47,18 @@ class MoveBudget {
  private:
   struct Usage {
     double share = 0;
-    double ring_share = 0;  // Its share once every server of the ring serves. Computed only if there are limits.
+    double ring_share = 0;  // Its share once every server of the ring serves.
     double own_share = 0;   // The part of `ring_share` that it holds.
     int sent_copy_count = 0;
     int received_copy_count = 0;
     int sole_member_count = 0;
   };
 
-  /// Whether `server` is a member of `range` once every server of the ring serves. False if there are no limits.
-  [[nodiscard]] bool is_own_range(ServerId server, const RangeConfig& range) const {
-    return own_ranges_.contains({server, range.id});
-  }
-  void compute_ring_shares(const ClusterMap& map);
   void update_usage(const RangeConfig& range, int sign);
 
   const ShareLimits& limits_;
   int max_copy_count_;
-  std::map<ServerId, Usage> usages_;
-  std::set<std::pair<ServerId, RangeId>> own_ranges_;  // Those of each `ring_share`.
+  boost::unordered_flat_map<ServerId, Usage> usages_;
 };
 
 }  // namespace chainps

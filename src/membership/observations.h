@@ -7,6 +7,7 @@
 
 #include "membership/server_view.h"
 #include "membership/stored_replicas.h"
+#include "ring/chain_planner.h"
 #include "wire/control_messages.h"
 
 namespace chainps {
@@ -30,9 +31,6 @@ struct PhaseReport {
 };
 
 using PhaseReports = std::set<PhaseReport>;
-
-/// The largest share of the ring that each server has memory for. Lacks the servers that have enough for any change.
-using ShareLimits = std::map<ServerId, double>;
 
 /// Former members that can become members again with less traffic than a copy.
 using CatchUpCandidates = std::set<std::pair<RangeId, ServerId>>;
@@ -65,7 +63,8 @@ struct Observations {
   std::map<RangeId, LogIndex> last_applied_indexes;  // See RangeConfig::min_rebuilt_index.
   bool has_recent_stop_drain = false;     // The other servers may be about to stop too, so no planned move starts.
   std::set<std::string> backoff_domains;  // Failure domains whose idle servers may not displace a serving one yet.
-  MapVersion checkpoint_map_version{};    // In which this cluster's newest saved checkpoint began.
+  bool is_map_idle = false;  // It has not changed for so long that absent servers are no longer expected back.
+  MapVersion checkpoint_map_version{};  // In which this cluster's newest saved checkpoint began.
 
   bool operator==(const Observations&) const = default;
 };

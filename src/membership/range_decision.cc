@@ -8,7 +8,6 @@
 #include "membership/crash_count.h"
 #include "membership/joiner_choice.h"
 #include "membership/rebuild_decision.h"
-#include "ring/placement.h"
 
 namespace chainps {
 namespace {
@@ -21,13 +20,13 @@ std::vector<ServerId> list_failed_participants(const ClusterMap& map, const Rang
 
 class RangePlanner {
  public:
-  RangePlanner(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
-               const MoveBudget& budget)
+  RangePlanner(const ClusterMap& map, const RangeConfig& range, std::vector<ServerId> target_chain,
+               const Observations& observations, const MoveBudget& budget)
       : map_(map),
         current_(record_rebuild_failures(map, range, observations)),
         observations_(observations),
         budget_(budget),
-        target_(get_target_chain(map, range)) {}
+        target_(std::move(target_chain)) {}
 
   [[nodiscard]] RangeDecision make_decision() const {
     RangeConfig survivors = select_survivors();
@@ -393,9 +392,9 @@ class RangePlanner {
 
 }  // namespace
 
-RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
-                           const MoveBudget& budget) {
-  return RangePlanner(map, range, observations, budget).make_decision();
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, std::vector<ServerId> target_chain,
+                           const Observations& observations, const MoveBudget& budget) {
+  return RangePlanner(map, range, std::move(target_chain), observations, budget).make_decision();
 }
 
 std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previous, EpochCause cause) {

@@ -32,7 +32,7 @@ struct RangeDecision {
   std::optional<EpochCause> cause;  // Set if and only if `range` has a new epoch.
 };
 
-/// Returns the next step of `range` towards its target chain, given the server states and the ring of `map`.
+/// Returns the next step of `range` towards `target_chain`, given the server states of `map`.
 ///
 ///   Condition                                        New epoch
 ///   a participant is unavailable                     without it, and with joiners up to replica_count participants
@@ -48,8 +48,8 @@ struct RangeDecision {
 /// If no server with enough memory can replace a participant, two serve. One serves alone only with memory durability,
 /// and after crash verdicts on all others. Otherwise the range waits. Either epoch is synced: see
 /// ClusterMap::record_serving_epoch(). A range that has all its members gets only the joiners that `budget` permits.
-RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, const Observations& observations,
-                           const MoveBudget& budget);
+RangeDecision decide_range(const ClusterMap& map, const RangeConfig& range, std::vector<ServerId> target_chain,
+                           const Observations& observations, const MoveBudget& budget);
 
 /// Returns the log text for the epoch that follows `previous`.
 std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previous, EpochCause cause);

@@ -1,11 +1,12 @@
 #include "membership/ring_decision.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "membership/move_budget.h"
-#include "ring/balance.h"
+#include "ring/chain_planner.h"
 #include "ring/placement.h"
 #include "ring/restart.h"
 
@@ -82,17 +83,25 @@ bool awaits_restart(const ClusterMap& map, const ServerInfo& server, bool has_re
 template <class ChooseSpare>
 void replace_ring_servers(MapDecision& decision, const ChooseSpare& choose_spare) {
   ClusterMap& map = decision.map;
+  bool have_domains_changed = false;
   for (ServerId& server : map.ring) {
     ServerRecord* replaced = map.find_server(server);
     ServerRecord* spare = replaced != nullptr ? choose_spare(*replaced) : nullptr;
     if (spare == nullptr) continue;
     if (replaced->state == ServerState::kServing) replaced->state = ServerState::kSpare;
     spare->state = ServerState::kServing;
+    have_domains_changed = have_domains_changed || spare->info.failure_domain != replaced->info.failure_domain;
     transfer_tokens(map, server, spare->info.id);
     server = spare->info.id;
     decision.reasons.push_back(
         fmt::format("server {} takes over the tokens of {}", spare->info.name, replaced->info.name));
   }
+  if (!have_domains_changed || !has_shared_domains(map)) return;
+  // The sizes of the domains decide the target shares. A plan that needs substitutes awaits the replaced server first.
+  const auto has_distinct_domains = [&](const RangeConfig& range) {
+    return count_failure_domains(map, range.planned_chain) == range.planned_chain.size();
+  };
+  if (std::ranges::all_of(map.ranges, has_distinct_domains)) map.is_balance_pending = true;
 }
 
 /// Returns the index in `map.ring` of the server that `spare` should replace, so that the chains span more failure
@@ -114,6 +123,53 @@ std::optional<size_t> find_surplus_domain_index(const ClusterMap& map, ServerId 
   // A difference of 2 makes each exchange lower the sum of the squared counts, so no exchange undoes another.
   if (count_domain_servers(*replaced) < peer_count + 2) return std::nullopt;
   return replaced - map.ring.begin();
+}
+
+/// Returns the index in `map.ring` of the server whose replacement by `spare` adds the most failure domains to planned
+/// chains, if any adds some. That is a server of another domain that has taken over the tokens of one of its own.
+std::optional<size_t> find_repeated_domain_index(const ClusterMap& map, const ServerInfo& spare) {
+  std::map<ServerId, std::string_view> domains;
+  for (const ServerRecord& record : map.servers) domains[record.info.id] = record.info.failure_domain;
+  std::map<ServerId, int> gains;
+  for (const RangeConfig& range : map.ranges) {
+    for (const ServerId server : range.planned_chain) {
+      const auto has_other_in_domain = [&](std::string_view domain) {
+        return !domain.empty() && std::ranges::any_of(range.planned_chain, [&](ServerId other) {
+          return other != server && domains[other] == domain;
+        });
+      };
+      gains[server] +=
+          (has_other_in_domain(domains[server]) ? 1 : 0) - (has_other_in_domain(spare.failure_domain) ? 1 : 0);
+    }
+  }
+  const auto best = std::ranges::max_element(map.ring, {}, [&](ServerId server) {
+    return std::pair(gains[server], gains[server] > 0 ? -static_cast<int64_t>(map.count_held_ranges(server)) : 0);
+  });
+  return gains[*best] > 0 ? std::optional<size_t>(best - map.ring.begin()) : std::nullopt;
+}
+
+bool can_shrink_ring(const ClusterMap& map) {
+  return std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state) >= map.replica_count;
+}
+
+/// Whether the ring has a server that does not serve, or some range a member that is not planned.
+bool has_substitutes(const ClusterMap& map) {
+  const auto follows_plan = [](const RangeConfig& range) {
+    return range.planned_chain.empty() || std::ranges::is_permutation(range.members, range.planned_chain);
+  };
+  return std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state) < std::ssize(map.ring) ||
+         !std::ranges::all_of(map.ranges, follows_plan);
+}
+
+bool has_even_shares(const ClusterMap& map) {
+  std::map<ServerId, double> shares;
+  for (const RangeConfig& range : map.ranges) {
+    for (const ServerId member : range.members) shares[member] += range.arc.get_share();
+  }
+  const auto serving_count = std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state);
+  return std::ranges::all_of(std::views::values(shares), [&](double share) {
+    return share * static_cast<double>(serving_count) <= kMaxShareRatio * map.replica_count + 1e-6;
+  });
 }
 
 }  // namespace
@@ -159,8 +215,13 @@ void restore_failure_domains(MapDecision& decision, const Observations& observat
     return;
   MapDecision next = decision;
   for (ServerRecord& spare : next.map.servers) {
-    const auto index = is_candidate(spare) ? find_surplus_domain_index(next.map, spare.info.id) : std::nullopt;
-    if (!index) continue;
+    if (!is_candidate(spare)) continue;
+    std::optional<size_t> index = find_repeated_domain_index(next.map, spare.info);
+    if (!index) {
+      index = find_surplus_domain_index(next.map, spare.info.id);
+      if (!index) continue;
+      next.map.is_balance_pending = true;  // The plan has been adapted to the domains as they were.
+    }
     const ServerId replaced = next.map.ring[*index];
     replace_ring_servers(next,
                          [&](const ServerRecord& record) { return record.info.id == replaced ? &spare : nullptr; });
@@ -177,7 +238,7 @@ void restore_failure_domains(MapDecision& decision, const Observations& observat
   decision = std::move(next);
 }
 
-void grow_ring(MapDecision& decision, const Observations& observations) {
+void resize_ring(MapDecision& decision, const Observations& observations) {
   ClusterMap& map = decision.map;
   std::vector<ServerId> servers = list_new_servers(map);
   // At a new address, nothing may link a restarted server to its earlier process, but that is evicted while the
@@ -187,7 +248,8 @@ void grow_ring(MapDecision& decision, const Observations& observations) {
   };
   if (std::ranges::any_of(servers, is_registering)) return;
   std::erase_if(servers, [&](ServerId server) { return has_restarted_ring_server(map, server); });
-  if ((servers.empty() && !map.is_balance_pending) || observations.has_recent_registration) return;
+  const bool is_plan_outdated = observations.is_map_idle && has_substitutes(map);
+  if ((servers.empty() && !map.is_balance_pending && !is_plan_outdated) || observations.has_recent_registration) return;
   if (!std::ranges::all_of(map.ranges, std::bind_front(&ClusterMap::is_stable, &map))) return;
 
   const MoveBudget budget(map, observations.share_limits);
@@ -195,13 +257,21 @@ void grow_ring(MapDecision& decision, const Observations& observations) {
   std::erase_if(servers, [&](ServerId server) { return !budget.has_memory_for(server, even_share); });
   for (const ServerId server : servers) {
     map.find_server(server)->state = ServerState::kServing;
-    insert_into_ring(map, server);
+    map.ring.push_back(server);
     decision.reasons.push_back(fmt::format("server {} joins the ring", map.format_names({server})));
   }
-  if (!servers.empty() || map.is_balance_pending) rebalance_ring(decision, observations.share_limits);
+  if (is_plan_outdated && can_shrink_ring(map)) {
+    std::erase_if(map.ring, [&](ServerId server) {
+      const bool is_absent = map.find_server(server)->state != ServerState::kServing;
+      if (is_absent) decision.reasons.push_back(fmt::format("server {} leaves the ring", map.format_names({server})));
+      return is_absent;
+    });
+  }
+  if (!servers.empty() || map.is_balance_pending || is_plan_outdated)
+    rebalance_ring(decision, observations.share_limits);
 }
 
-void rebalance_ring(MapDecision& decision, const ShareLimits& limits) {
+void rebalance_ring(MapDecision& decision, const ShareLimits& limits, double domain_fill_fraction) {
   ClusterMap& map = decision.map;
   const MoveBudget budget(map, limits);
   const auto can_split = [&](const RangeConfig& range) {
@@ -210,7 +280,7 @@ void rebalance_ring(MapDecision& decision, const ShareLimits& limits) {
     return map.is_stable(range) && !range.is_synced() && std::ranges::all_of(range.members, has_memory);
   };
   const size_t range_count = map.ranges.size();
-  map.is_balance_pending = !balance_tokens(map, can_split);
+  map.is_balance_pending = !plan_chains(map, {limits, domain_fill_fraction, can_split});
   if (map.ranges.size() > range_count) {
     decision.reasons.push_back(
         fmt::format("split {} ranges into {} to balance {} servers", range_count, map.ranges.size(), map.ring.size()));
@@ -219,9 +289,21 @@ void rebalance_ring(MapDecision& decision, const ShareLimits& limits) {
 
 bool is_settled(const ClusterMap& map) {
   const auto has_converged = [&](const RangeConfig& range) {
-    return map.is_stable(range) && range.members == get_target_chain(map, range);
+    return map.is_stable(range) && std::ranges::none_of(range.planned_chain, [&](ServerId server) {
+             return is_awaited_member(map, range, server);
+           });
   };
-  return !map.ranges.empty() && list_new_servers(map).empty() && std::ranges::all_of(map.ranges, has_converged);
+  if (map.ranges.empty() || map.is_balance_pending || !list_new_servers(map).empty() ||
+      !std::ranges::all_of(map.ranges, has_converged))
+    return false;
+  if (!can_shrink_ring(map)) return true;
+  const auto is_leaving = [&](const ServerRecord& record) {
+    return record.state != ServerState::kServing &&
+           (std::ranges::any_of(map.ranges,
+                                [&](const RangeConfig& range) { return range.has_member(record.info.id); }) ||
+            (record.is_drain_requested && contains_value(map.ring, record.info.id)));
+  };
+  return std::ranges::none_of(map.servers, is_leaving) && (!has_substitutes(map) || has_even_shares(map));
 }
 
 }  // namespace chainps

@@ -9,17 +9,19 @@ namespace chainps {
 /// lacks a participant, it does the same for a server that has too little memory for its share.
 void assign_spares(MapDecision& decision, const Observations& observations);
 
-/// Returns restarted servers to a settled ring if the spares that replaced them have left the chains too few failure
-/// domains. It does nothing unless every server has memory and disk space for the replicas that it would gain.
+/// Returns restarted servers to a stable ring if the spares that replaced them have left the chains too few failure
+/// domains. It does nothing unless every server has memory for the replicas that it would gain.
 void restore_failure_domains(MapDecision& decision, const Observations& observations);
 
-/// Adds the idle servers to the ring, except as many as were started as spares. Waits for running copies.
-void grow_ring(MapDecision& decision, const Observations& observations);
+/// Adds the idle servers to the ring, except as many as were started as spares. Once the map is idle, it drops the
+/// absent servers, and makes their substitutes permanent. Waits for running copies.
+void resize_ring(MapDecision& decision, const Observations& observations);
 
-/// Evens out the tokens. A split that a copy or a memory limit prevents is left to a later grow_ring().
-void rebalance_ring(MapDecision& decision, const ShareLimits& limits);
+/// Revises the planned chains. A split that a copy or a memory limit prevents is left to a later resize_ring().
+void rebalance_ring(MapDecision& decision, const ShareLimits& limits,
+                    double domain_fill_fraction = kMaxDomainFillFraction);
 
-/// Returns whether no server waits for its share, and every range has its target chain and no joiner.
+/// Returns whether no server waits for its share, no replica is to move, and the shares are even.
 bool is_settled(const ClusterMap& map);
 
 }  // namespace chainps

@@ -5,7 +5,7 @@
 #include "membership/joiner_choice.h"
 #include "membership/move_budget.h"
 #include "membership/ring_decision.h"
-#include "ring/balance.h"
+#include "membership/target_chains.h"
 #include "ring/placement.h"
 
 namespace chainps {
@@ -13,14 +13,16 @@ namespace {
 
 /// Returns the number of failure domains that a chain can span.
 size_t count_chain_domains(const ClusterMap& map) {
-  std::vector<ServerId> representatives;
-  for (const ServerId server : map.ring) {
-    const auto shares_domain = [&](ServerId other) { return map.share_failure_domain(server, other); };
-    if (representatives.size() < map.replica_count && std::ranges::none_of(representatives, shares_domain)) {
-      representatives.push_back(server);
-    }
+  return std::min<size_t>(count_failure_domains(map, map.ring), map.replica_count);
+}
+
+/// Returns the share of the ring whose planned chains span `domain_count` failure domains.
+double compute_share_with_domains(const ClusterMap& map, size_t domain_count) {
+  double share = 0;
+  for (const RangeConfig& range : map.ranges) {
+    if (count_failure_domains(map, range.planned_chain) >= domain_count) share += range.arc.get_share();
   }
-  return representatives.size();
+  return share;
 }
 
 Status check_serving_count(const ClusterMap& map, bool counts_evicted_servers = false) {
@@ -33,17 +35,14 @@ Status check_serving_count(const ClusterMap& map, bool counts_evicted_servers = 
                      count, map.replica_count);
 }
 
-std::map<ServerId, double> compute_target_shares(const ClusterMap& map) {
-  std::map<ServerId, double> target_shares;
-  for (const RangeConfig& range : map.ranges) {
-    for (const ServerId server : get_target_chain(map, range)) target_shares[server] += range.arc.get_share();
-  }
-  return target_shares;
-}
-
-Status check_target_memory(const ClusterMap& map, const ShareLimits& limits) {
+/// Checks the plan that remains if the servers of the ring that are not serving never return.
+Status check_target_memory(ClusterMap map, const ShareLimits& limits) {
+  if (std::erase_if(map.ring,
+                    [&](ServerId server) { return map.find_server(server)->state != ServerState::kServing; }) > 0)
+    plan_chains(map, {.share_limits = limits, .domain_fill_fraction = 1});
   const MoveBudget budget(map, limits);
-  for (const auto& [server, share] : compute_target_shares(map)) {
+  for (const ServerId server : map.ring) {
+    const double share = budget.get_ring_share(server);
     const double added_share = share - budget.get_share(server);
     if (added_share <= 0 || budget.has_memory_for(server, added_share)) continue;
     return make_status(StatusCode::kResourceExhausted,
@@ -55,11 +54,13 @@ Status check_target_memory(const ClusterMap& map, const ShareLimits& limits) {
 
 /// A drain that cannot complete is still of use: one moved replica saves a range whose members all lose their disks.
 Status check_drain_targets(const ClusterMap& map, const std::vector<ServerId>& servers, const ShareLimits& limits) {
+  const Observations observations{.share_limits = limits};
   const MoveBudget budget(map, limits);
+  const TargetChains targets(map, observations, budget);
   Status status;
   for (const RangeConfig& range : map.ranges) {
     if (std::ranges::find_first_of(range.members, servers) == range.members.end()) continue;
-    if (!range.joiners.empty() || choose_drain_joiner(map, range, get_target_chain(map, range), budget)) return {};
+    if (!range.joiners.empty() || choose_drain_joiner(map, range, targets.choose_chain(range), budget)) return {};
     status = make_status(StatusCode::kResourceExhausted, "no server has the memory for a replica of {}",
                          map.format_names(servers));
   }
@@ -71,15 +72,17 @@ Status shrink_ring(MapDecision& decision, const std::vector<ServerId>& servers, 
   if (Status status = check_serving_count(map); !status.is_ok()) return status;
   const size_t domain_count = count_chain_domains(map);
   const size_t ring_size = map.ring.size();
-  for (const ServerId server : servers) {
-    if (contains_value(map.ring, server)) erase_from_ring(map, server);
-  }
+  const double complete_share = compute_share_with_domains(map, domain_count);
+  std::erase_if(map.ring, [&](ServerId server) { return contains_value(servers, server); });
   if (count_chain_domains(map) < domain_count) {
     return make_status(StatusCode::kConflict, "the replicas would span {} failure domains instead of {}",
                        count_chain_domains(map), domain_count);
   }
-  if (map.ring.size() < ring_size) rebalance_ring(decision, limits);
-  return check_target_memory(map, limits);
+  if (map.ring.size() < ring_size) rebalance_ring(decision, limits, /*domain_fill_fraction=*/1);
+  if (Status status = check_target_memory(map, limits); !status.is_ok()) return status;
+  if (compute_share_with_domains(map, domain_count) >= complete_share - 1e-9) return {};
+  return make_status(StatusCode::kResourceExhausted,
+                     "the remaining servers lack the memory to keep the replicas in {} failure domains", domain_count);
 }
 
 /// Whether `range` names `server`, or an earlier process whose files `server` has inherited.
@@ -175,6 +178,7 @@ size_t count_needed_ranges(const ClusterMap& map, ServerId server) {
 
 Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
                            const std::vector<ServerId>& heard_servers, const std::vector<RangeId>& restored_ranges) {
+  plan_ring_chains(decision.map);
   std::vector<ServerId> servers = request.servers;
   // The caller repeats its request until the map has the result, and the next map may have deleted the record.
   if (request.action == ServerAction::kRemove)

@@ -48,4 +48,29 @@ void order_degraded_chains(const ClusterMap& map, std::vector<RangeConfig*> chan
   }
 }
 
+void order_planned_chains(ClusterMap& map) {
+  std::map<ServerId, double> costs_us;
+  for (const RangeConfig& range : map.ranges) {
+    const double share = range.arc.get_share();
+    for (const ServerId server : range.planned_chain) costs_us[server] += share * kForwardCostUs;
+    costs_us[range.planned_chain.front()] += share * (kHeadCostUs - kForwardCostUs);
+    costs_us[range.planned_chain.back()] += share * (kTailCostUs - kForwardCostUs);
+  }
+  // Each reversal lowers the sum of the squared costs, so the loop ends.
+  for (bool has_reversed = true; has_reversed;) {
+    has_reversed = false;
+    for (RangeConfig& range : map.ranges) {
+      double& head_cost_us = costs_us[range.planned_chain.front()];
+      double& tail_cost_us = costs_us[range.planned_chain.back()];
+      const double difference_us = range.arc.get_share() * (kTailCostUs - kHeadCostUs);
+      // A reversal is a new epoch, which is not worth a gain below a twentieth.
+      if (tail_cost_us - head_cost_us <= difference_us + tail_cost_us / 20) continue;
+      tail_cost_us -= difference_us;
+      head_cost_us += difference_us;
+      std::ranges::reverse(range.planned_chain);
+      has_reversed = true;
+    }
+  }
+}
+
 }  // namespace chainps

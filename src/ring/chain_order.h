@@ -12,4 +12,7 @@ namespace chainps {
 /// `changed_ranges` point into `map`. They have an unpublished epoch, so their members may be in any order.
 void order_degraded_chains(const ClusterMap& map, std::vector<RangeConfig*> changed_ranges);
 
+/// Reverses planned chains wherever that evens out the CPU load of heads and tails. It adds no pair of neighbours.
+void order_planned_chains(ClusterMap& map);
+
 }  // namespace chainps

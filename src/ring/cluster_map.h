@@ -159,9 +159,9 @@ struct RangeConfig {
   RangeId id{};
   Arc arc;
   Epoch epoch{};
-  ServerId token_holder{};        // Holds the token at arc.last.
+  ServerId token_holder{};        // The server of `planned_chain` that holds the token at arc.last.
   uint32_t thread_key = 0;        // Selects the server thread. Both halves of a split inherit it.
-  bool is_reversed = false;       // The target chain runs counterclockwise, and ends at the token holder.
+  bool is_reversed = false;       // Its first planned chain ran counterclockwise, and ended at the token holder.
   std::vector<ServerId> members;  // Head first. Empty in a rebuild epoch.
   std::vector<ServerId> joiners;
   std::vector<FormerMember> former_members;
@@ -179,6 +179,8 @@ struct RangeConfig {
   /// If not 0, the range has been rebuilt from files with memory durability, and all its epochs are synced until a
   /// checkpoint that began in this map version or a later one is saved.
   MapVersion awaited_checkpoint_version{};
+  /// The members, head first, once all these servers of the ring serve. See ring/chain_planner.h.
+  std::vector<ServerId> planned_chain;
 
   static constexpr std::array kEarlierFieldCounts = {14, 14, 16};
 
@@ -212,7 +214,8 @@ struct ClusterMap {
   uint32_t replica_count = 3;
   std::vector<ServerRecord> servers;  // Includes every member, joiner, former member and rebuild source.
   std::vector<RangeConfig> ranges;    // In ring order, covering the ring. Empty until enough servers have started.
-  /// The servers in clockwise order. A dead one keeps its position and its tokens until another takes them over.
+  /// The servers of the planned chains, in clockwise order. An absent one keeps its position and its tokens until
+  /// another takes them over, or the ring shrinks.
   std::vector<ServerId> ring;
   bool shuffles_tokens = false;     // See ManagerSettings.
   bool is_balance_pending = false;  // The shares are uneven until a range can be split.

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/containers.h"
+#include "ring/chain_planner.h"
 
 namespace chainps {
 namespace {
@@ -45,8 +46,7 @@ Arc get_even_arc(uint32_t index, uint32_t count) {
   return {get_boundary(index), get_boundary(index + 1) - 1};
 }
 
-/// Returns the indexes into `map.ring` of the token holder of `range`, and of the servers that follow its token.
-std::vector<size_t> list_clockwise_indexes(const ClusterMap& map, const RangeConfig& range) {
+std::vector<ServerId> get_ring_chain(const ClusterMap& map, const RangeConfig& range) {
   std::vector<size_t> indexes(map.ring.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::ranges::rotate(indexes, indexes.begin() + (std::ranges::find(map.ring, range.token_holder) - map.ring.begin()));
@@ -54,7 +54,20 @@ std::vector<size_t> list_clockwise_indexes(const ClusterMap& map, const RangeCon
     std::ranges::sort(indexes.begin() + 1, indexes.end(), {},
                       [&](size_t index) { return mix_bits((uint64_t{range.thread_key} << 32) + index); });
   }
-  return indexes;
+  std::vector<ServerId> chain;
+  std::vector<std::string_view> domains;
+  for (const bool allows_shared_domain : {false, true}) {
+    for (size_t offset = 0; offset < map.ring.size() && chain.size() < map.replica_count; ++offset) {
+      const ServerRecord* server = map.find_server(map.ring[indexes[offset]]);
+      if (server == nullptr || contains_value(chain, server->info.id)) continue;
+      const std::string_view domain = server->info.failure_domain;
+      if (!allows_shared_domain && !domain.empty() && contains_value(domains, domain)) continue;
+      chain.push_back(server->info.id);
+      domains.push_back(domain);
+    }
+  }
+  if (range.is_reversed) std::ranges::reverse(chain);
+  return chain;
 }
 
 void assign_thread_keys(ClusterMap& map, uint32_t thread_count) {
@@ -101,37 +114,58 @@ ClusterMap create_initial_map(std::vector<ServerInfo> servers, uint32_t range_co
                           .is_reversed = is_reversed});
   }
   assign_thread_keys(map, std::ranges::max(servers, {}, &ServerInfo::thread_count).thread_count);
-  for (RangeConfig& range : map.ranges) range.members = get_target_chain(map, range);
+  plan_ring_chains(map);
+  if (map.ring.size() < replica_count || plan_chains(map, {})) map.is_balance_pending = false;
+  for (RangeConfig& range : map.ranges) range.members = range.planned_chain;
   return map;
 }
 
-std::vector<ServerId> get_target_chain(const ClusterMap& map, const RangeConfig& range) {
-  const std::vector<size_t> ring_indexes = list_clockwise_indexes(map, range);
-  std::vector<ServerId> chain;
+void plan_ring_chains(ClusterMap& map) {
+  if (map.ranges.empty() || !map.ranges.front().planned_chain.empty()) return;
+  for (RangeConfig& range : map.ranges) range.planned_chain = get_ring_chain(map, range);
+  // An operator can choose the number of ranges that fits the servers, but not one that fits unequal failure domains.
+  if (has_shared_domains(map)) map.is_balance_pending = true;
+}
+
+bool has_shared_domains(const ClusterMap& map) {
+  const size_t domain_count = count_failure_domains(map, map.ring);
+  return domain_count >= kMaxReplicaCount && domain_count < map.ring.size();
+}
+
+size_t count_failure_domains(const ClusterMap& map, const std::vector<ServerId>& servers) {
   std::vector<std::string_view> domains;
-  for (const bool allows_shared_domain : {false, true}) {
-    for (size_t offset = 0; offset < map.ring.size() && chain.size() < map.replica_count; ++offset) {
-      const ServerRecord* server = map.find_server(map.ring[ring_indexes[offset]]);
-      if (server == nullptr || server->state != ServerState::kServing || contains_value(chain, server->info.id))
-        continue;
-      const std::string_view domain = server->info.failure_domain;
-      if (!allows_shared_domain && !domain.empty() && contains_value(domains, domain)) continue;
-      chain.push_back(server->info.id);
-      domains.push_back(domain);
-    }
+  for (const ServerId server : servers) {
+    const std::string_view domain = map.find_server(server)->info.failure_domain;
+    if (domain.empty() || !contains_value(domains, domain)) domains.push_back(domain);
   }
-  for (const ServerRecord& server : map.servers) {
-    if (chain.size() == map.replica_count) break;
-    if (server.state == ServerState::kDraining) chain.push_back(server.info.id);
-  }
-  if (range.is_reversed) std::ranges::reverse(chain);
-  return chain;
+  return domains.size();
+}
+
+bool is_awaited_member(const ClusterMap& map, const RangeConfig& range, ServerId server) {
+  if (range.has_member(server) || !contains_value(range.planned_chain, server) ||
+      map.find_server(server)->state != ServerState::kServing)
+    return false;
+  const auto is_planned_peer = [&](ServerId member) {
+    return contains_value(range.planned_chain, member) && map.share_failure_domain(member, server);
+  };
+  return std::ranges::none_of(range.members, is_planned_peer) ||
+         count_failure_domains(map, range.members) <= count_failure_domains(map, range.planned_chain);
 }
 
 void transfer_tokens(ClusterMap& map, ServerId source, ServerId destination) {
   for (RangeConfig& range : map.ranges) {
     if (range.token_holder == source) range.token_holder = destination;
+    std::ranges::replace(range.planned_chain, source, destination);
   }
+}
+
+RangeConfig split_off_range(RangeConfig& range, RingPosition position, RangeId id) {
+  ++range.epoch;
+  RangeConfig part = range;
+  part.id = id;
+  part.arc.last = position;
+  range.arc.first = position + 1;
+  return part;
 }
 
 }  // namespace chainps

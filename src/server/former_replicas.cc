@@ -1,6 +1,5 @@
 #include "server/former_replicas.h"
 
-#include "base/containers.h"
 #include "ring/placement.h"
 
 namespace chainps {
@@ -15,7 +14,7 @@ void FormerReplicas::add_thread(const ServerNode& node, ServerId server) {
     is_needed = is_needed || std::ranges::count_if(range.members, is_other_available) < 2;
     const RangeLog* log = replica->get_log();
     if (log != nullptr && range.find_former_member(server) != nullptr && range.joiners.empty() &&
-        contains_value(get_target_chain(map, range), server))
+        is_awaited_member(map, range, server))
       awaited_bytes += log->get_state().tables.get_state_bytes();
   }
 }

@@ -30,7 +30,7 @@ Status check_server_readiness(const ClusterMap& map, ServerId server) {
   for (const RangeConfig& range : map.ranges) {
     const bool is_ready = range.has_member(server)
                               ? map.is_stable(range)
-                              : !range.has_joiner(server) && !contains_value(get_target_chain(map, range), server);
+                              : !range.has_joiner(server) && !is_awaited_member(map, range, server);
     if (!is_ready || is_replacing_predecessor(map, range, *map.find_server(server)))
       return make_status(StatusCode::kUnavailable, "range {} is being repaired or moved", to_underlying(range.id));
   }

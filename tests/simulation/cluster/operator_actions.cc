@@ -5,7 +5,7 @@
 #include "base/test_hooks.h"
 #include "membership/map_record.h"
 #include "membership/map_recovery.h"
-#include "ring/balance.h"
+#include "ring/placement.h"
 
 namespace chainps::simulation {
 namespace {
@@ -186,7 +186,9 @@ bool try_split_range(Simulation& simulation, RingPosition position) {
   const RangeConfig& range = map.ranges[range_index];
   if (!store.is_available || store.records[kMapKey] != encode_record(map)) return false;
   if (!map.is_stable(range) || range.is_synced() || position == range.arc.last) return false;
-  split_range(map, range_index, position);
+  RangeConfig part =
+      split_off_range(map.ranges[range_index], position, RangeId{static_cast<uint32_t>(map.ranges.size())});
+  map.ranges.insert(map.ranges.begin() + static_cast<ptrdiff_t>(range_index), std::move(part));
   publish_successor_map(simulation, std::move(map));
   return true;
 }

@@ -98,9 +98,15 @@ TEST_F(FailureDomainTest, RestartsLeaveEachChainInThreeDomains) {
 }
 
 TEST_F(FailureDomainTest, ARestartedServerStaysASpareIfTheChainsHaveEnoughDomains) {
+  start_cluster("abcdef", "a");
+  restart_server(4);
+  EXPECT_EQ(list_domains(map.ring), "aabcef");
+}
+
+TEST_F(FailureDomainTest, ARestartedServerReturnsIfItsSpareRepeatsADomain) {
   start_cluster("abcd", "a");
   restart_server(2);
-  EXPECT_EQ(list_domains(map.ring), "aacd");
+  EXPECT_EQ(list_domains(map.ring), "abcd");
 }
 
 TEST_F(FailureDomainTest, RepeatedFailuresDelayTheReturnExponentially) {

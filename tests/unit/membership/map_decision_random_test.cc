@@ -5,6 +5,7 @@
 
 #include "base/containers.h"
 #include "membership/map_decision.h"
+#include "membership/target_chains.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {
@@ -51,7 +52,9 @@ class RandomHistory {
       apply_observations(observations);
     }
     const RangeConfig& range = map_.ranges[0];
-    EXPECT_EQ(range.members, get_target_chain(map_, range));
+    const Observations observations;
+    const MoveBudget budget(map_, observations.share_limits);
+    EXPECT_EQ(range.members, TargetChains(map_, observations, budget).choose_chain(range));
     EXPECT_EQ(range.list_referenced_servers().size(), 3);
   }
 

@@ -276,7 +276,7 @@ TEST_F(MapDecisionTest, RangeIsLostWithTheOnlyJoinerLog) {
 TEST_F(MapDecisionTest, SupportsFewerReplicas) {
   start_cluster(3, 0, 2);
   EXPECT_EQ(evict_servers({1}), "2: [s2] joiners [s3] s1@2");
-  EXPECT_EQ(report_caught_up({3}), "3: [s2, s3]");
+  EXPECT_EQ(report_caught_up({3}), "3: [s3, s2]");
   start_cluster(3, 0, 1);
   EXPECT_EQ(evict_servers({1}), "1: [s1]");
   EXPECT_EQ(crash_servers({1}), "1: [s1] lost");

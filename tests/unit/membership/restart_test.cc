@@ -4,6 +4,7 @@
 #include "membership/move_budget.h"
 #include "membership/range_decision.h"
 #include "membership/ring_decision.h"
+#include "membership/target_chains.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {
@@ -55,9 +56,15 @@ TEST_F(RestartTest, AFullServerStandsInForStoppedMembersOnlyOnceTheyAreRemoved) 
   observations_.reports = {{range.id, range.epoch, ServerId{1}, ReplicaPhase::kCaughtUp}};
   for (uint64_t number = 1; number <= 6; ++number) observations_.share_limits[ServerId{number}] = 0.6;
   const MoveBudget budget(map, observations_.share_limits);
-  EXPECT_THAT(decide_range(map, range, observations_, budget).range.joiners, testing::IsEmpty());
+  EXPECT_THAT(
+      decide_range(map, range, TargetChains(map, observations_, budget).choose_chain(range), observations_, budget)
+          .range.joiners,
+      testing::IsEmpty());
   for (const uint64_t number : {2, 3}) get_record(number).state = ServerState::kRemoved;
-  EXPECT_THAT(decide_range(map, range, observations_, budget).range.joiners, testing::SizeIs(1));
+  EXPECT_THAT(
+      decide_range(map, range, TargetChains(map, observations_, budget).choose_chain(range), observations_, budget)
+          .range.joiners,
+      testing::SizeIs(1));
 }
 
 TEST_F(RestartTest, ASecondParticipantWithoutMemoryCopiesAgainOnlyOnceItHasSome) {
@@ -70,9 +77,15 @@ TEST_F(RestartTest, ASecondParticipantWithoutMemoryCopiesAgainOnlyOnceItHasSome)
   for (uint64_t number = 1; number <= 6; ++number) observations_.share_limits[ServerId{number}] = 0.6;
   MoveBudget budget(map, observations_.share_limits);
   budget.remove_range(range);
-  EXPECT_EQ(decide_range(map, range, observations_, budget).cause, std::nullopt);
+  EXPECT_EQ(
+      decide_range(map, range, TargetChains(map, observations_, budget).choose_chain(range), observations_, budget)
+          .cause,
+      std::nullopt);
   observations_.share_limits[ServerId{4}] = 1;
-  EXPECT_EQ(decide_range(map, range, observations_, budget).cause, EpochCause::kJoinerOutOfMemory);
+  EXPECT_EQ(
+      decide_range(map, range, TargetChains(map, observations_, budget).choose_chain(range), observations_, budget)
+          .cause,
+      EpochCause::kJoinerOutOfMemory);
 }
 
 TEST_F(RestartTest, TheFirstRebuildShowsHowMuchMemoryAShareNeeds) {

@@ -113,11 +113,13 @@ TEST(Placement, ShuffledTokensGiveAServerManySuccessors) {
   EXPECT_EQ(successors.size(), 7);
 }
 
-TEST(Placement, TargetChainSkipsUnavailableServers) {
-  ClusterMap map = create_initial_map(make_servers(5), 5, 3);
+TEST(Placement, AMapOfFormatVersion3GetsTheChainsOfItsRing) {
+  ClusterMap map = create_initial_map(make_servers(5), 10, 3);
+  for (RangeConfig& range : map.ranges) range.planned_chain.clear();
   map.servers[3].state = ServerState::kCrashed;
-  map.servers[0].state = ServerState::kEvicted;
-  EXPECT_EQ(get_target_chain(map, {.token_holder = ServerId{4}}), make_ids({5, 2, 3}));
+  plan_ring_chains(map);
+  EXPECT_EQ(map.ranges[3].planned_chain, make_ids({4, 5, 1}));
+  EXPECT_EQ(map.ranges[8].planned_chain, make_ids({1, 5, 4}));
 }
 
 }  // namespace
