@@ -45,6 +45,7 @@ Json describe_range(const StatusResponse& response, const RangeConfig& range) {
           {"share", range.arc.get_share()},
           {"owner", format_id(range.token_holder)},
           {"members", make_array(range.members, format_id<ServerId>)},
+          {"planned_members", make_array(range.planned_chain, format_id<ServerId>)},
           {"joiners", make_array(range.joiners, format_id<ServerId>)},
           {"standbys", make_array(range.former_members,
                                   [](const FormerMember& former_member) { return format_id(former_member.server); })},

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
-from harness import Cluster, is_in_ring_order
+from harness import Cluster, has_planned_chains
 
 import chainps
 
@@ -42,7 +42,7 @@ def restart_workers(cluster):
 def restart_last_server(cluster):
     previous_ring = cluster.get_status()["ring"]
     cluster.control_nodes("restart", "server-3")
-    return cluster.wait_for_status(lambda status: status["ring"] != previous_ring and is_in_ring_order(status))
+    return cluster.wait_for_status(lambda status: status["ring"] != previous_ring and has_planned_chains(status))
 
 
 def read_resident_bytes(pid):

@@ -129,20 +129,18 @@ def list_servers(status, state):
     return sorted(server["name"] for server in status["servers"] if server["state"] == state)
 
 
-def is_in_ring_order(status):
-    """Checks that each chain is the first three serving servers clockwise from its owner, or their reverse."""
-    ring = status["ring"]
+def has_planned_chains(status):
+    """Checks that each chain has its planned servers in their positions, and serving substitutes for absent ones."""
     serving = {server["id"] for server in status["servers"] if server["state"] == "serving"}
 
-    def list_expected_chains(owner):
-        index = ring.index(owner)
-        chain = [server for server in ring[index:] + ring[:index] if server in serving][:3]
-        return chain, chain[::-1]
+    def follows_plan(entry):
+        pairs = zip(entry["members"], entry["planned_members"], strict=True)
+        return all(member == planned if planned in serving else member in serving for member, planned in pairs)
 
     return (
         status["healthy"]
-        and serving <= set(ring)
-        and all(entry["members"] in list_expected_chains(entry["owner"]) for entry in status["ranges"])
+        and serving <= set(status["ring"])
+        and all(map(follows_plan, status["ranges"]))
         and not any(entry["standbys"] for entry in status["ranges"])
     )
 

@@ -7,12 +7,12 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import Cluster, is_in_ring_order
+from harness import Cluster, has_planned_chains
 
 
 def measure_imbalance(cluster, server_count):
     """Waits until `server_count` servers have their shares, and returns the largest share over the mean."""
-    status = cluster.wait_for_status(lambda status: len(status["ring"]) == server_count and is_in_ring_order(status))
+    status = cluster.wait_for_status(lambda status: len(status["ring"]) == server_count and has_planned_chains(status))
     shares = Counter()
     for entry in status["ranges"]:
         shares.update(dict.fromkeys(entry["members"], entry["share"]))

@@ -8,7 +8,7 @@ import time
 from collections import Counter
 
 import pytest
-from harness import is_in_ring_order, list_servers
+from harness import has_planned_chains, list_servers
 
 ROLES = ["head", "middle", "tail"]
 
@@ -30,7 +30,7 @@ def check_crashes(cluster, roles, has_spares, interval_s=0.0, thread_count=1, **
         for role in roles:
             os.kill(chain[role]["pid"], signal.SIGKILL)
             time.sleep(interval_s)
-    status = cluster.wait_for_status(is_in_ring_order)
+    status = cluster.wait_for_status(has_planned_chains)
     survivors = {f"server-{index}" for index in range(5 + spare_count)} - {chain[role]["name"] for role in roles}
     assert list_servers(status, "serving") == sorted(survivors)
     # A crash moves no token and no survivor, so only the dead servers' replicas are copied.
@@ -72,7 +72,7 @@ def test_restart_at_the_same_address(cluster, role):
     cluster.start()
     with run_load(cluster) as chain:
         cluster.control_nodes("restart", chain[role]["name"])
-    status = cluster.wait_for_status(is_in_ring_order)
+    status = cluster.wait_for_status(has_planned_chains)
     ids = {server["address"]: server["id"] for server in status["servers"] if server["state"] == "serving"}
     assert ids[chain[role]["address"]] != chain[role]["id"]
     assert "at least 3 replicas" in cluster.run_command("verify").stdout
@@ -86,7 +86,7 @@ def test_last_server_serves_alone_until_others_are_added(cluster):
         assert not cluster.get_status()["healthy"]
         cluster.control_nodes("add-server")
         cluster.control_nodes("add-server", "--spare")
-    cluster.wait_for_status(is_in_ring_order)
+    cluster.wait_for_status(has_planned_chains)
     assert "at least 3 replicas" in cluster.run_command("verify").stdout
 
 
@@ -94,7 +94,7 @@ def test_head_crashes_with_the_etcd_leader_and_a_manager(cluster):
     cluster.start(spares=1)
     targets = ["etcd_leader", "manager", "head"]
     cluster.run_bench(faults=[{"at_s": 0.5, "action": "kill", "target": target} for target in targets])
-    status = cluster.wait_for_status(is_in_ring_order)
+    status = cluster.wait_for_status(has_planned_chains)
     assert "server-3" in list_servers(status, "serving")
     time.sleep(3)  # `up` would by then have restarted an etcd member that had ended by itself.
     status = cluster.get_status()

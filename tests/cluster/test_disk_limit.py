@@ -7,7 +7,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, count_rows, get_error, is_in_ring_order, list_servers, wait_until
+from harness import TIMEOUT_S, count_rows, get_error, has_planned_chains, list_servers, wait_until
 
 import chainps
 
@@ -63,7 +63,7 @@ def wait_until_settled(cluster):
             len(list_servers(status, "serving")) == len(cluster.servers)
             and status["healthy"]
             and status["settled"]
-            and is_in_ring_order(status)
+            and has_planned_chains(status)
         )
     )
 

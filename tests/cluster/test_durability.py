@@ -5,7 +5,7 @@ import resource
 import shutil
 
 import pytest
-from harness import count_rows, get_error, is_in_ring_order, kill_processes, list_servers, wait_until
+from harness import count_rows, get_error, has_planned_chains, kill_processes, list_servers, wait_until
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
 SERVERS = ["server-0", "server-1", "server-2"]
@@ -30,7 +30,7 @@ def test_all_servers_crash_twice_under_load(cluster):
             cluster.control_nodes("kill", *SERVERS)
             cluster.control_nodes("restart", *SERVERS)
             cluster.wait_for_status(lambda status, epoch=epoch: status["ranges"][0]["epoch"] >= epoch + 2)
-    cluster.wait_for_status(is_in_ring_order)
+    cluster.wait_for_status(has_planned_chains)
     wait_until(lambda: len(list(cluster.data_directory.glob("servers/*/*.*"))), lambda file_count: file_count == 3 * 12)
 
 

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 from churn_driver import run_churn_round
-from harness import TABLES, get_error, is_in_ring_order, list_pids, list_servers, wait_until
+from harness import TABLES, get_error, has_planned_chains, list_pids, list_servers, wait_until
 from resize_driver import resize_under_load
 
 import chainps
@@ -34,7 +34,7 @@ def test_sigterm_drains_and_the_next_process_takes_the_share_back(cluster):
     cluster.run_bench(duration_s=0.2, tables=TABLES[:1])
     terminate_server(cluster, "server-1")
     cluster.control_nodes("restart", "server-1")
-    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and is_in_ring_order(status))
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4 and has_planned_chains(status))
 
     def read_manager_logs():
         return "".join(path.read_text() for path in cluster.data_directory.glob("logs/manager-*.log"))

@@ -2,14 +2,14 @@
 
 import re
 
-from harness import TABLES, get_error, is_in_ring_order, list_pids, list_servers, wait_until
+from harness import TABLES, get_error, has_planned_chains, list_pids, list_servers, wait_until
 
 
 def test_status_describes_a_new_cluster(cluster):
     cluster.start("--memory-limit", "64MiB", servers=4, spares=1, ranges=8)
     status = cluster.get_status()
     assert len(status["ranges"]) == 8
-    assert is_in_ring_order(status)
+    assert has_planned_chains(status)
     assert list_servers(status, "serving") == ["server-0", "server-1", "server-2", "server-3"]
     assert list_servers(status, "spare") == ["server-4"]
     assert {server["memory_limit_bytes"] for server in status["servers"]} == {64 << 20}
@@ -33,7 +33,7 @@ def test_unreachable_member_without_a_replacement_is_not_healthy(cluster):
     status = cluster.wait_for_status(lambda status: "server-2" not in list_servers(status, "serving"))
     assert all("server-2" in entry["stall_reason"] for entry in status["ranges"])
     cluster.control_nodes("resume", "server-1", "server-2")
-    cluster.wait_for_status(is_in_ring_order)
+    cluster.wait_for_status(has_planned_chains)
 
 
 def test_ranges_are_lost_when_every_member_crashes(cluster):

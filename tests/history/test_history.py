@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from check_history import History, find_violations, read_processes, select_events, summarize_history
 from checkpoint_recorder import record_checkpoint
-from harness import TIMEOUT_S, Cluster, is_in_ring_order, wait_until
+from harness import TIMEOUT_S, Cluster, has_planned_chains, wait_until
 
 WORKER_COUNT = 6
 MIN_PULL_COUNT = 10  # Of each worker, before and after each fault.
@@ -56,7 +56,7 @@ class Recording:
         wait_until(lambda: all(self.read_files(index)[-1].endswith('"wait"}\n') for index in self.worker_indexes))
 
     def list_members(self):
-        status = self.cluster.wait_for_status(is_in_ring_order)
+        status = self.cluster.wait_for_status(has_planned_chains)
         names = {server["id"]: server["name"] for server in status["servers"]}
         return [names[member] for member in status["ranges"][0]["members"]]
 
