@@ -19,7 +19,19 @@ The mark is a row of the system table for each table and worker, and holds the w
 would not do: a rank that has joined, or is in another group's pass, would wait for a number that has been overwritten.
 
 The change removed 114 lines of `chainps.torch` and 18 of the client. The tests of all earlier counterexamples pass; the one that delayed the store's report now only pushes from a thread.
-It costs 128 bytes per table in each such push, whose effect on the step time was not measured, and a new worker's first step needs memory for its marks.
+It costs 128 bytes per table in each such push, and a new worker's first step needs memory for its marks.
+
+The worker's CPU time per step, in ms, in three alternating runs of 200 steps on 32 cores at a load average of 100, so differences below 1.5 ms are noise.
+The model has 26 tables and batches of 512, or is a `Dense` of 130,000 parameters:
+
+| | Release 0.3.0 | Afterwards |
+|---|---|---|
+| Without a job | 19.6, 20.9, 19.0 | 18.8, 20.5, 20.5 |
+| In a job | 20.0, 21.1, 18.7 | 20.6, 26.3, 19.7 |
+| `Dense` | 10.0, 8.7, 10.1 | 10.5, 11.4, 10.2 |
+| Two ranks, DDP around the tower | 40.1, 41.5, 38.6 | 41.3, 40.9, 42.3 |
+
+The job's own time between two batches had grown from 0.30 to 0.65 ms, by the search for remaining gradients. Skipping the parameters that were pushed gave 0.43 ms in one run.
 
 ## What remains of the size
 
@@ -31,6 +43,6 @@ The aim was a package 800 lines smaller than the 6,891 of release 0.3.0. Lines o
 | Its record, store and staging | 370 | The stored formats 1 to 4 |
 | Its objects, and telling repeats from new changes | 329 | Rule 5, with a refusal instead of a warning |
 | Its gate, and gradients across batches | 221 | Rules 4 and 8, and the load after the loop |
-| The sparse gradient tensor | 366 | Clipping and `GradScaler`. Tracking a rank's own gradient through flat views and concatenations took 70 more, and is now one refusal |
+| The sparse gradient tensor | 368 | Clipping and `GradScaler`. Tracking a rank's own gradient through flat views and concatenations took 70 more, and is now one refusal |
 | DDP's exchange, the norms of the average, and the order of ranks | 519 | Rule 9 |
 | Optimizers, their state and layout | 583 | Documented behavior, including wrapped and local optimizers |

@@ -101,6 +101,7 @@ class Client:
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
         self._sync_count = 0
         self._own_workers = {native.get_worker_hash()}  # With all present and former ranks of this client's jobs.
+        self._close_errors: dict[str, Error] = {}  # By the name of a job that is repeating complete epochs.
         self._resumed_jobs: set[str] = set()  # The table names of those that chainps.torch.resume() has returned.
         # Table ids and operator names of the scalings and additions that were interrupted since the last push.
         self._interrupted_edits: set[tuple[int, str]] = set()
@@ -298,6 +299,8 @@ class Client:
                 timeout = self._run_deferred_writes(timeout)
             if not is_failure:
                 self._check_states()
+                if self._close_errors:
+                    raise self._close_errors.popitem()[1]
         finally:
             self._end_deferred_writes()
             self._native.close(convert_timeout(timeout))

@@ -180,6 +180,20 @@ def test_change_after_break_is_a_repeat_unless_the_program_keeps_the_iterator(cl
         assert train() == 10
 
 
+def test_restart_that_stops_among_the_complete_epochs_is_reported(cluster, name):
+    def train(epoch_count):
+        with cluster.connect(name) as client:
+            job = resume(client, {})
+            for epoch in range(epoch_count):
+                for _ in job.iterate_batches(range(1), epoch=epoch):
+                    client.push({})
+
+    train(3)
+    with pytest.raises(chainps.ConflictError, match=r"ended before its saved position.*job\.epoch"):
+        train(2)
+    train(3)
+
+
 def test_reset_of_metrics_before_the_first_epoch_is_undone(cluster, name):
     for crash_index in (6, None):
         with open_attempt(cluster, name) as client:

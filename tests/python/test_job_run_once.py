@@ -18,6 +18,7 @@ from job_support import (
     open_attempt,
     read_counts,
 )
+from torch.nn.utils import prune
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows, resume
@@ -242,6 +243,23 @@ def test_call_in_a_batch_or_in_another_call_is_refused(cluster, name):
             client.push({})
             with pytest.raises(chainps.UnsupportedOperationError, match="inside a batch"):
                 job.run_once("in batch", print)
+
+
+@pytest.mark.parametrize("change", ["table", "local layer", "table of no object", "parameter group", "pruning"])
+def test_change_that_no_state_holds_is_refused(cluster, name, change):
+    changes = {
+        "table": lambda: model.remote.requires_grad_(False),
+        "local layer": lambda: model.local.requires_grad_(False),
+        "table of no object": lambda: other_model.requires_grad_(False),
+        "parameter group": lambda: optimizer.add_param_group({"params": other_model.parameters()}),
+        "pruning": lambda: prune.identity(model.local, "weight"),
+    }
+    with cluster.connect(name) as client:
+        model, (other_model, _) = CounterPair(client, name, False), build_counter(client, f"{name} other", False)
+        job = resume(client, {"model": model, "optimizer": (optimizer := Optimizer(model))})
+        with pytest.raises(chainps.UnsupportedOperationError, match=r"which no state holds.*in every run"):
+            job.run_once("change", changes[change])
+        assert resume(client, {}).is_new
 
 
 def test_restart_that_omits_the_saved_call_is_refused(cluster, name):

@@ -213,6 +213,7 @@ class Job:
         self._share_writes()  # Waits for the other ranks.
         client.sync()
         self._objects.take_snapshot()
+        structure = self._describe_structure()
         loaded_tables = self._gate.buffered_loads = set()
         self._gate.commit_checks = []
         try:
@@ -221,6 +222,7 @@ class Job:
                     function()
                 finally:
                     client._run_deferred_writes()
+            self._ranks.gather_results(lambda: self._check_structure(structure))
             self._check_loads(include_earlier=True)
             self._ranks.gather_results(self._gate.check_commit)
             names = {write.table.get_spec().name for write in writes}
@@ -232,13 +234,26 @@ class Job:
                 )
         except BaseException:
             self._gate.buffered_loads, self._gate.earlier_loads = None, earlier_loads
-            self._objects.restore_snapshot()
-            with contextlib.suppress(Error):
+            with contextlib.suppress(Error):  # An object with a new structure cannot be restored.
+                self._objects.restore_snapshot()
                 client.sync()  # Each Dense pulls its values again.
             raise
         self._gate.buffered_loads = None
         value_names = {write.table.get_spec().name for write in writes if write.kind != WriteKind.ASSIGN_STATE}
         return writes, self._ranks.gather_values(loaded_tables & value_names)[0]
+
+    def _describe_structure(self) -> dict[str, object]:
+        return self._objects.describe_structure() | {
+            repr(p.table.name): p.requires_grad for p in self._list_parameters()
+        }
+
+    def _check_structure(self, old_structure: dict[str, object]) -> None:
+        for name, description in self._describe_structure().items():
+            if old_structure.get(name, description) != description:
+                raise UnsupportedOperationError(
+                    f"run_once() has frozen, unfrozen, added or removed parameters of {name}, which no state holds, so "
+                    "a restart would lack that; do it in every run, as with requires_grad_(epoch >= 2)"
+                )
 
     def _enter_call(self, description: str, arguments: object) -> None:
         if is_buffering(self._client) or self._is_committing:
@@ -274,6 +289,11 @@ class Job:
         if is_position:
             self._restore_objects(reaches_position=True)
         self._is_first_call = False
+        if self._is_before_position and epoch < self._first_epoch:
+            self._client._close_errors[self.name] = ConflictError(
+                f"the program has repeated epoch {epoch} of job {self.name!r}, but ended before its saved position in "
+                f"epoch {self._first_epoch}, as early stopping may; begin the loop with job.epoch"
+            )
         if epoch < self._first_epoch or (is_finished and epoch == record.epoch):
             return False
         if self._is_before_position and record.position_key is not None:
@@ -383,7 +403,7 @@ class Job:
                     "reading ahead"
                 )
             self._has_finished_unit, iteration_count = True, iteration_count + 1
-            parameters = [p for p in self._list_parameters() if p.has_optimizer and p.gradient_job_name == self.name]
+            parameters = [p for p in self._list_parameters() if p.has_new_gradient and p.gradient_job_name == self.name]
             watch_remaining_gradients(parameters, self._objects.by_key.values(), self.batch_index)
             if slot.group.stop == batches.unit_count or iteration_count % self._save_interval == 0:
                 remaining_boundaries = [slot.group.stop, *(index for index in boundaries if index > slot.group.stop)]
@@ -503,6 +523,8 @@ class Job:
     def _update_gate(self) -> None:
         mark_load = functools.partial(record_load, self._table, self._record.save_count)
         has_save = not self.is_new or self._record.save_count > 0
+        if not self._is_before_position:
+            self._client._close_errors.pop(self.name, None)
         self._gate.job = JobStatus(self.name, has_save, self._is_before_position, mark_load)
 
     def _get_store(self) -> JobStore:

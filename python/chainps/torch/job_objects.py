@@ -51,6 +51,15 @@ class JobObjects:
         # DistributedDataParallel broadcasts the buffers of rank 0, which changes nothing before the first batch.
         self._first_rank_checksums = self._ranks.gather_values(list(self._checksums.values()))[0]
 
+    def describe_structure(self) -> dict[str, object]:
+        """Returns what no state holds: the parameters of each module and optimizer, and which of them are frozen."""
+        descriptions: dict[str, object] = {}
+        for key, value in self.by_key.items():
+            parameters = value.named_parameters() if isinstance(value, torch.nn.Module) else ()
+            groups = [[p.requires_grad for p in group["params"]] for group in getattr(value, "param_groups", ())]
+            descriptions[f"objects[{key!r}]"] = ({name: p.requires_grad for name, p in parameters}, groups)
+        return descriptions
+
     def end_batches(self) -> None:
         """Call it at a `break`. Later changes are outside the batches."""
         self._set_baseline(self._get_states())

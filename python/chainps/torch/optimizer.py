@@ -186,7 +186,7 @@ class Optimizer(torch.optim.Optimizer):
                         parameter.finish_push()
                 for parameter in list_server_parameters(self):
                     parameter.skipped_gradient = parameter.backward_group = None
-                    parameter.is_read = False
+                    parameter.is_read = parameter.has_new_gradient = False
             for store in {parameter.store for parameter in parameters if isinstance(parameter, DenseParameter)}:
                 store.pull_stepped_parameters(timeout)
         except BaseException:

@@ -36,6 +36,7 @@ class ServerParameter(torch.nn.Parameter):
     has_common_step = False
     has_optimizer = False  # Whether a `chainps.torch.Optimizer` has received it.
     gradient_job_name: str | None = None  # Of the job whose batch has last added to the gradient.
+    has_new_gradient = False  # Whether it has an optimizer, and a backward pass has reached it since the last push.
     is_read = False  # Whether a forward pass has read the values since the last push.
 
     def register(self, table: Table, setup: ModuleSetup) -> None:
@@ -111,6 +112,7 @@ def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]
 def _finish_accumulation(parameter: ServerParameter) -> None:
     parameter.begin_training()
     window = parameter.table.client._get_push_window()
+    parameter.has_new_gradient = parameter.has_optimizer
     parameter.gradient_job_name = None if window is None else window.job_name
     rows, group = parameter.get_gradient_rows(), parameter.backward_group
     if rows is not None and group is not None and group.size() > 1 and parameter.process_group is None:
