@@ -125,11 +125,12 @@ StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, co
       outcome.checkpoint = take_checkpoint(cluster, output_directory, timeout,
                                            [&] { return lacks_nodes_for_checkpoint(cluster, record); });
     } catch (const Error& error) {
-      // A disk that refuses a checkpoint may refuse the saves too, and a stopping server takes no other checkpoint.
+      // A disk that refuses a checkpoint may refuse the saves too, and a stopping server takes no other checkpoint. So
+      // `down` lets the user decide. A signal may be followed by SIGKILL, which only the saves survive.
       const StatusCode code = error.get_code();
       const bool is_stalled =
           code == StatusCode::kTimeout || code == StatusCode::kUnavailable || code == StatusCode::kDataLoss;
-      if (code != StatusCode::kCancelled && !(is_stalled && output_directory.empty())) {
+      if (!is_launcher && code != StatusCode::kCancelled && !(is_stalled && output_directory.empty())) {
         throw_error(code,
                     "the checkpoint failed, so the cluster keeps running: {}. Fix the cause and try again. 'chainps "
                     "down' can also write to another directory with --output, or delete the model with --discard",
@@ -140,8 +141,13 @@ StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, co
     try {
       if (record.has_model()) outcome.status = stop_servers(cluster, record, timeout, server_exits);
     } catch (const Error& error) {
-      throw_error(error.get_code(), "the stop is incomplete, so the cluster keeps running: {}{}", error.what(),
-                  outcome.checkpoint ? fmt::format(". Its checkpoint is {:?}", outcome.checkpoint->native()) : "");
+      throw_error(
+          error.get_code(), "the stop is incomplete, so the cluster keeps running: {}{}", error.what(),
+          outcome.checkpoint
+              ? fmt::format(
+                    ". To give up the pushes after the checkpoint {:?}, run 'down --discard', and later 'up --restore'",
+                    outcome.checkpoint->native())
+              : "");
     }
     if (outcome.status.is_ok()) record.phase = ClusterPhase::kStopped;
     if (outcome.status.is_ok() && !outcome.checkpoint && output_directory.empty())

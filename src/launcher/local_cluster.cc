@@ -155,6 +155,9 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
     cluster.etcd_supervision_ = supervise_etcd_members(directory, options.is_detached);
     wait_for_all_managers(cluster_file);
   } catch (const std::exception&) {
+    // The new options may be the cause, so the next start must not inherit them.
+    if (previous && previous->has_model() && get_layout(previous->options) == get_layout(record.options))
+      record.options = previous->options;
     const ClusterPhase phase = initial_phase == ClusterPhase::kEmpty ? ClusterPhase::kStopped : initial_phase;
     cluster.end_nodes(record, record.phase == ClusterPhase::kEmpty ? record.phase : phase);
     throw;
@@ -200,8 +203,9 @@ void LocalCluster::start_nodes(const fs::path& cluster_file, StartMonitor& monit
   };
   if (record.has_model()) record.phase = ClusterPhase::kStarting;
   spawn_nodes(NodeRole::kEtcd);
+  // A new etcd preallocates 366 MB, which the servers must not find free when they choose their disk limits.
+  if (replaces_model || (!record.has_model() && !record.options.is_temporary)) monitor.wait_for_etcd();
   if (replaces_model) {
-    monitor.wait_for_etcd();
     const fs::path& checkpoint = record.pending_checkpoint;
     request_restore(monitor.cluster, {.location = checkpoint.empty() ? fs::path() : data_directory_ / checkpoint,
                                       .assumes_stopped = true,
@@ -213,7 +217,6 @@ void LocalCluster::start_nodes(const fs::path& cluster_file, StartMonitor& monit
   spawn_nodes(NodeRole::kManager);
   spawn_nodes(NodeRole::kServer);
   try {
-    if (replaces_model) wait_for_restore(monitor.cluster, kCheckpointTimeout);
     monitor.wait_until_serving();
   } catch (const Error& error) {
     if (error.get_code() != StatusCode::kTimeout && error.get_code() != StatusCode::kDataLoss) throw;

@@ -45,6 +45,8 @@ uint64_t count_file_read_bytes(const std::vector<LocalNode>& nodes) {
 
 Status check_serving(const StatusResponse& response, const std::vector<LocalNode>& nodes) {
   if (!response.store_status.is_ok()) return response.store_status;
+  if (response.restore && response.restore->has_failed)
+    throw_error(StatusCode::kDataLoss, "the restore has failed: {}", response.restore->problem);
   // A server of the previous run may still be available in the map.
   const auto is_missing = [&](const LocalNode& node) {
     return node.role == NodeRole::kServer && std::ranges::none_of(response.servers, [&](const ServerStatus& server) {
@@ -54,10 +56,10 @@ Status check_serving(const StatusResponse& response, const std::vector<LocalNode
   };
   if (const auto node = std::ranges::find_if(nodes, is_missing); node != nodes.end())
     return make_status(StatusCode::kUnavailable, "{} does not have the cluster map", node->name);
+  if (!response.worker_refusal.empty()) return {StatusCode::kUnavailable, response.worker_refusal};
   if (const RangeConfig* range = find_element(response.map.ranges, true, &RangeConfig::is_lost))
     throw_error(StatusCode::kDataLoss, "range {} of the model is lost", to_underlying(range->id));
   if (response.is_healthy) return {};
-  if (!response.worker_refusal.empty()) return {StatusCode::kUnavailable, response.worker_refusal};
   if (response.stalled_ranges.empty())
     return {StatusCode::kUnavailable, "some ranges lack replicas, as when --memory-limit is too low for them"};
   return make_status(StatusCode::kUnavailable, "{} ranges are stalled, the first with: {}",
@@ -80,7 +82,8 @@ void wait_for_success(const StartMonitor& monitor, const std::function<Status()>
                   monitor.stall_timeout / 1s, status.message);
     }
     if (now - progress_time >= kStallReportDelay && std::exchange(reported_message, status.message) != status.message)
-      write_warning("the start is waiting: {}", status.message);
+      write_warning("the start fails after {} s without progress; it waits because: {}", monitor.stall_timeout / 1s,
+                    status.message);
   }
 }
 
@@ -106,7 +109,10 @@ void StartMonitor::wait_for_etcd() const {
 void StartMonitor::wait_until_serving() {
   const auto server_count = std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role);
   uint64_t peak_allocated_bytes = 0;
+  uint64_t read_bytes = 0;
+  bool is_restoring = false;
   const auto check_cluster = [&] {
+    if (!is_restoring) read_bytes = count_file_read_bytes(nodes);  // A load that fails reads its files again.
     if (Status status = check_etcd_voters(cluster); !status.is_ok()) return status;
     StatusResponse response;
     try {
@@ -114,6 +120,7 @@ void StartMonitor::wait_until_serving() {
     } catch (const Error& error) {
       return error.get_status();
     }
+    is_restoring = response.restore.has_value();
     if (response.checkpoint) latest_checkpoint = response.checkpoint->directory;
     uint64_t allocated_bytes = 0;
     for (const ServerStatus& server : response.servers)
@@ -121,9 +128,8 @@ void StartMonitor::wait_until_serving() {
     peak_allocated_bytes = std::max(peak_allocated_bytes, allocated_bytes);
     return check_serving(response, nodes);
   };
-  wait_for_success(*this, check_cluster, [&] {
-    return (count_file_read_bytes(nodes) + peak_allocated_bytes) / (kMinProgressBytes * server_count);
-  });
+  wait_for_success(*this, check_cluster,
+                   [&] { return (read_bytes + peak_allocated_bytes) / (kMinProgressBytes * server_count); });
 }
 
 void wait_for_all_managers(const ClusterFile& cluster) {

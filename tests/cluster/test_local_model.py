@@ -334,14 +334,32 @@ def test_recovery_that_cannot_write_leaves_nothing_running(cluster):
 def test_second_stop_of_a_local_cluster_saves_after_a_failure(cluster):
     local_cluster = chainps.LocalCluster(cluster.data_directory, ranges=4)
     push_row(cluster)
-    (cluster.data_directory / "checkpoints").touch()
+    pids = [pid for name, pid in read_node_pids(cluster).items() if "server" in name]
+    for pid in pids:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     with pytest.raises(chainps.Error, match="keeps running"):
         local_cluster.stop()
-    (cluster.data_directory / "checkpoints").unlink()
+    for pid in pids:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+    wait_until(lambda: all(map(has_exited, pids)))
     local_cluster.stop()
     assert not list_pids(cluster.data_directory)
     local_cluster.stop()
     cluster.start()
+    assert push_row(cluster) == 2
+
+
+def test_signalled_up_saves_the_model_although_its_checkpoint_fails(cluster, start_process):
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory, "--ranges", 3)
+    wait_until(lambda: "is serving" in up.log_file.read_text())
+    push_row(cluster)
+    (cluster.data_directory / "checkpoints").touch()
+    assert "keeps running" in get_error("down", "--data-dir", cluster.data_directory)
+    up.terminate()
+    assert up.wait(TIMEOUT_S) == 0
+    assert "no new checkpoint" in up.log_file.read_text()
+    (cluster.data_directory / "checkpoints").unlink()
+    cluster.start(ranges=3)
     assert push_row(cluster) == 2
 
 

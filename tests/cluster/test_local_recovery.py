@@ -242,7 +242,7 @@ def test_start_without_enough_memory_can_be_ended_and_repeated(cluster, start_pr
     up.terminate() if ending == "signal" else cluster.stop()
     assert up.wait(TIMEOUT_S) == 1
     assert not list_pids(cluster.data_directory)
-    run_up(cluster, "--memory-limit", "128MiB")
+    run_up(cluster)  # It does not inherit the limit of the failed start.
     with chainps.connect(cluster.file) as client:
         assert (client.get_table("item").pull(ids) == 1).all()
 
@@ -326,3 +326,18 @@ def test_stop_before_the_next_checkpoint_loses_nothing_on_small_disks(namespace_
         run_up(cluster)
         with chainps.connect(cluster.file) as client:
             assert (client.get_table("item").pull(ids) == 1).all()
+
+
+def test_restore_without_enough_memory_says_so_and_continues_with_more(cluster, start_process, tmp_path):
+    cluster.start("--threads", 1, ranges=3)
+    ids = np.arange(300_000)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 32).assign(ids, np.ones((len(ids), 32), np.float32))
+    cluster.stop("--output", tmp_path / "saved")
+    up = start_nodes(cluster, start_process, "--restore", tmp_path / "saved", "--memory-limit", "20MiB")
+    wait_until(lambda: "memory" in up.log_file.read_text())
+    up.terminate()
+    assert up.wait(TIMEOUT_S) == 1
+    run_up(cluster, "--memory-limit", "256MiB")
+    with chainps.connect(cluster.file) as client:
+        assert (client.get_table("item").pull(ids) == 1).all()
