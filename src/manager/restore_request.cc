@@ -10,6 +10,7 @@
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"
 #include "membership/map_record.h"
+#include "os/polling.h"
 #include "os/random_id.h"
 #include "os/unix_time.h"
 #include "rows/memory_source.h"
@@ -42,6 +43,7 @@ class RestoreSubmission {
     if (!options_.location.empty()) verify_checkpoint();
     request_.id = generate_random_id();
     find_live_servers();
+    wait_for_requested_servers();
     // Servers that start during the wait below are only the first of a cluster that was down.
     const bool is_in_place = count_serving_servers() >= cluster_.replica_count;
     const TimePoint deadline = TimePoint::clock::now() + options_.timeout;
@@ -108,6 +110,23 @@ class RestoreSubmission {
     ShareCoordinator coordinator(cluster_, {}, 0);
     coordinator.poll_servers(list_reachable_servers());
     live_servers_ = coordinator.list_live_servers();
+  }
+
+  /// A running cluster is not given up for one that could not start.
+  void wait_for_requested_servers() {
+    const auto has_servers = [this] {
+      if (count_serving_servers() < options_.server_count) find_live_servers();
+      return count_serving_servers() >= options_.server_count;
+    };
+    if (live_servers_.empty() || has_servers()) return;
+    const auto describe_lack = [this] {
+      return fmt::format("--servers is {}, but {} run besides spares", options_.server_count, count_serving_servers());
+    };
+    if (options_.report_progress)
+      options_.report_progress(
+          fmt::format("{}. Start the servers within {} s.", describe_lack(), options_.timeout / 1s));
+    if (!poll_until(has_servers, options_.timeout, kSharePollInterval))
+      throw_error(StatusCode::kInvalidArgument, "{}. Nothing has been changed", describe_lack());
   }
 
   [[nodiscard]] bool will_serve(const ServerInfo& server) const {

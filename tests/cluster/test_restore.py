@@ -170,41 +170,59 @@ def test_checkpoint_that_exceeds_the_memory_of_the_servers_changes_nothing(names
     assert run_trainer(cluster) == 10
 
 
+def test_restore_onto_more_servers_than_run_changes_nothing_until_they_start(namespace_cluster):
+    cluster = namespace_cluster
+    location = start_cluster(cluster, thread_count=1)
+    save_step_5_and_train_to_10(cluster, location)
+    error = get_error("restore", location, "--cluster", cluster.source_file, "--servers", 4, "--timeout", 2)
+    assert "--servers is 4, but 3 run" in error
+    restore = start_restore(cluster, location, "--servers", "4")
+    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
+    assert run_trainer(cluster) == 10
+    cluster.start_nodes(cluster.add_server(thread_count=1))
+    assert restore.wait(TIMEOUT_S) == 0
+    assert run_trainer(cluster) == 5
+    assert list_servers(cluster.get_status(), "serving") == cluster.servers
+
+
 FAULTS = {
     "command": lambda cluster: None,
     "manager": lambda cluster: cluster.kill_nodes("manager-0"),
     "all_managers": lambda cluster: cluster.restart_nodes(*cluster.managers),
     "server": lambda cluster: cluster.restart_nodes("server-1"),
-    "all_servers": lambda cluster: cluster.restart_nodes(*list_started_servers(cluster)),
-    "all_nodes": lambda cluster: cluster.restart_nodes(*cluster.managers, *list_started_servers(cluster)),
+    "all_servers": lambda cluster: cluster.restart_nodes(*cluster.servers),
+    "all_nodes": lambda cluster: cluster.restart_nodes(*cluster.managers, *cluster.servers),
 }
 
 
-def list_started_servers(cluster):
-    return [name for name in cluster.servers if name in cluster.processes]
+def block_new_manager_connections(cluster, *names):
+    """The managers start again in the new generation, and then cannot tell these servers of the restore."""
+    addresses = ", ".join(cluster.hosts[name].address for name in names)
+    rule = f"add rule ip faults forward ip saddr {{ {addresses} }} tcp dport 7100 tcp flags syn drop"
+    cluster.network.router.run_command("nft", rule)
 
 
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("phase", ["before_first_map", "during_load"])
 def test_managers_finish_a_restore_after_a_crash_of_the_command_and_of_nodes(namespace_cluster, phase, fault):
     cluster = namespace_cluster
-    location = start_cluster(cluster, "local", thread_count=1, ranges=12)
+    location = start_cluster(cluster, "local", servers=4, thread_count=1, ranges=12)
     save_large_model(cluster, location)
     old_cluster_id = cluster.get_status()["cluster_id"]
-    late_server = cluster.add_server(thread_count=1)  # The new cluster waits for it.
-    restore = start_restore(cluster, location, "--servers", "4")
-    wait_until(lambda: "Start the servers" in restore.log_file.read_text())
+    block_new_manager_connections(cluster, "server-3")  # The new cluster waits for it.
+    restore = start_restore(cluster, location)
+    wait_until(lambda: "The checkpoint is intact" in restore.log_file.read_text())
     restore.kill()
     cluster.wait_for_status(lambda status: status["cluster_id"] != old_cluster_id and len(status["servers"]) == 3)
     if phase == "during_load":
         for name in cluster.servers:
             cluster.network.limit_rate(name, 10)
-        cluster.start_nodes(late_server)
+        cluster.network.heal_links()
         wait_until(lambda: list_loaders(cluster))
     assert "restore of a checkpoint has not finished" in cluster.run_command("status").stdout
     FAULTS[fault](cluster)
     if phase == "before_first_map":
-        cluster.start_nodes(late_server)
+        cluster.network.heal_links()
     else:
         for name in cluster.servers:
             cluster.network.limit_rate(name, None)
@@ -219,10 +237,7 @@ def test_restored_cluster_stays_closed_until_a_member_of_each_replaced_range_has
     cluster = namespace_cluster
     location = start_cluster(cluster, thread_count=1)
     save_step_5_and_train_to_10(cluster, location)
-    # The managers start again in the new generation, and then cannot tell the old servers of the restore.
-    addresses = ", ".join(cluster.hosts[name].address for name in cluster.servers)
-    rule = f"add rule ip faults forward ip saddr {{ {addresses} }} tcp dport 7100 tcp flags syn drop"
-    cluster.network.router.run_command("nft", rule)
+    block_new_manager_connections(cluster, *cluster.servers)
     new_servers = [cluster.add_server(thread_count=1) for _ in range(3)]
     restore = start_restore(cluster, location)
     wait_until(lambda: "The checkpoint is intact" in restore.log_file.read_text())
