@@ -39,6 +39,8 @@ and a firewall that resets connections made running servers look stopped: they k
   An older reproduction script found it. The command now fails if the restore id in etcd has changed since its start.
 - The files of the replaced cluster first stayed, as before. But a server's memory is bounded by the disk space for its save, and each restore
   with disk durability added a set. They are now removed when the restore has finished.
+- The memory check first counted only ids and values, and `--servers` was trusted. An independent, model-run check of operations lost a running model to
+  each. The check now uses the servers' own layout with its index, and a running cluster is replaced only once the requested servers run.
 
 ## Limits
 

@@ -36,7 +36,7 @@ struct ShareResponse {
 
   struct FinishedPart {
     PartIndex index = 0;
-    uint64_t record_bytes = 0;  // Ids, values and optimizer state.
+    std::vector<uint64_t> row_counts;  // By index in the manifest's tables. Only from a verification.
   };
 
   bool has_listed_files = false;
@@ -59,6 +59,10 @@ struct SharePlan {
 
 /// Divides the unfinished parts evenly among their holders. Finishing a part moves no other part to another server.
 SharePlan plan_shares(PartIndex part_count, const std::set<PartIndex>& finished_parts, const ShareResponses& responses);
+
+/// Returns the memory of the rows and indexes on the fullest server of a new cluster. `row_counts` is by table.
+uint64_t estimate_server_bytes(const std::vector<TableRecord>& tables, const std::vector<uint64_t>& row_counts,
+                               uint32_t server_count, uint32_t range_count, uint32_t replica_count);
 
 /// Whether `server`, whose cluster has `map`, is a spare in the cluster that replaces it. A spare that has replaced a
 /// server keeps serving, and a drained server gets no replicas back.

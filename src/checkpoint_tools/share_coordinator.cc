@@ -31,7 +31,9 @@ void ShareCoordinator::poll_servers(const std::vector<ServerInfo>& servers) {
 }
 
 void ShareCoordinator::record_finished_part(const ShareResponse::FinishedPart& part) {
-  if (part.index < part_count_ && finished_parts_.insert(part.index).second) record_bytes_ += part.record_bytes;
+  if (part.index >= part_count_ || !finished_parts_.insert(part.index).second) return;
+  row_counts_.resize(std::max(row_counts_.size(), part.row_counts.size()));
+  std::ranges::transform(part.row_counts, row_counts_, row_counts_.begin(), std::plus());
 }
 
 std::vector<ServerInfo> ShareCoordinator::list_live_servers() const {

@@ -21,8 +21,8 @@ class ShareCoordinator final : private ConnectionHandler {
   [[nodiscard]] const SharePlan& get_plan() const { return plan_; }
   [[nodiscard]] const std::set<PartIndex>& get_finished_parts() const { return finished_parts_; }
   [[nodiscard]] bool is_finished() const { return finished_parts_.size() == part_count_; }
-  /// Of the finished parts.
-  [[nodiscard]] uint64_t get_record_bytes() const { return record_bytes_; }
+  /// Of the verified parts, by table.
+  [[nodiscard]] const std::vector<uint64_t>& get_row_counts() const { return row_counts_; }
   /// Returns the servers that have answered the latest poll.
   [[nodiscard]] std::vector<ServerInfo> list_live_servers() const;
   /// Returns an empty string unless a server has failed to process an intact file of its share.
@@ -46,7 +46,7 @@ class ShareCoordinator final : private ConnectionHandler {
   ShareResponses responses_;
   SharePlan plan_;
   std::set<PartIndex> finished_parts_;
-  uint64_t record_bytes_ = 0;
+  std::vector<uint64_t> row_counts_;
 };
 
 }  // namespace chainps

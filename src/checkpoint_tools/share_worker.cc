@@ -12,6 +12,7 @@
 #include "checkpoint_tools/blocking_store.h"
 #include "checkpoint_tools/save.h"
 #include "client/blocking_calls.h"
+#include "wire/row_records.h"
 
 namespace chainps {
 namespace {
@@ -120,10 +121,15 @@ class ShareWorker::Job {
   }
 
   void run_part(PartIndex part) try {
-    const uint64_t record_bytes = is_loading() ? load_part(part) : read_part(part, [](const auto&... /*rows*/) {});
+    std::vector<uint64_t> row_counts;
+    if (is_loading()) {
+      load_part(part);
+    } else {
+      row_counts = read_part(part, [](const auto&... /*rows*/) {});
+    }
     const std::scoped_lock lock(mutex_);
     finished_parts_.insert(part);
-    response_.finished_parts.push_back({part, record_bytes});
+    response_.finished_parts.push_back({part, std::move(row_counts)});
     response_.load_error.clear();
   } catch (const std::exception& error) {
     const std::scoped_lock lock(mutex_);
@@ -132,7 +138,7 @@ class ShareWorker::Job {
     retry_time_ = TimePoint::clock::now() + kLoadRetryDelay;
   }
 
-  uint64_t load_part(PartIndex part) {
+  void load_part(PartIndex part) {
     EventLoop loop(cluster_.read_credentials());
     const auto run_loop = [&](const ManagerCaller& managers, const std::function<bool()>& condition) {
       loop.run_iteration(0s);  // Sends the queued requests even if the window has room for more.
@@ -143,32 +149,30 @@ class ShareWorker::Job {
       progress_time_ = loop.get_time();
     };
     CheckpointLoader loader(loop, cluster_.managers, map_, run_loop);
-    const uint64_t record_bytes = read_part(part, std::bind_front(&CheckpointLoader::load_records, &loader));
+    read_part(part, std::bind_front(&CheckpointLoader::load_records, &loader));
     if (part == manifest_.ranges.size()) loader.load_sessions(manifest_);
     loader.flush_requests();
-    if (part < manifest_.ranges.size())
-      write_log("loaded range {} of checkpoint {:?}: {} bytes", part, request_.location, record_bytes);
-    return record_bytes;
+    if (part < manifest_.ranges.size()) write_log("loaded range {} of checkpoint {:?}", part, request_.location);
   }
 
-  /// Passes the rows of the first intact copy to `sink`, and returns their size. Forgets the unreadable copies.
-  uint64_t read_part(PartIndex part, const RecordSink& sink) {
-    if (part == manifest_.ranges.size()) return 0;
+  /// Passes the rows of the first intact copy to `sink`, and counts them by table. Forgets the unreadable copies.
+  std::vector<uint64_t> read_part(PartIndex part, const RecordSink& sink) {
+    if (part == manifest_.ranges.size()) return {};
     while (true) {
       std::unique_lock lock(mutex_);
       const RangeFile copy = held_files_.at(part).front();
       lock.unlock();
       const StoredFile file{request_.location, get_range_file_name(manifest_.id, copy)};
-      uint64_t record_bytes = 0;
+      std::vector<uint64_t> row_counts(manifest_.tables.size());
       bool is_in_sink = false;
       try {
         RangeReader(manifest_, copy, open_source(file)).read_rows([&](const TableRecord& table, auto records) {
           is_in_sink = true;
           sink(table, records);
           is_in_sink = false;
-          record_bytes += records.size();
+          row_counts.at(&table - manifest_.tables.data()) += records.size() / get_record_bytes(table.spec);
         });
-        return record_bytes;
+        return row_counts;
       } catch (const Error& error) {
         if (is_in_sink || !is_file_error(error)) throw;
         lock.lock();

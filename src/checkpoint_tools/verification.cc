@@ -19,7 +19,7 @@ Manifest find_manifest(const ClusterFile& cluster, const std::string& location, 
   }
 }
 
-uint64_t CheckpointVerifier::run_job(bool reads_files) {
+std::vector<uint64_t> CheckpointVerifier::run_job(bool reads_files) {
   ShareRequest job{.job_id = generate_random_id(), .location = location_, .checkpoint = manifest_.id};
   ShareCoordinator coordinator(cluster_, job, count_parts(manifest_));
   ShareWorker local_worker(cluster_, kCommandReadThreadCount);
@@ -39,7 +39,7 @@ uint64_t CheckpointVerifier::run_job(bool reads_files) {
     }
     const std::string error = local.load_error.empty() ? coordinator.describe_load_error() : local.load_error;
     if (!error.empty()) throw_error(StatusCode::kIoError, "cannot verify {:?}: {}", location_, error);
-    if (!reads_files || coordinator.is_finished()) return coordinator.get_record_bytes();
+    if (!reads_files || coordinator.is_finished()) return coordinator.get_row_counts();
   }
 }
 

@@ -24,13 +24,13 @@ class CheckpointVerifier {
         manifest_(manifest),
         list_servers_(std::move(list_servers)) {}
 
-  /// Replays one copy of each range in full. Returns the bytes of the ids, values and optimizer state.
-  uint64_t verify_files() { return run_job(/*reads_files=*/true); }
+  /// Replays one copy of each range in full. Returns the number of rows of each table.
+  std::vector<uint64_t> verify_files() { return run_job(/*reads_files=*/true); }
   /// Only lists the files.
   void check_files_exist() { run_job(/*reads_files=*/false); }
 
  private:
-  uint64_t run_job(bool reads_files);
+  std::vector<uint64_t> run_job(bool reads_files);
 
   const ClusterFile& cluster_;
   std::string location_;

@@ -11,11 +11,12 @@ namespace chainps {
 using ProgressReporter = std::function<void(const std::string& line)>;
 
 struct RestoreOptions {
-  std::string location;          // Of the checkpoint. Empty: an empty model.
-  uint32_t server_count = 0;     // Other than spares. 0: those that run or, if they are too few, the cluster file's.
-  uint32_t range_count = 0;      // 0: that of the managers' cluster file.
-  bool assumes_stopped = false;  // The servers that do not answer are off.
-  bool is_offline = false;       // No manager or server runs, so only etcd and this machine's files are used.
+  std::string location;             // Of the checkpoint. Empty: an empty model.
+  uint32_t server_count = 0;        // Other than spares. 0: those that run or, if they are too few, the cluster file's.
+  uint32_t range_count = 0;         // 0: that of the managers' cluster file.
+  uint64_t memory_limit_bytes = 0;  // Of each server, to check while none runs. 0: unknown.
+  bool assumes_stopped = false;     // The servers that do not answer are off.
+  bool is_offline = false;          // No manager or server runs, so only etcd and this machine's files are used.
   bool verifies_only = false;
   Duration timeout = kCheckpointTimeout;  // For each wait without progress.
   ProgressReporter report_progress;       // Optional.

@@ -36,6 +36,8 @@ class RestoreSubmission {
     is_offline_ = options_.is_offline || ((options_.verifies_only || options_.assumes_stopped) && !has_live_manager());
     if (options_.verifies_only) {
       verify_checkpoint();
+      find_live_servers();
+      check_memory(choose_server_count(/*is_in_place=*/count_serving_servers() >= cluster_.replica_count));
       return {manifest_};
     }
     EtcdClient etcd(cluster_, options_.timeout);
@@ -102,7 +104,7 @@ class RestoreSubmission {
                 .part_count = count_parts(manifest_),
                 .tables = manifest_.tables};
     verifier_.emplace(cluster_, location, manifest_, [this] { return list_reachable_servers(); });
-    record_bytes_ = verifier_->verify_files();
+    row_counts_ = verifier_->verify_files();
   }
 
   /// The managers still report a server that has just ended as reachable.
@@ -167,22 +169,33 @@ class RestoreSubmission {
     ClusterMap map = make_restored_map(stored_map, get_unix_time_s());
     map.origin.restore_id = request_.id;
     map.origin.range_count = options_.range_count;
-    map.origin.server_count = options_.server_count;
-    if (options_.server_count == 0 && is_in_place)
-      map.origin.server_count = std::max(count_serving_servers(), cluster_.replica_count);
-    if (has_enough_servers(map)) check_memory();
+    map.origin.server_count = choose_server_count(is_in_place);
+    check_memory(map.origin.server_count);
     return map;
   }
 
-  /// The servers get equal shares whatever their limits, and need more than the records for their indexes.
-  void check_memory() const {
-    const uint64_t share_bytes = record_bytes_ * cluster_.replica_count / count_serving_servers();
-    for (const ServerStatus& server : status_.servers) {
-      if (!will_serve(server.info) || MemoryUsage{share_bytes, server.memory_limit_bytes}.can_copy_rows()) continue;
+  /// Returns 0 for that of the managers' cluster file.
+  [[nodiscard]] uint32_t choose_server_count(bool is_in_place) const {
+    if (options_.server_count != 0 || !is_in_place) return options_.server_count;
+    return std::max(count_serving_servers(), cluster_.replica_count);
+  }
+
+  /// The servers get equal shares whatever their limits.
+  void check_memory(uint32_t server_count) const {
+    server_count = std::max(server_count != 0 ? server_count : cluster_.server_count, count_serving_servers());
+    const uint32_t range_count = options_.range_count != 0 ? options_.range_count : cluster_.range_count;
+    const uint64_t share_bytes =
+        estimate_server_bytes(manifest_.tables, row_counts_, server_count, range_count, cluster_.replica_count);
+    const auto check_limit = [&](uint64_t limit_bytes, const std::string& owner) {
+      if (MemoryUsage{share_bytes, limit_bytes}.can_copy_rows()) return;
       throw_error(StatusCode::kResourceExhausted,
-                  "the checkpoint needs at least {} bytes on each of {} servers, but the memory limit of server {:?} "
-                  "is {} bytes: add servers or raise --memory-limit. Nothing has been changed",
-                  share_bytes, count_serving_servers(), server.info.name, server.memory_limit_bytes);
+                  "the checkpoint needs about {} bytes on each of {} servers, but the memory limit of {} is {} bytes: "
+                  "add servers or raise --memory-limit. Nothing has been changed",
+                  share_bytes, server_count, owner, limit_bytes);
+    };
+    if (options_.memory_limit_bytes != 0) check_limit(options_.memory_limit_bytes, "each");
+    for (const ServerStatus& server : status_.servers) {
+      if (will_serve(server.info)) check_limit(server.memory_limit_bytes, fmt::format("server {:?}", server.info.name));
     }
   }
 
@@ -200,7 +213,7 @@ class RestoreSubmission {
   bool is_offline_ = false;
   Manifest manifest_;
   std::optional<CheckpointVerifier> verifier_;
-  uint64_t record_bytes_ = 0;
+  std::vector<uint64_t> row_counts_;
   StatusResponse status_;
   std::vector<ServerInfo> live_servers_;
   RestoreRequest request_;

@@ -1,5 +1,6 @@
 """`chainps restore` on a running cluster, whose managers carry it out and whose servers load the files."""
 
+import itertools
 import os
 import re
 import shutil
@@ -168,6 +169,24 @@ def test_checkpoint_that_exceeds_the_memory_of_the_servers_changes_nothing(names
     error = get_error("restore", location, "--cluster", cluster.source_file)
     assert 'memory limit of server "server-3"' in error
     assert run_trainer(cluster) == 10
+
+
+def test_memory_check_counts_the_index_and_admits_a_full_model(namespace_cluster):
+    cluster = namespace_cluster
+    location = start_cluster(cluster, servers=4, ranges=8, thread_count=1, memory_limit="16MiB")
+    with chainps.connect(cluster.file) as client, pytest.raises(chainps.ResourceExhaustedError):
+        table = client.create_table("narrow", 1, chainps.SGD(lr=1))
+        for start in itertools.count(step=5000):
+            table.push(np.arange(start, start + 5000), np.ones((5000, 1), np.float32))
+    cluster.run_command("checkpoint", "--output", location)
+    run_restore(cluster, location)
+    cluster.wait_for_status(lambda status: status["healthy"] and count_rows(status) == 3 * start)
+
+    cluster.kill_nodes("server-3")  # The ids and values alone would fit on three.
+    cluster_id = cluster.get_status()["cluster_id"]
+    for options in [["--verify-only"], []]:
+        assert "on each of 3 servers" in get_error("restore", location, "--cluster", cluster.source_file, *options)
+    assert cluster.get_status()["cluster_id"] == cluster_id
 
 
 def test_restore_onto_more_servers_than_run_changes_nothing_until_they_start(namespace_cluster):
