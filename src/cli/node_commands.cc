@@ -15,8 +15,11 @@
 #include "etcd/configuration.h"
 #include "etcd/member.h"
 #include "etcd/member_monitor.h"
+#include "etcd/membership.h"
+#include "etcd/stop_token.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
+#include "os/service_manager.h"
 #include "os/supervisor.h"
 #include "server/server_process.h"
 
@@ -26,7 +29,14 @@ namespace {
 /// Returns nullopt once a signal is pending, and the options of the next process once a restore has replaced its
 /// cluster.
 std::optional<ServerOptions> wait_for_replacement(const ServerProcess& process, const TerminationSignals& signals) {
+  constexpr Duration kReadinessPollInterval = 200ms;
+  TimePoint readiness_time;  // Of the next check.
   for (; !signals.has_pending_signal(); std::this_thread::sleep_for(10ms)) {
+    if (TimePoint::clock::now() >= readiness_time) {
+      const bool is_ready = process.is_ready();
+      if (is_ready) notify_service_manager();
+      readiness_time = is_ready ? TimePoint::max() : TimePoint::clock::now() + kReadinessPollInterval;
+    }
     if (auto options = process.get_successor_options()) return options;
   }
   return std::nullopt;
@@ -62,7 +72,6 @@ ServerOptions& configure_server_command(CLI::App& command) {
   command.callback([cluster_file, options, grace_period] {
     options->cluster = ClusterFile::read(*cluster_file);
     options->cluster.check_checkpoint_directory();
-    options->cluster.check_checkpoint_directory();
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.
@@ -97,8 +106,9 @@ void add_server_command(CLI::App& app) {
   add_server_resource_options(command, options.thread_count, options.memory_limit_bytes);
   add_disk_limit_option(command, options.capacity.disk_limit_bytes);
   command
-      .add_flag_callback("--no-save", [&options] { options.capacity.saves_replicas = false; },
-                         "Do not bound the memory limit by the disk. A stop then saves nothing, and counts as a crash")
+      .add_flag_callback(
+          "--no-save", [&options] { options.capacity.saves_replicas = false; },
+          "Do not bound the memory limit by the disk. A stop then saves nothing, and counts as a crash")
       ->excludes("--disk-limit");
 }
 
@@ -136,12 +146,30 @@ std::filesystem::path choose_etcd_directory(const ControlNodeArguments& argument
          get_etcd_member_name(index);
 }
 
+/// While another member joins, this one is needed for etcd's quorum, and for that join.
+void wait_for_joining_members(const ClusterFile& cluster, uint32_t member_index, const TerminationSignals& signals) {
+  constexpr Duration kMaxExitDelay = 20s;        // Less than the default grace periods of Kubernetes and Slurm.
+  constexpr Duration kMaxElectionDuration = 3s;  // Without a quorum, no join completes.
+  const TimePoint start_time = TimePoint::clock::now();
+  TimePoint quorum_time = start_time;
+  for (bool has_logged = false; !signals.try_take_signal(); std::this_thread::sleep_for(50ms)) {
+    const std::optional<size_t> joining_index = find_joining_member(cluster, member_index);
+    if (!joining_index) return;
+    if (has_etcd_quorum(cluster, member_index)) quorum_time = TimePoint::clock::now();
+    const TimePoint now = TimePoint::clock::now();
+    if (now - start_time >= kMaxExitDelay || now - quorum_time >= kMaxElectionDuration) return;
+    if (!std::exchange(has_logged, true))
+      write_log("exiting once etcd member {} votes; a second signal skips the wait", *joining_index);
+  }
+}
+
 void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, bool may_run_etcd) {
   options.cluster = ClusterFile::read(arguments.cluster_file);
   options.manager_index = choose_manager_index(arguments, options.cluster);
   const bool runs_etcd = may_run_etcd && options.manager_index < options.cluster.etcd_peers.size();
   if (runs_etcd) std::ignore = find_etcd_executable();
   const TerminationSignals signals;
+  options.on_ready = notify_service_manager;
   const ManagerProcess process(options);
   std::jthread etcd_supervisor;
   if (runs_etcd) {
@@ -155,7 +183,17 @@ void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, 
           return monitor.check_restart();
         });
   }
-  signals.wait_for_signal();
+  const int signal_number = signals.wait_for_signal();
+  if (!runs_etcd) return;
+  // A member that still waits for its admission may have old data, and the others do not need it.
+  if (!is_running_voter(options.cluster, options.manager_index)) return;
+  if (signal_number != SIGINT) wait_for_joining_members(options.cluster, options.manager_index, signals);
+  const bool is_voter = is_running_voter(options.cluster, options.manager_index);
+  etcd_supervisor = {};
+  if (is_voter) {
+    deposit_stop_token(options.cluster, options.manager_index,
+                       EtcdDirectory(choose_etcd_directory(arguments, options.manager_index)));
+  }
 }
 
 void add_manager_command(CLI::App& app) {

@@ -1,6 +1,7 @@
 #include "etcd/directory.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <utime.h>
 
@@ -16,6 +17,7 @@ constexpr const char* kInodeFileName = "chainps-inode";
 constexpr const char* kFailedStartsFileName = "chainps-failed-starts";
 constexpr const char* kDeadlockFileName = "chainps-deadlock";
 constexpr const char* kNewClusterFileName = "chainps-new-cluster";
+constexpr const char* kStopTokenFileName = "chainps-stop-token";
 
 /// The inode file gets this arbitrary modification time, which every file system can store.
 constexpr time_t kInodeFileTime = 1'000'000'000;
@@ -77,6 +79,20 @@ void EtcdDirectory::mark_as_deadlocked() const { write_file_atomically(member_pa
 void EtcdDirectory::mark_as_new_cluster() const { write_file_atomically(member_path_ / kNewClusterFileName, ""); }
 
 bool EtcdDirectory::remove_new_cluster_mark() const { return remove(member_path_ / kNewClusterFileName); }
+
+void EtcdDirectory::write_stop_token(const EtcdStopToken& token) const {
+  write_file_atomically(member_path_ / kStopTokenFileName,
+                        fmt::format("{} {}\n", token.value, fmt::join(token.holder_indexes, " ")), kPrivateFileMode);
+}
+
+EtcdStopToken EtcdDirectory::take_stop_token() const {
+  EtcdStopToken token;
+  std::ifstream file(member_path_ / kStopTokenFileName);
+  file >> token.value;
+  for (size_t index = 0; file >> index;) token.holder_indexes.push_back(index);
+  remove(member_path_ / kStopTokenFileName);
+  return token;
+}
 
 void EtcdDirectory::remove_data() const {
   remove_all(member_path_ / kWalDirectoryName);  // First, so that an interrupted removal leaves no log to resume from.

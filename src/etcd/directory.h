@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "etcd/write_ahead_log.h"
 
@@ -13,6 +14,12 @@ struct EtcdDirectoryState {
   bool is_deadlocked = false;       // Its member has found that resuming yields no quorum.
 
   [[nodiscard]] bool has_data() const { return log.cluster_id != 0; }
+};
+
+/// See etcd/stop_token.h.
+struct EtcdStopToken {
+  uint64_t value = 0;  // 0 means none.
+  std::vector<size_t> holder_indexes;
 };
 
 /// An etcd member's data, and the few files that chainps keeps among it.
@@ -33,6 +40,10 @@ class EtcdDirectory {
   void mark_as_new_cluster() const;
   /// Returns whether that mark was present.
   [[nodiscard]] bool remove_new_cluster_mark() const;
+
+  void write_stop_token(const EtcdStopToken& token) const;
+  /// Removes the token from the directory.
+  [[nodiscard]] EtcdStopToken take_stop_token() const;
 
   void remove_data() const;
   void copy_data_from(const EtcdDirectory& source) const;

@@ -13,6 +13,7 @@
 #include "etcd/membership.h"
 #include "etcd/peer_proxy.h"
 #include "etcd/recreation.h"
+#include "etcd/stop_token.h"
 #include "etcd/survey.h"
 #include "os/process.h"
 
@@ -33,9 +34,17 @@ class MemberStarter {
   EtcdPeerUrls wait_for_admission() {
     for (;; std::this_thread::sleep_for(kJoinRetryInterval)) {
       if (!state_server_) state_server_.emplace(cluster_, member_index_, directory_);
+      if (!tokens_) tokens_.emplace(cluster_, member_index_, directory_);
       if (directory_.remove_new_cluster_mark()) return {};
       const EtcdDirectoryState state = state_server_->get_state();
       const EtcdMemberReports reports = survey_etcd_members(cluster_, member_index_, state);
+      const StopProof proof = tokens_->collect_proof(reports);
+      if (proof == StopProof::kPending) continue;
+      if (proof == StopProof::kValid) {
+        log_change("resumes with its data, because the other managers confirm its orderly stop");
+        directory_.set_failed_start_count(1);
+        return {};
+      }
       const EtcdStartDecision decision = decide_etcd_start(reports, member_index_);
       if (decision.action == EtcdStartAction::kWait) {
         if (const auto other_members = try_join_quorum(reports)) return *other_members;
@@ -125,6 +134,7 @@ class MemberStarter {
   size_t member_index_;
   EtcdDirectory directory_;
   std::optional<EtcdStateServer> state_server_;
+  std::optional<StopTokenCollector> tokens_;
   std::string logged_description_;
   std::map<size_t, std::string> logged_errors_;  // By member index.
 };
@@ -173,6 +183,11 @@ void run_in_grandchild(const std::function<void()>& task) {
   waitpid(child, nullptr, 0);
 }
 
+bool lists_voter(const std::optional<EtcdMembership::LocalView>& view, size_t member_index) {
+  const auto* member = view ? find_element(view->members, member_index, &EtcdMembership::Member::index) : nullptr;
+  return member != nullptr && !member->is_learner;
+}
+
 /// Fails, if it must, before any data or the membership changes.
 void prepare_etcd_process(const ClusterFile& cluster, size_t member_index) {
   if (member_index >= cluster.etcd_peers.size()) {
@@ -195,6 +210,23 @@ void run_etcd_member(const ClusterFile& cluster, size_t member_index, const std:
     while (proxy.is_needed() && is_running(process)) std::this_thread::sleep_for(kExitPollInterval);
   });
   replace_current_process(make_etcd_command(cluster, {member_index, data_directory, other_members}));
+}
+
+bool is_running_voter(const ClusterFile& cluster, size_t member_index) {
+  return lists_voter(EtcdMembership::fetch_local_view(cluster, member_index), member_index);
+}
+
+std::optional<size_t> find_joining_member(const ClusterFile& cluster, size_t member_index) {
+  const EtcdMemberReports reports = survey_etcd_members(cluster, member_index, std::nullopt);
+  // Between its removal from the membership and the start of its etcd, a joining member does not answer.
+  const std::optional<EtcdMembership::LocalView> view = EtcdMembership::fetch_local_view(cluster, member_index);
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (index == member_index) continue;
+    if (view && !lists_voter(view, index)) return index;
+    if (reports[index].phase == EtcdMemberPhase::kWaiting) return index;
+    if (reports[index].is_running() && !has_etcd_quorum(cluster, index)) return index;
+  }
+  return std::nullopt;
 }
 
 void recover_etcd_member(const ClusterFile& cluster, size_t member_index, const std::filesystem::path& data_directory) {

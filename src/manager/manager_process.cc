@@ -2,11 +2,13 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "etcd/stop_token.h"
 #include "manager/catalog_service.h"
 #include "manager/checkpoint_scheduler.h"
 #include "manager/etcd_store.h"
 #include "manager/handover_driver.h"
 #include "manager/manager_metrics.h"
+#include "manager/readiness_monitor.h"
 #include "manager/restore_driver.h"
 #include "membership/manager_node.h"
 #include "metrics/http_server.h"
@@ -33,21 +35,30 @@ struct ManagerProcess::State {
              {get_manager_settings(options.cluster, options.allows_unsaved_model), options.cluster.managers,
               options.manager_index}),
         catalog(loop, node, options.cluster, generation),
+        stop_tokens(loop, options.cluster.etcd_peers.size(), catalog),
         listener(options.listen_address.empty()
                      ? choose_listen_address(options.cluster.managers[options.manager_index]).to_string()
                      : options.listen_address,
                  credentials),
         thread(loop),
+        readiness(options.cluster, options.manager_index, std::bind_front(&State::query_status, this),
+                  options.on_ready),
         metrics_server(
             Socket::listen_on(choose_metrics_address(options, listener)),
             {{"/metrics", MetricWriter::kContentType, [this] { return format_manager_metrics(query_status()); }},
+             {"/ready", "text/plain",
+              [this] {
+                throw_if_error(readiness.get_readiness());
+                return "ready\n";
+              }},
+             {"/live", "text/plain", [this] { return query_loop(loop, [] { return "live\n"; }); }},
              {"/targets", "application/json", [this] { return format_scrape_targets(query_status()); }}}),
         checkpoints(options.cluster, catalog.get_store(), std::bind_front(&State::query_status, this)),
         handovers(options.cluster, catalog.get_store(), std::bind_front(&State::query_draining_map, this)),
         restores(
             options.cluster, generation, std::bind_front(&State::query_unfinished_restore, this),
             [this](const RestoreStatus& status) { loop.post([this, status] { node.set_restore_status(status); }); }) {
-    listener.start({{&loop, &catalog}});
+    listener.start({{&loop, &stop_tokens}});
     write_log("manager {} listens on {}", options.manager_index, listener.get_address());
   }
 
@@ -91,8 +102,10 @@ struct ManagerProcess::State {
   EtcdStore store;
   ManagerNode node;
   CatalogService catalog;
+  StopTokenHolder stop_tokens;
   Listener listener;
   LoopThread thread;
+  ReadinessMonitor readiness;
   HttpServer metrics_server;
   CheckpointScheduler checkpoints;
   HandoverDriver handovers;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <thread>
@@ -18,6 +19,7 @@ struct ManagerOptions {
   std::string listen_address;         // Empty: derived from its address in the cluster file.
   uint16_t metrics_port = 0;          // 0: the port after that of `listen_address`.
   bool allows_unsaved_model = false;  // See ManagerSettings.
+  std::function<void()> on_ready;     // Runs, if set, on any thread whenever /ready begins to succeed.
 };
 
 inline ManagerSettings get_manager_settings(const ClusterFile& cluster, bool allows_unsaved_model = false) {

@@ -146,7 +146,8 @@ class ServerProcess::State {
     metrics_server_.emplace(
         std::move(metrics_socket),
         std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType, [this] { return render_metrics(); }},
-                              {"/ready", "text/plain", [this] { return render_readiness(); }}});
+                              {"/ready", "text/plain", [this] { return render_readiness(); }},
+                              {"/live", "text/plain", [this] { return render_liveness(); }}});
     if (saves_replicas())
       capacity_thread_ =
           start_polling_thread("measure the disk", [this](const std::stop_token&) { update_capacity(); });
@@ -234,6 +235,14 @@ class ServerProcess::State {
     return options;
   }
 
+  std::string render_readiness() {
+    throw_if_error(query_loop(threads_.front().loop, [&node = threads_.front().node, id = id_] {
+      if (node.is_stopping()) return Status{StatusCode::kUnavailable, "the server is stopping"};
+      return check_server_readiness(node.get_map(), id);
+    }));
+    return "ready\n";
+  }
+
  private:
   void update_capacity() {
     DiskDemand total;
@@ -278,12 +287,9 @@ class ServerProcess::State {
     thread.loop.post([&thread, batch = std::move(batch)] { thread.node.handle_sibling_frames(batch); });
   }
 
-  std::string render_readiness() {
-    throw_if_error(query_loop(threads_.front().loop, [&node = threads_.front().node, id = id_] {
-      if (node.is_stopping()) return Status{StatusCode::kUnavailable, "the server is stopping"};
-      return check_server_readiness(node.get_map(), id);
-    }));
-    return "ready\n";
+  std::string render_liveness() {
+    for (ServerThread& thread : threads_) query_loop(thread.loop, [] {});
+    return "live\n";
   }
 
   std::string render_metrics() {
@@ -324,6 +330,13 @@ ServerProcess::ServerProcess(const ServerOptions& options) {
 }
 
 ServerProcess::~ServerProcess() = default;
+
+bool ServerProcess::is_ready() const try {
+  state_->render_readiness();
+  return true;
+} catch (const Error&) {
+  return false;
+}
 
 ServerId ServerProcess::get_id() const { return state_->get_id(); }
 

@@ -49,6 +49,8 @@ class ServerProcess {
   [[nodiscard]] const std::string& get_data_directory() const;
   /// Whether the server's own map has too few other serving servers and spares to take over its ranges.
   [[nodiscard]] bool lacks_drain_targets() const;
+  /// Whether /ready succeeds.
+  [[nodiscard]] bool is_ready() const;
   [[nodiscard]] size_t get_allocated_bytes() const;
   /// If not, advance_early_save() and advance_stop() do nothing.
   [[nodiscard]] bool saves_replicas() const;

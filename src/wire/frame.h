@@ -108,6 +108,9 @@ enum class FrameType : uint32_t {
 
   // etcd/survey.cc
   kEtcdMemberState = 192,
+
+  // etcd/stop_token.cc
+  kStopTokenExchange = 193,
 };
 
 /// Starts every frame.
