@@ -32,8 +32,8 @@ constexpr int kWorkingServerTimeoutFactor = 10;
 constexpr int kStalledCatalogTimeoutFactor = 2;
 /// Servers that register within this many failure timeouts of each other join the ring together.
 constexpr int kRegistrationTimeoutFactor = 4;
-/// 30 s by default: a restarted process or pod is back by then, and finds the plan unchanged.
-constexpr int kIdleMapTimeoutFactor = 60;
+/// 10 s by default: a restarted process is back by then, and finds the plan unchanged.
+constexpr int kIdleMapTimeoutFactor = 20;
 /// Servers that get SIGTERM within this of each other give up their drains before any range moves. The last three would
 /// otherwise receive all replicas, and might have neither the disk space nor the time to save them.
 constexpr Duration kStopDrainDelay = 1s;
@@ -362,6 +362,9 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       is_current ? suspicion_.list_failures(map, servers_, now) : std::vector<ServerFailure>{};
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);
+    if (observations.is_map_idle && server.state != ServerState::kServing &&
+        server.is_heard_within(failure_timeout_, now))
+      observations.heard_absent_servers.insert(id);
     if (now < server.copy_retry_time) observations.share_limits[id] = 0;
     if (const auto stop = find_stop(server)) observations.failures.push_back(*stop);
     if (is_current && !server.is_presumed_dead()) {

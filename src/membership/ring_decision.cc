@@ -262,7 +262,9 @@ void resize_ring(MapDecision& decision, const Observations& observations) {
   }
   if (is_plan_outdated && can_shrink_ring(map)) {
     std::erase_if(map.ring, [&](ServerId server) {
-      const bool is_absent = map.find_server(server)->state != ServerState::kServing;
+      const ServerState state = map.find_server(server)->state;
+      const bool is_absent = state == ServerState::kRemoved ||
+                             (state != ServerState::kServing && !observations.heard_absent_servers.contains(server));
       if (is_absent) decision.reasons.push_back(fmt::format("server {} leaves the ring", map.format_names({server})));
       return is_absent;
     });

@@ -14,7 +14,7 @@ void assign_spares(MapDecision& decision, const Observations& observations);
 void restore_failure_domains(MapDecision& decision, const Observations& observations);
 
 /// Adds the idle servers to the ring, except as many as were started as spares. Once the map is idle, it drops the
-/// absent servers, and makes their substitutes permanent. Waits for running copies.
+/// silent servers, and makes their substitutes permanent. Waits for running copies.
 void resize_ring(MapDecision& decision, const Observations& observations);
 
 /// Revises the planned chains. A split that a copy or a memory limit prevents is left to a later resize_ring().
