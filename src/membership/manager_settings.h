@@ -15,9 +15,9 @@ struct ManagerSettings {
   uint32_t replica_count = 3;
   Duration failure_timeout = 500ms;  // The silence after which a witness suspects a server.
   Durability durability = Durability::kMemory;
-  /// Gives each token its own order of successors, which spreads a dead server's replicas over all others. It is off
-  /// because shares become uneven and chain writes batch less. Turn it on only for a cluster without spares that has
-  /// dozens of ranges per server. See journal/placement.md.
+  /// Gives each token of a new cluster its own order of successors, so that a repair reads from more servers. It is off
+  /// because chain writes batch less. Turn it on only for a cluster that has dozens of ranges per server. See
+  /// journal/placement.md.
   bool shuffles_tokens = false;
   /// Suffices for a server whose heartbeats are steady, if a chain neighbour is the witness. See Suspicion.
   Duration min_failure_timeout = 100ms;
