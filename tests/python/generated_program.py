@@ -150,13 +150,15 @@ class Interpreter:
         self._construct_objects()
         self.run_statements([("resume_job",), *program.before_loop])
         for epoch in range(0 if program.starts_at_zero else self.job.epoch, program.epoch_count):
-            self.epoch = epoch
+            self.epoch, self.batches = epoch, None
             self.run_statements(program.before_epoch)
             for batches in self.iterate_batches():
                 self.batches = batches
                 self.run_statements([*program.in_batch, ("compute_gradients",)])
                 if self.job.is_step_due:
                     self.run_statements([("step_servers",), ("step_tower",), *program.after_step])
+            if self.batches is not None:  # A later load may hide a wrong value from the final result.
+                self.report_epoch()
             self.run_statements(program.after_epoch)
         self.epoch = program.epoch_count
         self.run_statements([*program.after_loop, ("zero_gradients",)])
@@ -291,11 +293,15 @@ class ReferenceJob:
 class ReferenceInterpreter(Interpreter):
     """Uses only torch.nn. Each iteration has the batches of all ranks."""
 
-    def compute_result(self):
-        self.counts = [0.0] * self.program.batch_count
+    def compute_results(self):
+        """Returns the values after each epoch's last batch by its number, and the final ones by None."""
+        self.counts, self.results = [0.0] * self.program.batch_count, {}
         self.run_program()
         totals = {"metric": [self.metric.value], "counts": self.counts}
-        return self.collect_local_values() | self.collect_server_values() | totals
+        return self.results | {None: self.collect_local_values() | self.collect_server_values() | totals}
+
+    def report_epoch(self):
+        self.results[self.epoch] = self.collect_local_values() | self.collect_server_values()
 
     def create_embedding(self):
         return nn.Embedding.from_pretrained(make_values((ROW_COUNT, DIM), 0), freeze=False)
@@ -333,11 +339,11 @@ class ReferenceInterpreter(Interpreter):
 
 
 class ClusterInterpreter(Interpreter):
-    """Runs one rank. It calls `before_statement` with each statement's name."""
+    """Runs one rank. It calls `before_statement` with each statement's name, and `report` with an epoch and values."""
 
-    def __init__(self, program, client, name, before_statement):
+    def __init__(self, program, client, name, before_statement, report):
         super().__init__(program)
-        self.client, self.name, self.before_statement = client, name, before_statement
+        self.client, self.name, self.before_statement, self.report = client, name, before_statement, report
         self.rank, self.rank_count = (
             (distributed.get_rank(), distributed.get_world_size()) if distributed.is_initialized() else (0, 1)
         )
@@ -356,6 +362,19 @@ class ClusterInterpreter(Interpreter):
         metric = self.metric.value if self.program.is_elastic else self._sum_over_ranks(self.metric.value)
         counts = self.counters.pull(range(self.program.batch_count)).ravel().tolist()
         return self.collect_local_values() | self.collect_server_values() | {"metric": [metric], "counts": counts}
+
+    def report_epoch(self):
+        """Reads through another client, which does not affect the job."""
+        values = self.collect_local_values()
+        if self.rank == 0:
+            with chainps.connect(self.client.cluster_file) as client:
+                client.sync()
+                values["rows.weight"] = client.get_table(f"{self.name} rows").pull(range(ROW_COUNT)).ravel().tolist()
+                for key in self.model.dense.module.state_dict(keep_vars=True) if self.program.has_dense else ():
+                    if not key.endswith("num_batches_tracked"):  # The servers store an integer as several words.
+                        values[f"dense.{key}"] = client.get_table(f"{self.name} dense.{key}").pull().ravel().tolist()
+        self.report(self.epoch, values)
+        self.await_ranks()
 
     def create_embedding(self):
         options = self.options | {"name": f"{self.name} rows"}

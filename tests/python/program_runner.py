@@ -62,6 +62,9 @@ class CrashPoints:
         self.count_point("statement")
         self.pipe.send(("statement", name))
 
+    def report_values(self, epoch, values):
+        self.pipe.send(("values", (epoch, values)))
+
 
 class CountingSession:
     """Wraps a native client, so that each of its requests is a crash point."""
@@ -85,12 +88,12 @@ def run_rank(program, cluster_file, name, attempt, rank, store_file, pipe):
         if attempt.rank_count > 1 or program.wrapping:
             distributed.init_process_group("gloo", f"file://{store_file}", world_size=attempt.rank_count, rank=rank)
         with chainps.connect(cluster_file, f"{name} {rank}") as client:
-            interpreter = ClusterInterpreter(program, client, name, points.count_statement)
+            interpreter = ClusterInterpreter(program, client, name, points.count_statement, points.report_values)
             interpreter.run_program()
             counts, points.crash = dict(points.counts), None
-            result = interpreter.collect_result()
+            points.report_values(None, interpreter.collect_result())
             interpreter.await_ranks()
-        pipe.send(("result", (rank, result, counts)))
+        pipe.send(("result", (rank, counts)))
     except InjectedError:
         pass
     except Exception as error:
@@ -143,32 +146,34 @@ def reads_before_final_load(program, error, earlier_statements):
 
 def check_attempts(program, cluster_file, name, attempts):
     """Runs `attempts` as one job. Returns the numbers of crash points by rank, or None after a documented refusal."""
-    expected = ReferenceInterpreter(program).compute_result()
+    expected = ReferenceInterpreter(program).compute_results()
     earlier_statements, description = set(), f"{attempts} of {program}"
     for index, attempt in enumerate(attempts):
         messages = run_attempt(program, cluster_file, name, attempt)
         if index > 0 and any(needs_hyperparameter_flag(program, error) for error in messages["error"]):
             program = dataclasses.replace(program, restore_hyperparameters=True)
             messages = run_attempt(program, cluster_file, name, attempt)
+        for epoch, values in messages["values"]:
+            for key in values if epoch is not None else expected[None]:
+                assert np.allclose(values[key], expected[epoch][key], rtol=1e-5, atol=1e-5), (
+                    f"{key} is {values[key]}, expected {expected[epoch][key]}, after epoch {epoch} "
+                    f"in attempt {index} of {description}"
+                )
         if any(reads_before_final_load(program, error, earlier_statements) for error in messages["error"]):
             return None
         # A collective of Gloo raises a RuntimeError when a peer has crashed.
         errors = [error for error in messages["error"] if not (attempt.crash and "gloo" in error[1].lower())]
         assert not errors, f"{errors[0][2]}in attempt {index} of {description}"
         assert attempt.crash or len(messages["result"]) == attempt.rank_count, f"a rank has died in {description}"
-        for _, result, _ in messages["result"]:
-            for key, values in expected.items():
-                is_equal = np.allclose(result[key], values, rtol=1e-5, atol=1e-5)
-                assert is_equal, f"{key} is {result[key]}, expected {values}, in attempt {index} of {description}"
         earlier_statements.update(messages["statement"])
-    return {rank: counts for rank, _, counts in messages["result"]}
+    return dict(messages["result"])
 
 
 def prepare_process():
     """Loads what PyTorch imports lazily, so that each forked rank starts quickly."""
     warnings.simplefilter("ignore")  # Of schedulers that a restart steps before their optimizer.
     logging.getLogger("chainps").setLevel(logging.ERROR)
-    ReferenceInterpreter(generate_program(0)).compute_result()
+    ReferenceInterpreter(generate_program(0)).compute_results()
     gc.freeze()
 
 
