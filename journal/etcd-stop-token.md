@@ -38,3 +38,9 @@ exited and left one voter of two. It now also waits for a member that its own et
 
 "Its member votes" is not enough for the third effect, because a member can vote while the other managers still resolve its old address. `/ready` also needs the
 connections from which the managers prove an election, in both directions, and a confirmed term.
+
+## Result
+
+Two runs each restarted 102 machines that had a manager and a server, in turn and gated only on the two `/ready` pages, while two workers trained. Every member resumed from its directory, no map
+needed a confirmation, and the longest calls took 0.02 and 0.06 s. With one machine off, a restart of a second manager and then a server crash delayed no call by more than 0.41 s (one run).
+The rollout under Kubernetes has not been repeated; a test blocks one manager's connections instead of using a DNS cache.
