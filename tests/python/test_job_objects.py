@@ -5,6 +5,7 @@ import contextlib
 import pytest
 import torch
 from job_support import Holder, SimulatedCrashError, crash_if, open_attempt
+from torch.optim import lr_scheduler
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, resume
@@ -120,11 +121,50 @@ def test_new_learning_rate_is_refused(run_program, source, epilogue, starts_at_z
 @pytest.mark.parametrize("lr", [1, 10])
 def test_new_learning_rate_in_run_once_is_kept(run_program, lr):
     def set_new_rates(job, objects):
-        job.run_once("new rates", lambda: set_rates(objects, 10))
+        def set_all_rates():
+            set_rates(objects, 10)
+            objects["tower"].param_groups[0]["initial_lr"], objects["scheduler"].base_lrs = 10, [10]
+
+        job.run_once("new rates", set_all_rates)
 
     run_program(has_crash=True)
     run_program(setup=set_new_rates, lr=lr, has_crash=True)
     assert run_program(setup=set_new_rates, lr=lr) == [33, 42]  # The row keeps the repeated batch's push.
+
+
+@pytest.mark.parametrize("keys", [["tower"], ["rows", "tower"]], ids=str)
+def test_new_argument_that_run_once_has_not_set_is_refused(run_program, keys):
+    def set_some_rates(job, objects):
+        job.run_once("some rates", lambda: [objects[key].param_groups[0].update(lr=10) for key in keys])
+
+    run_program(has_crash=True)
+    with pytest.raises(chainps.ConflictError, match="has initial_lr" if "rows" in keys else r"\['rows'\] has lr"):
+        run_program(setup=set_some_rates, lr=10)
+
+
+SCHEDULERS = {
+    "warm-up": lambda optimizer, lr: lr_scheduler.LambdaLR(optimizer, lambda index: min(1, index / 2)),
+    "cyclic": lambda optimizer, lr: lr_scheduler.CyclicLR(optimizer, 0.001, lr, 2, cycle_momentum=False),
+    "chained": lambda optimizer, lr: lr_scheduler.ChainedScheduler([SCHEDULERS["cyclic"](optimizer, lr)]),
+}
+
+
+@pytest.mark.parametrize("scheduler_name", SCHEDULERS)
+def test_new_rate_that_only_a_scheduler_has_at_the_start_is_refused(cluster, name, scheduler_name):
+    def train(lr, epoch):
+        with cluster.connect(name) as client:
+            optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr)
+            scheduler = SCHEDULERS[scheduler_name](optimizer, lr)
+            job = resume(client, {"optimizer": optimizer, "scheduler": scheduler})
+            for _ in job.iterate_batches(range(3), epoch=epoch):
+                client.push({})
+                optimizer.step()
+                scheduler.step()
+
+    train(1, 0)
+    with pytest.raises(chainps.ConflictError, match=r"has (initial_lr|max_lrs)=\[?0\.01"):
+        train(0.01, 1)
+    train(1, 1)
 
 
 def test_restore_hyperparameters_ignores_a_new_argument(run_program):

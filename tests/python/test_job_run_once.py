@@ -127,6 +127,20 @@ def test_error_in_the_function_changes_nothing(cluster, name, is_dense):
         assert model() == [6, 6]
 
 
+def test_prefetch_does_not_serve_a_discarded_write(cluster, name, is_dense):
+    def scale_and_prefetch():
+        model.scale_weights(10)
+        model.remote.prefetch(None if is_dense else torch.tensor([0]))
+        raise SimulatedCrashError
+
+    with cluster.connect(name) as client:
+        job = resume(client, {"model": (model := CounterPair(client, name, is_dense))})
+        train_epoch(job, model)
+        with pytest.raises(SimulatedCrashError):
+            job.run_once("scale", scale_and_prefetch)
+        assert model() == [2, 2]
+
+
 def test_scaling_keeps_a_simultaneous_push_of_another_worker(cluster, client, name):
     with cluster.connect(name) as job_client:
         job = resume(job_client, {"model": (model := CounterPair(job_client, name, is_dense=False))})

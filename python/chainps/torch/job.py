@@ -234,6 +234,7 @@ class Job:
                 )
         except BaseException:
             self._gate.buffered_loads, self._gate.earlier_loads = None, earlier_loads
+            self._gate.rollback_count += 1
             with contextlib.suppress(Error):  # An object with a new structure cannot be restored.
                 self._objects.restore_snapshot()
                 client.sync()  # Each Dense pulls its values again.

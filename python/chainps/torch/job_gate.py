@@ -27,6 +27,7 @@ class Gate:
     job: JobStatus | None = None  # The one that the client has last resumed or advanced.
     buffered_loads: set[str] | None = None  # During `run_once`: the tables that it has loaded.
     commit_checks: list[Callable[[], None]] = dataclasses.field(default_factory=list)  # Each may refuse those loads.
+    rollback_count: int = 0  # Of the calls of `run_once` that have discarded their writes.
     write_without_job: str | None = None  # Describes the first.
     loads_without_job: set[str] = dataclasses.field(default_factory=set)
     # By table id, the names of the table and of the job after whose loop it was loaded: by this process, and by an

@@ -134,10 +134,10 @@ class JobObjects:
         self._check_hyperparameters(self._ignored_hyperparameters)
 
     def accept_arguments(self, record: JobRecord) -> None:
-        """Call it after the function of `run_once`. If that has set hyperparameters, no argument is ignored."""
-        if self._list_hyperparameters(self.by_key) != self._hyperparameters:
-            record.initial_hyperparameters |= self._ignored_hyperparameters
-            self._ignored_hyperparameters = {}
+        """Call it after the function of `run_once`. An argument is no longer ignored if that has set its value."""
+        for label, value in self._list_hyperparameters(self.by_key).items():
+            if label in self._ignored_hyperparameters and value != self._hyperparameters.get(label):
+                record.initial_hyperparameters[label] = self._ignored_hyperparameters.pop(label)
 
     def undo_repeats(self, record: JobRecord, job_name: str) -> None:
         """Returns to the snapshot, and raises if that would undo a change that no earlier run has made."""
@@ -170,15 +170,7 @@ class JobObjects:
                 )
 
     def _list_hyperparameters(self, keys: Mapping[str, Any] | set[str]) -> dict[str, str]:
-        values = {}
-        for key in keys:
-            for index, group in enumerate(groups := getattr(self.by_key[key], "param_groups", [])):
-                prefix = f"objects[{key!r}]" + (f".param_groups[{index}]" if len(groups) > 1 else "")
-                for name, value in group.items():
-                    value = value.tolist() if hasattr(value, "tolist") else value
-                    if name not in ("params", "param_names", "initial_lr") and isinstance(value, int | float | tuple):
-                        values[f"{prefix} has {name}"] = repr(float(value) if type(value) is int else value)
-        return values
+        return dict(item for key in keys for item in _iterate_hyperparameters(f"objects[{key!r}]", self.by_key[key]))
 
     def _set_baseline(self, states: Mapping[str, Any]) -> None:
         self._checksums, self.has_unsaved_batches = self._compute_checksums(states), False
@@ -206,6 +198,21 @@ class JobObjects:
         loaded_ids = {part for key in states for part in _iterate_part_ids(self.by_key[key])}
         for other in _live_objects - {self}:
             other._shared_keys |= {key for key, v in other.by_key.items() if loaded_ids & set(_iterate_part_ids(v))}
+
+
+def _iterate_hyperparameters(prefix: str, value: object) -> Iterator[tuple[str, str]]:
+    """Yields a label and a text for each option of an optimizer, and for the rates from which a scheduler computes."""
+    for index, group in enumerate(groups := getattr(value, "param_groups", [])):
+        group_prefix = prefix + (f".param_groups[{index}]" if len(groups) > 1 else "")
+        for name, option in group.items():
+            option = option.tolist() if hasattr(option, "tolist") else option
+            if isinstance(option, int | float | tuple) and name not in ("params", "param_names"):
+                yield f"{group_prefix} has {name}", repr(float(option) if type(option) is int else option)
+    if isinstance(value, torch.optim.lr_scheduler.LRScheduler):
+        for name in vars(value).keys() & {"base_lrs", "max_lrs"}:
+            yield f"{prefix} has {name}", repr(list(map(float, getattr(value, name))))
+        for index, scheduler in enumerate(getattr(value, "_schedulers", [])):
+            yield from _iterate_hyperparameters(f"{prefix}._schedulers[{index}]", scheduler)
 
 
 def _iterate_part_ids(value: object) -> Iterator[int]:

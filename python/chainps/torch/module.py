@@ -13,6 +13,7 @@ from chainps.client import Client
 from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.future import Future
 from chainps.table import Ids, Rows, Table
+from chainps.torch.job_gate import get_gate
 
 InputIds: TypeAlias = NDArray[np.uint64] | None  # A module's input after `convert_input`. None for a `Dense`.
 
@@ -71,7 +72,8 @@ class ServerModule(torch.nn.Module):
 
     def _make_key(self, ids: InputIds) -> tuple[int, bytes]:
         """A prefetch serves a forward pass with equal ids, unless the program has written to the parameters since."""
-        return self._get_write_count(), b"" if ids is None else ids.tobytes()
+        write_count = self._get_write_count() + get_gate(self.client).rollback_count
+        return write_count, b"" if ids is None else ids.tobytes()
 
     def _is_prefetched(self, ids: InputIds) -> bool:
         return bool(self._prefetches) and self._make_key(ids) in (entry.key for entry in self._prefetches)
