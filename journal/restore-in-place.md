@@ -41,6 +41,8 @@ and a firewall that resets connections made running servers look stopped: they k
   with disk durability added a set. They are now removed when the restore has finished.
 - The memory check first counted only ids and values, and `--servers` was trusted. An independent, model-run check of operations lost a running model to
   each. The check now uses the servers' own layout with its index, and a running cluster is replaced only once the requested servers run.
+- The same check found two more. The command preferred its own machine's manifest, which was stale after a path had been reused; it now refuses if a
+  server or the catalog has another. And of two simultaneous commands, the loser could overwrite the winner's request; that write is now conditional on the generation.
 
 ## Limits
 

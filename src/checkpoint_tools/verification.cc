@@ -6,17 +6,26 @@
 #include "checkpoint_tools/directory.h"
 #include "checkpoint_tools/remote_files.h"
 #include "os/random_id.h"
+#include "os/unix_time.h"
 
 namespace chainps {
 
-Manifest find_manifest(const ClusterFile& cluster, const std::string& location, Duration timeout) try {
-  return CheckpointDirectory(location).get_manifest();
-} catch (const Error& local_error) {
-  try {
-    return download_manifest(cluster, location, timeout);
-  } catch (const Error& error) {
-    throw_error(local_error.get_code(), "{}; and {}", local_error.what(), error.what());
+Manifest find_manifest(const ClusterFile& cluster, const std::string& location, Duration timeout) {
+  std::vector<Manifest> manifests;
+  std::vector<Status> failures;
+  for (const bool is_local : {true, false}) {
+    try {
+      manifests.push_back(is_local ? CheckpointDirectory(location).get_manifest()
+                                   : download_manifest(cluster, location, timeout));
+    } catch (const Error& error) {
+      failures.push_back(error.get_status());
+    }
   }
+  if (manifests.empty()) throw_error(failures[0].code, "{}; and {}", failures[0].message, failures[1].message);
+  if (manifests.front().id == manifests.back().id) return std::move(manifests.front());
+  throw_error(StatusCode::kConflict,
+              "{:?} has a checkpoint of {} on this machine, but another of {} on a server; move one of them away",
+              location, format_unix_time(manifests[0].unix_time_s), format_unix_time(manifests[1].unix_time_s));
 }
 
 std::vector<uint64_t> CheckpointVerifier::run_job(bool reads_files) {

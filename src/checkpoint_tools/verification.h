@@ -8,7 +8,8 @@ namespace chainps {
 /// The threads with which a command reads the files that only its machine has.
 inline constexpr size_t kCommandReadThreadCount = 8;
 
-/// Reads the manifest on this machine or, if that has none, from the reachable servers. Throws Error.
+/// Reads the manifest on this machine, and the newest on the reachable servers. Throws Error if there is none, or if
+/// they differ, as when a path was reused while this machine was down.
 Manifest find_manifest(const ClusterFile& cluster, const std::string& location, Duration timeout);
 
 /// Checks that the servers and this machine together can restore a checkpoint. Methods block, and throw an Error that

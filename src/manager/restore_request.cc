@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/containers.h"
+#include "checkpoint/catalog.h"
 #include "checkpoint_tools/directory.h"
 #include "checkpoint_tools/verification.h"
 #include "client/blocking_calls.h"
@@ -42,7 +43,10 @@ class RestoreSubmission {
     }
     EtcdClient etcd(cluster_, options_.timeout);
     const uint64_t initial_restore_id = decode_stored_map(etcd.read_record(kMapKey)).map.origin.restore_id;
-    if (!options_.location.empty()) verify_checkpoint();
+    if (!options_.location.empty()) {
+      verify_checkpoint();
+      check_catalog_entry(etcd);
+    }
     request_.id = generate_random_id();
     find_live_servers();
     wait_for_requested_servers();
@@ -59,7 +63,8 @@ class RestoreSubmission {
       const std::vector<std::string> silent_names = plan_acknowledgements(etcd, stored, is_term_confirmed);
       if (silent_names.empty()) {
         const ClusterMap map = plan_cluster(stored.map, is_in_place);
-        if (try_replace_cluster(etcd, result.value, map)) return {manifest_, map.origin, !has_enough_servers(map)};
+        if (try_replace_cluster(etcd, result.value, map, initial_restore_id))
+          return {manifest_, map.origin, !has_enough_servers(map)};
         continue;
       }
       const std::string names =
@@ -105,6 +110,19 @@ class RestoreSubmission {
                 .tables = manifest_.tables};
     verifier_.emplace(cluster_, location, manifest_, [this] { return list_reachable_servers(); });
     row_counts_ = verifier_->verify_files();
+  }
+
+  /// The only reachable copy may be on a server that was down when its path was reused.
+  void check_catalog_entry(EtcdClient& etcd) const {
+    const auto catalog = read_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey);
+    const CatalogEntry* entry = find_element(catalog.checkpoints, request_.location, &CatalogEntry::directory);
+    if (entry == nullptr || !entry->is_saved() || entry->holders.empty() || entry->id == CheckpointId{} ||
+        entry->id == manifest_.id || entry->unix_time_s < manifest_.unix_time_s)
+      return;
+    throw_error(StatusCode::kConflict,
+                "the reachable files in {:?} are of {}, but the catalog lists another checkpoint there, of {}; start "
+                "its holders, or move these files to another path",
+                request_.location, format_unix_time(manifest_.unix_time_s), format_unix_time(entry->unix_time_s));
   }
 
   /// The managers still report a server that has just ended as reachable.
@@ -201,11 +219,35 @@ class RestoreSubmission {
 
   // Invariant: the files exist when the cluster is replaced. The stored request keeps the managers from removing them
   // as expired, which they may have done since the verification.
-  bool try_replace_cluster(EtcdClient& etcd, const std::string& stored_record, const ClusterMap& map) {
-    write_record(etcd, RestoreRequest::kKey, request_);
+  bool try_replace_cluster(EtcdClient& etcd, const std::string& stored_record, const ClusterMap& map,
+                           uint64_t previous_restore_id) {
+    if (!try_store_request(etcd, previous_restore_id)) return false;
     if (verifier_) verifier_->check_files_exist();
     verifier_.reset();  // A retry must be quick, or the map might change again.
-    return replace_stored_cluster(etcd, stored_record, map, {});
+    if (!replace_stored_cluster(etcd, stored_record, map, {})) return false;
+    try_store_request(etcd, request_.id);  // Another command may have overwritten it before the transaction.
+    return true;
+  }
+
+  /// Invariant: a command that has lost to another does not overwrite the request that the managers carry out. It
+  /// writes only in the generation in which the stored map has `restore_id`, and otherwise returns false.
+  bool try_store_request(EtcdClient& etcd, uint64_t restore_id) const {
+    const auto read_token = [&] {
+      const StoreResult token = etcd.read_record(kEtcdGenerationKey);
+      throw_if_error(token.status);
+      return token.value;
+    };
+    const std::string token = read_token();
+    if (decode_stored_map(etcd.read_record(kMapKey)).map.origin.restore_id != restore_id) return false;
+    EtcdClient conditional_etcd(cluster_, options_.timeout);
+    conditional_etcd.require_generation(token);
+    try {
+      write_record(conditional_etcd, RestoreRequest::kKey, request_);
+    } catch (const Error&) {
+      if (read_token() == token) throw;
+      return false;
+    }
+    return true;
   }
 
   const ClusterFile& cluster_;

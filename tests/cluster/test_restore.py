@@ -286,6 +286,33 @@ def test_stalled_command_does_not_replace_the_cluster_of_a_later_restore(namespa
     assert run_trainer(cluster) == 7
 
 
+def test_one_of_several_simultaneous_restores_succeeds(namespace_cluster):
+    cluster = namespace_cluster
+    location = start_cluster(cluster, thread_count=1)
+    save_step_5_and_train_to_10(cluster, location)
+    for _ in range(5):
+        restores = [start_restore(cluster, location) for _ in range(4)]
+        assert 0 in [restore.wait(2 * TIMEOUT_S) for restore in restores]
+        assert run_trainer(cluster, 1) == 6
+
+
+def test_old_files_at_a_reused_path_are_not_restored(namespace_cluster):
+    cluster = namespace_cluster
+    location = start_cluster(cluster, "local", thread_count=1)
+    save_step_5_and_train_to_10(cluster, location)
+    old_files = cluster.hosts["client"].directory / "saved"  # The command's own disk.
+    shutil.copytree(cluster.hosts["server-0"].directory / "saved", old_files)
+    for name in cluster.servers:
+        shutil.rmtree(cluster.hosts[name].directory / "saved")
+    cluster.run_command("checkpoint", "--output", location)
+    arguments = ["restore", location, "--cluster", cluster.source_file]
+    assert "but another of" in get_error(*arguments, cwd=old_files.parent)
+    for name in cluster.servers:
+        shutil.rmtree(cluster.hosts[name].directory / "saved")
+    assert "the catalog lists another" in get_error(*arguments, cwd=old_files.parent)
+    assert run_trainer(cluster) == 10
+
+
 def test_verification_of_local_files_needs_no_running_node(namespace_cluster):
     namespace_cluster.configure_nodes()
     location = Path(__file__).parent / "format_1" / "checkpoint"
