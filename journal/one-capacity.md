@@ -47,3 +47,9 @@ If all members of a range get SIGTERM and no other server has room, the range is
 `test_range_that_no_other_disk_can_take_is_saved_by_its_members`. Another program can still fill the disk, so a save still retries.
 
 **Tests.** `tests/cluster/test_disk_limit.py`.
+
+## The ratio with local checkpoints
+
+It was 2 + 3 with memory durability. On the stress test's shared disk that cut the memory limit from 100 to 76 MiB, so three neighbours could no longer drain. Only four copies last: the save, two checkpoints and
+the next one. But with a ratio of 4, the third checkpoint of a full server failed, because a checkpoint also leaves a twentieth of the disk free. The ratio is 4.5, and
+`test_full_server_has_space_for_local_checkpoints_a_stop_and_a_restart` checks it without pushes during the checkpoints.

@@ -31,14 +31,19 @@ bool has_periodic_checkpoints_on(dev_t device, const ClusterFile& cluster) {
   return cluster.checkpoint_interval_s > 0 && read_device(cluster.checkpoint_directory) == device;
 }
 
-uint64_t compute_disk_to_memory_ratio(const ClusterFile& cluster, dev_t device) {
+double compute_disk_to_memory_ratio(const ClusterFile& cluster, dev_t device) {
   // With disk durability, a replica's file doubles before its next snapshot, and a recovery keeps the earlier files.
-  const uint64_t ratio = cluster.durability == Durability::kDisk ? 5 : 2;
+  const double ratio = cluster.durability == Durability::kDisk ? 5 : 2;
   if (!has_periodic_checkpoints_on(device, cluster)) return ratio;
+  // With memory durability a save needs its second copy only briefly, and the checkpoint in progress yields to it.
+  // The half is for the twentieth of the disk that a checkpoint leaves free, and for the pushes during it.
+  if (cluster.durability == Durability::kMemory && cluster.checkpoint_storage == CheckpointStorage::kLocal)
+    return ratio + kRetainedCheckpointCount + 0.5;
   const uint64_t checkpoint_count = kRetainedCheckpointCount + 1;
   const uint64_t replicas_per_copy =
       cluster.checkpoint_storage == CheckpointStorage::kShared ? cluster.replica_count : 1;
-  return ratio + (checkpoint_count + replicas_per_copy - 1) / replicas_per_copy;
+  const uint64_t copy_count = (checkpoint_count + replicas_per_copy - 1) / replicas_per_copy;
+  return ratio + static_cast<double>(copy_count);
 }
 
 uint64_t read_available_bytes(const DataDirectoryLock& directory) {
@@ -154,7 +159,7 @@ uint64_t Capacity::get_disk_limit_bytes() const {
 }
 
 void Capacity::apply_disk_limit() {
-  memory_.set_savable_bytes(get_disk_limit_bytes() / disk_to_memory_ratio_);
+  memory_.set_savable_bytes(static_cast<uint64_t>(static_cast<double>(get_disk_limit_bytes()) / disk_to_memory_ratio_));
   const uint64_t limit_bytes = memory_.get_usage().limit_bytes;
   const auto [smaller, larger] = std::minmax(limit_bytes, logged_limit_bytes_);
   if (larger - smaller <= larger / 16) return;

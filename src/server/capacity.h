@@ -51,7 +51,7 @@ class Capacity {
   MemorySource& memory_;
   const DataDirectoryLock& directory_;
   SpaceReservation reservation_;
-  uint64_t disk_to_memory_ratio_;
+  double disk_to_memory_ratio_;
   uint64_t inherited_bytes_;  // Of the files in the server's own directory.
   uint64_t initial_free_bytes_;
   uint64_t available_bytes_;  // To all servers of the file system together.

@@ -249,6 +249,45 @@ def test_servers_on_one_file_system_share_its_space(namespace_cluster, has_perio
     assert min(list_memory_limits(cluster.get_status())) > 19 << 20
 
 
+def test_full_server_has_space_for_local_checkpoints_a_stop_and_a_restart(namespace_cluster):
+    cluster = namespace_cluster
+    directory = cluster.directory / "disk"
+    directory.mkdir()
+    options = ["--checkpoint-dir", directory / "checkpoints", "--checkpoint-interval=1"]
+    configure_nodes(cluster, *options, ranges=6, thread_count=1)
+    for name in cluster.servers:
+        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", "size=400M", "none", directory)
+        cluster.node_commands[name].append(f"--data-dir={directory / 'data'}")
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
+    row_count = 0
+    with contextlib.suppress(chainps.ResourceExhaustedError), chainps.connect(cluster.file) as client:
+        table = client.create_table("item", DIM)
+        while True:
+            table.assign(np.arange(row_count, row_count + 1000), np.ones((1000, DIM), np.float32))
+            row_count += 1000
+    assert row_count * DIM * 4 >= 82 * 2**20  # Over a fifth of the disk.
+
+    def wait_for_checkpoints(count):
+        directories = set()
+        while len(directories) < count:
+            status = cluster.wait_for_status(
+                lambda status: status["checkpoint_error"] or status["checkpoint"]["directory"] not in directories
+            )
+            assert status["checkpoint_error"] is None
+            directories.add(status["checkpoint"]["directory"])
+
+    cluster.wait_for_status(lambda status: status.get("checkpoint"))
+    wait_for_checkpoints(5)  # The first two may have begun before the last rows.
+    cluster.run_command("stop")
+    assert [cluster.processes[name].wait(TIMEOUT_S) for name in cluster.servers] == [0] * 3
+    cluster.start_nodes(*cluster.servers)
+    cluster.wait_for_status(lambda status: status["healthy"] and not status["awaits_checkpoint"])
+    with chainps.connect(cluster.file) as client:
+        table = client.get_table("item")
+        assert all((table.pull(ids) == 1).all() for ids in np.array_split(np.arange(row_count), 20))
+
+
 def test_checkpoints_leave_the_space_of_a_save(namespace_cluster):
     cluster = namespace_cluster
     directory = configure_shared_disk(cluster, 6 * TIGHT_DISK_MIB)
