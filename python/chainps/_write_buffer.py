@@ -14,12 +14,14 @@ from chainps.client import Client
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Rows
 
+STATE_KINDS = (WriteKind.ASSIGN_STATE, WriteKind.REPLACE_STATE)
+
 
 class BufferedWrite(NamedTuple):
     table: _native.Table
     ids: NDArray[np.uint64]  # Distinct and ascending.
     values: Rows  # A row for each id.
-    kind: WriteKind  # ASSIGN, ASSIGN_STATE or TRANSFORM.
+    kind: WriteKind
 
 
 @contextlib.contextmanager
@@ -53,8 +55,8 @@ class _OverlaySession:
                 if kind == WriteKind.TRANSFORM:
                     scales, offsets = np.split(values, 2, axis=1)
                     rows[indices] = scales.astype(np.float64) * rows[indices] + offsets
-                elif kind == WriteKind.ASSIGN:
-                    rows[indices] = values
+                elif kind not in STATE_KINDS:
+                    rows[indices] = values[:, -rows.shape[1] :]  # The expected values of a comparison come first.
             output.flat[:] = rows.ravel()[: output.size]
 
     def pull_async(self, pulls: Sequence["_native.Pull"]) -> _native.Future:
@@ -66,8 +68,10 @@ class _OverlaySession:
         for table, ids, output in pulls:
             states = output.reshape(ids.size, output.shape[-1])
             for indices, values, kind in self._find_writes(table, ids.ravel()):
-                if kind != WriteKind.TRANSFORM:
-                    states[indices] = table.get_spec().compute_initial_state() if kind == WriteKind.ASSIGN else values
+                if kind == WriteKind.ASSIGN:
+                    states[indices] = table.get_spec().compute_initial_state()
+                elif kind in STATE_KINDS:
+                    states[indices] = values[:, -states.shape[1] :]
 
     def list_ids(self, table: _native.Table, timeout: float | None) -> NDArray[np.uint64]:
         written_ids = [write.ids for write in self._writes if write.table.get_id() == table.get_id()]
@@ -114,9 +118,11 @@ class _BufferingSession(_OverlaySession):
             raise InvalidArgumentError(f"values of {spec.name!r} must be finite, got {values[~np.isfinite(values)][0]}")
         if spec.tensor_shape and int(ids.max()) * spec.dim >= math.prod(spec.tensor_shape):
             raise InvalidArgumentError(f"ids of the tensor {spec.name!r} must select its blocks, got {ids.max()}")
-        if kind == WriteKind.REPLACE:  # The expected values may be those of the overlay, which rounds differently.
+        # A comparison cannot expect what the overlay only approximates: a transformed value, or FTRL's derived state.
+        earlier_kinds = {write.kind for write in self._writes if write.table.get_id() == table.get_id()}
+        if kind == WriteKind.REPLACE and WriteKind.TRANSFORM in earlier_kinds:
             kind, values = WriteKind.TRANSFORM, np.pad(values[:, spec.dim :], ((0, 0), (spec.dim, 0)))
-        elif kind == WriteKind.REPLACE_STATE:
+        elif kind == WriteKind.REPLACE_STATE and earlier_kinds and spec.optimizer.get_name() == "ftrl":
             kind, values = WriteKind.ASSIGN_STATE, values[:, spec.get_state_dim() :]
         ids, indices = np.unique(ids[::-1], return_index=True)  # Of duplicate ids, the last is used.
         self._writes.append(BufferedWrite(table, ids, values[::-1][indices], kind))

@@ -283,6 +283,47 @@ def test_restart_that_omits_the_saved_call_is_refused(cluster, name):
             next(resume(client, {}).iterate_batches(range(1)))
 
 
+def test_finished_job_is_extended_by_calling_its_last_key_before_the_loop(cluster, name):
+    with cluster.connect(name) as client:
+        job = resume(client, {"model": (model := CounterPair(client, name, is_dense=False))})
+        train_epoch(job, model)
+        job.run_once("last", lambda: model.scale_weights(10))
+        with pytest.raises(chainps.ConflictError, match="call that key before the loop"):
+            train_epoch(resume(client, {"model": model}), model, 1)
+        job = resume(client, {"model": model})
+        assert not job.run_once("last", print)
+        for epoch in range(job.epoch, 2):
+            train_epoch(job, model, epoch)
+        assert model() == [22, 22]
+
+
+def test_new_call_after_a_restart_has_stopped_early_is_refused(cluster, name):
+    with cluster.connect(name) as client:
+        job = resume(client, {"model": (model := CounterPair(client, name, is_dense=False))})
+        for epoch in range(2):
+            train_epoch(job, model, epoch)
+        train_epoch(job := resume(client, {"model": model}), model, 0)
+        with pytest.raises(chainps.ConflictError, match="follows a repeated epoch"):
+            job.run_once("best", lambda: load_counter(model, 7.0))
+        train_epoch(job, model, 1)
+        assert model() == [4, 4]
+
+
+def test_load_keeps_a_push_that_precedes_its_commit(cluster, client, name, monkeypatch):
+    def push_and_commit(*arguments):
+        client.get_table(name).push([0], [[-1]])
+        client.flush()
+        commit_snapshot(*arguments)
+
+    commit_snapshot = JobStore.commit_snapshot
+    monkeypatch.setattr(JobStore, "commit_snapshot", push_and_commit)
+    with cluster.connect(name) as job_client:
+        model = Embedding(2, 1, client=job_client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
+        with pytest.raises(chainps.ConflictError, match="another worker"):
+            resume(job_client, {}).run_once("load", lambda: model.load_state_dict({"weight": torch.full((2, 1), 7.0)}))
+    assert read_counts(cluster, name, 2) == [1, 7]
+
+
 def test_new_call_before_the_position_keeps_that_position(cluster, name):
     for attempt in range(3):
         with open_attempt(cluster, name) as client:

@@ -127,17 +127,17 @@ def test_frozen_table_that_is_recreated_before_resume_gets_its_whole_initializat
 
 
 def test_write_to_a_table_that_another_client_has_recreated_is_not_skipped(cluster, client, name):
-    for epochs in ([0, 1], [0]):
+    for _ in range(2):
         with cluster.connect(name) as job_client:
             model, job = build_counter(job_client, name), resume(job_client, {})
-            for epoch in epochs:
-                for _ in job.iterate_batches(range(1), epoch=epoch):
+            for epoch in range(2):
+                for _batch in job.iterate_batches(range(1), epoch=epoch):
                     increment_counter(model)
-            if not job.is_new:
-                client.drop_table(name)
-                model = build_counter(job_client, name)
-                model.load_state_dict({"weight": torch.ones(2, 1)})
-                model.weight.data.mul_(10)
+                if not job.is_new and epoch == 0:
+                    client.drop_table(name)
+                    model = build_counter(job_client, name)
+                    model.load_state_dict({"weight": torch.ones(2, 1)})
+                    model.weight.data.mul_(10)
     assert read_counts(cluster, name) == [10, 10]
 
 

@@ -11,9 +11,8 @@ import torch
 from torch import distributed
 
 from chainps._arguments import check_type, convert_integer, convert_string
-from chainps._native import WriteKind
 from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, ProgressRecorder, PushWindow
-from chainps._write_buffer import BufferedWrite, buffer_writes
+from chainps._write_buffer import STATE_KINDS, BufferedWrite, buffer_writes
 from chainps.client import Client
 from chainps.errors import ConflictError, Error, InvalidArgumentError, UnsupportedOperationError
 from chainps.torch.batches import EpochBatches, prefetch_batches
@@ -184,6 +183,11 @@ class Job:
             if self._is_before_position and key == record.position_key:
                 self._restore_objects(reaches_position=True)
             return False
+        if self._is_before_position and self.name in self._client._close_errors:
+            raise ConflictError(
+                f"run_once({key!r}) is new, but follows a repeated epoch before the saved position of job "
+                f"{self.name!r}, as after early stopping; begin the loop with job.epoch, or call it before the loop"
+            )
         if self._is_before_position:
             self._restore_objects(reaches_position=False)
         else:
@@ -240,7 +244,7 @@ class Job:
                 client.sync()  # Each Dense pulls its values again.
             raise
         self._gate.buffered_loads = None
-        value_names = {write.table.get_spec().name for write in writes if write.kind != WriteKind.ASSIGN_STATE}
+        value_names = {write.table.get_spec().name for write in writes if write.kind not in STATE_KINDS}
         return writes, self._ranks.gather_values(loaded_tables & value_names)[0]
 
     def _describe_structure(self) -> dict[str, object]:
@@ -300,7 +304,8 @@ class Job:
         if self._is_before_position and record.position_key is not None:
             raise ConflictError(
                 f"job {self.name!r} was saved in run_once({record.position_key!r}), which this run has not called "
-                f"before the new batches of epoch {epoch}; call it unconditionally"
+                f"before the new batches of epoch {epoch}; call it unconditionally. To extend a finished job, call "
+                "that key before the loop, and a new one after it"
             )
         self._check_loads(include_earlier=True)
         self._is_before_position = False
