@@ -55,7 +55,7 @@ class HandoverRun {
     const CheckpointCatalog catalog = catalog_;
     const HandoverServers servers(map, catalog);
     CheckpointHandover handover(scenario_.raw_client.get_loop(), [&](const Condition& condition) {
-      scenario_.scheduler.run_for(random_.draw_duration(0us, 2ms));
+      scenario_.scheduler.run_for(random_.draw_duration(10us, 2ms));
       interrupt();
       scenario_.wait_until("the answers of the servers", condition);
     });
