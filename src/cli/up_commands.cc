@@ -15,6 +15,7 @@
 #include "cli/termination.h"
 #include "launcher/local_cluster.h"
 #include "os/file.h"
+#include "wire/codec.h"
 
 namespace chainps {
 namespace {
@@ -134,8 +135,20 @@ void run_up(const UpArguments& arguments) {
 
 /// Gives each option that `command` omits the value that it had at the previous start.
 void inherit_options(const CLI::App& command, UpArguments& arguments) {
-  const std::optional<ClusterRecord> record = ClusterRecord::read(arguments.data_directory);
+  std::optional<ClusterRecord> record = ClusterRecord::read(arguments.data_directory);
   if (!record || record->options.is_temporary || arguments.options.is_temporary) return;
+  // The user may have edited the cluster file.
+  if (const auto path = std::filesystem::path(arguments.data_directory) / kClusterFileName;
+      record->has_model() && record->format_version == kStoredFormatVersion && exists(path)) {
+    const ClusterFile cluster = ClusterFile::read(path);
+    record->options.server_count = cluster.server_count;
+    record->options.range_count = cluster.range_count;
+    record->options.replica_count = cluster.replica_count;
+    record->options.shuffles_tokens = cluster.shuffles_tokens;
+    record->options.durability = cluster.durability;
+    record->options.encryption = cluster.encryption;
+    record->options.checkpoint_interval_s = cluster.checkpoint_interval_s;
+  }
   const auto inherit_option = [&](const char* name, auto LocalClusterOptions::* member) {
     if (command.count(name) == 0) arguments.options.*member = record->options.*member;
   };
@@ -176,7 +189,8 @@ void add_up_commands(CLI::App& app) {
   add_count_option(up, "--spares", options.spare_count, 0, kMaxSpareCount, "Idle servers that replace failed ones");
   add_server_resource_options(up, options.thread_count, options.memory_limit_bytes);
   add_disk_limit_option(up, options.disk_limit_bytes);
-  up.add_flag("--shuffle-tokens", options.shuffles_tokens, "Spread repairs over all servers, at a cost in balance");
+  up.add_flag("--shuffle-tokens", options.shuffles_tokens,
+              "Let each repair read from more servers, at a cost in CPU time");
   add_encryption_option(up, options.encryption);
   add_durability_option(up, options.durability);
   up.add_option("--restore", options.restore_directory, "Replace the model by this checkpoint")->type_name("DIR");

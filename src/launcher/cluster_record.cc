@@ -29,8 +29,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalClusterOptions, server_coun
                                                 disk_limit_bytes, encryption, durability, server_cpus, server_arguments,
                                                 executable, is_temporary, checkpoint_interval_s, allows_unsaved_model,
                                                 is_detached, is_launcher_dedicated)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, format_version, options, phase, pending_checkpoint, boot_id,
-                                   directory_id, nodes, has_recovery_backup)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, format_version, options, phase, pending_checkpoint,
+                                                boot_id, directory_id, nodes, is_copy, has_recovery_backup)
 
 constexpr const char* kRecordFileName = "processes.json";
 constexpr const char* kLauncherKey = "owner";
@@ -44,6 +44,7 @@ std::optional<ClusterRecord> ClusterRecord::read(const std::filesystem::path& da
     if (json["format_version"] > kStoredFormatVersion)
       throw_error(StatusCode::kInvalidArgument, "a later release of chainps has written '{}'", path.string());
     auto record = json.get<ClusterRecord>();
+    json.at("phase").get_to(record.phase);  // Its default would delete the model.
     json.at(kLauncherKey).get_to(record.launcher);
     return record;
   } catch (const nlohmann::json::exception& error) {

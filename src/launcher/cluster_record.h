@@ -71,7 +71,8 @@ struct ClusterRecord {
   std::string directory_id;                  // Of the data directory that the processes were started in.
   ProcessId launcher;                        // The process that started the cluster, and holds its port reservations.
   std::vector<LocalNode> nodes;              // Empty until their addresses have been chosen.
-  bool has_recovery_backup = false;          // See migration.h.
+  bool is_copy = false;              // The catalog may list checkpoints that belong to the original of this directory.
+  bool has_recovery_backup = false;  // See migration.h.
 
   /// Returns nothing if no cluster was ever started in `data_directory`.
   static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);

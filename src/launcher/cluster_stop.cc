@@ -32,6 +32,7 @@ bool lacks_nodes_for_checkpoint(const ClusterFile& cluster, const ClusterRecord&
            (node != nullptr ? is_running(node->process)
                             : server.is_reachable || status.map.is_available(server.info.id));
   };
+  if (status.restore) return true;
   if (status.map.ranges.empty()) return !has_running_node(record, NodeRole::kServer);
   return std::ranges::any_of(status.map.ranges, [&](const RangeConfig& range) {
     return std::ranges::none_of(status.servers, [&, ids = range.list_referenced_servers()](const ServerStatus& server) {
@@ -64,17 +65,27 @@ void restart_required_nodes(const fs::path& data_directory, const ClusterFile& c
   write_warning("cannot restart the nodes that have ended: {}", error.what());
 }
 
+/// A restore that waits for its servers has no rows yet, and continues at the next start.
+bool is_restore_waiting(const ClusterFile& cluster) try {
+  const StatusResponse status = fetch_status(cluster, kStatusTimeout);
+  return status.restore && status.map.ranges.empty();
+} catch (const Error&) {
+  return false;
+}
+
 /// Returns an error if it is not known that the servers have saved the model.
 Status stop_servers(const ClusterFile& cluster, const ClusterRecord& record, Duration timeout,
                     std::span<const ServerExit> server_exits) {
   Status status{StatusCode::kUnavailable, has_running_node(record) ? "no manager runs" : "its nodes had crashed"};
   try {
     if (has_running_node(record, NodeRole::kManager)) {
-      stop_all_servers(cluster, has_running_node(record, NodeRole::kServer) ? timeout : kSignalledTimeout);
+      if (!is_restore_waiting(cluster))
+        stop_all_servers(cluster, has_running_node(record, NodeRole::kServer) ? timeout : kSignalledTimeout);
       return {};
     }
   } catch (const Error& error) {
     if (error.get_code() == StatusCode::kIoError) throw;  // A server retries its save, and needs the managers.
+    if (is_restore_waiting(cluster)) return {};           // The managers had not noticed it yet.
     status = error.get_status();
   }
   stop_own_servers(record);
@@ -95,7 +106,7 @@ Status stop_servers(const ClusterFile& cluster, const ClusterRecord& record, Dur
 
 fs::path take_checkpoint(const ClusterFile& cluster, const fs::path& directory, Duration timeout,
                          const std::function<bool()>& is_cancelled) {
-  if (is_cancelled()) throw_error(StatusCode::kCancelled, "the nodes that it needs have stopped");
+  if (is_cancelled()) throw_error(StatusCode::kCancelled, "the nodes that it needs are not serving");
   std::stop_source cancellation;
   const std::jthread monitor = start_polling_thread("watch the nodes", [&](const std::stop_token&) {
     if (is_cancelled()) cancellation.request_stop();

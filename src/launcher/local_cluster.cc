@@ -12,6 +12,7 @@
 #include "launcher/migration.h"
 #include "launcher/node_processes.h"
 #include "launcher/readiness.h"
+#include "manager/etcd_records.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"
 #include "wire/codec.h"
@@ -59,6 +60,28 @@ std::optional<ClusterRecord> take_over_directory(const fs::path& data_directory)
 auto get_layout(const LocalClusterOptions& options) {
   return std::tie(options.server_count, options.spare_count, options.range_count, options.replica_count,
                   options.shuffles_tokens, options.durability);
+}
+
+/// Throws unless the checkpoint is intact, and fits the memory of a cluster with `options`.
+void verify_checkpoint(const fs::path& data_directory, const fs::path& directory, const LocalClusterOptions& options) {
+  const ClusterFile cluster{.secret_file = data_directory / ClusterFile{}.secret_file,
+                            .replica_count = options.replica_count};
+  create_secret_file(cluster.secret_file);  // The request reads it, although it connects to no node.
+  request_restore(cluster, {.location = directory,
+                            .server_count = options.server_count,
+                            .range_count = options.range_count,
+                            .memory_limit_bytes = choose_memory_limit(options),
+                            .is_offline = true,
+                            .verifies_only = true});
+}
+
+/// Invariant: a copy of a data directory expires none of the checkpoints that it shares with the original.
+void keep_inherited_checkpoints(const ClusterFile& cluster) {
+  EtcdClient etcd(cluster, kCheckpointTimeout);
+  update_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey, [](CheckpointCatalog& catalog) {
+    std::erase_if(catalog.checkpoints, std::not_fn(&CatalogEntry::is_saved));
+    for (CatalogEntry& entry : catalog.checkpoints) entry.origin = CheckpointOrigin::kManual;
+  });
 }
 
 std::string format_restore_advice(const fs::path& data_directory, const fs::path& checkpoint) {
@@ -126,7 +149,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
     throw_error(StatusCode::kDataLoss, "the cluster in data directory {} has crashed, and its model is lost.\n{}",
                 quote_shell_word(directory), format_restore_advice(directory, record.pending_checkpoint));
   }
-  if (!options.restore_directory.empty()) CheckpointDirectory(options.restore_directory).verify_ranges();
+  if (!options.restore_directory.empty()) verify_checkpoint(directory, options.restore_directory, options);
   if (!record.has_model() && record.pending_checkpoint.empty()) remove_node_data(directory, record, NodeRole::kEtcd);
   if (!options.restore_directory.empty()) record.pending_checkpoint = absolute(options.restore_directory);
   if (!options.restore_directory.empty() || !record.has_model()) record.phase = ClusterPhase::kEmpty;
@@ -141,7 +164,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   try {
     if (is_interrupted()) throw_error(StatusCode::kCancelled, "the start was interrupted");
     if (record.has_model() && get_layout(options) != get_layout(record.options))
-      cluster.convert_to_checkpoint(is_interrupted);
+      cluster.convert_to_checkpoint(options, is_interrupted);
     if (!record.has_model()) remove_node_data(directory, record, NodeRole::kServer);
     const fs::path executable = std::exchange(record.options, options).executable;
     record.options.executable = executable;
@@ -168,7 +191,8 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
 
 // Invariant: the checkpoint has every acknowledged push. Workers may still be waiting at the cluster's addresses, so
 // these nodes have a secret of their own.
-void LocalCluster::convert_to_checkpoint(const std::function<bool()>& is_interrupted) {
+void LocalCluster::convert_to_checkpoint(const LocalClusterOptions& new_options,
+                                         const std::function<bool()>& is_interrupted) {
   ClusterRecord& record = launched_record_;
   record.options.is_detached = false;
   const fs::path path = data_directory_ / "conversion.toml";
@@ -177,12 +201,15 @@ void LocalCluster::convert_to_checkpoint(const std::function<bool()>& is_interru
   cluster.checkpoint_interval_s = 0;
   cluster.write(path);
   StartMonitor monitor{data_directory_, cluster, record.nodes, is_interrupted};
+  monitor.ends_at_restore = true;  // It may never finish with this layout, and its checkpoint has the model.
   start_nodes(path, monitor, /*replaces_model=*/false);
   const auto is_cancelled = [&] {
     return is_interrupted() || !std::ranges::all_of(record.nodes, is_running, &LocalNode::process);
   };
-  record.pending_checkpoint =
-      take_checkpoint(cluster, {}, kCheckpointTimeout, is_cancelled).lexically_proximate(data_directory_);
+  const fs::path checkpoint = monitor.is_restoring ? fs::path(monitor.latest_checkpoint)
+                                                   : take_checkpoint(cluster, {}, kCheckpointTimeout, is_cancelled);
+  verify_checkpoint(data_directory_, checkpoint, new_options);
+  record.pending_checkpoint = checkpoint.lexically_proximate(data_directory_);
   record.phase = ClusterPhase::kEmpty;
   record.write(data_directory_);
   kill_all_nodes(data_directory_, record);
@@ -204,7 +231,12 @@ void LocalCluster::start_nodes(const fs::path& cluster_file, StartMonitor& monit
   if (record.has_model()) record.phase = ClusterPhase::kStarting;
   spawn_nodes(NodeRole::kEtcd);
   // A new etcd preallocates 366 MB, which the servers must not find free when they choose their disk limits.
-  if (replaces_model || (!record.has_model() && !record.options.is_temporary)) monitor.wait_for_etcd();
+  const bool is_new = !record.has_model() && !record.options.is_temporary;
+  const bool shares_checkpoints =
+      record.is_copy && weakly_canonical(monitor.cluster.checkpoint_directory).parent_path() != data_directory_;
+  if (replaces_model || is_new || shares_checkpoints) monitor.wait_for_etcd();
+  if (shares_checkpoints) keep_inherited_checkpoints(monitor.cluster);
+  record.is_copy = false;
   if (replaces_model) {
     const fs::path& checkpoint = record.pending_checkpoint;
     request_restore(monitor.cluster, {.location = checkpoint.empty() ? fs::path() : data_directory_ / checkpoint,
@@ -353,6 +385,9 @@ LocalNode LocalCluster::add_server(bool is_spare) {
   const FileDescriptor lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_started_record();
   ++(is_spare ? record.options.spare_count : record.options.server_count);
+  ClusterFile cluster = ClusterFile::read(get_cluster_file_path());
+  cluster.server_count = record.options.server_count;
+  cluster.write(get_cluster_file_path());
   LocalNode& node = planner_->add_server(record, is_spare);
   spawn_node(get_cluster_file_path(), record, node, !stops_on_destruction_);
   return node;

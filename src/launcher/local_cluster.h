@@ -63,7 +63,7 @@ class LocalCluster {
   // These need the lock of the data directory.
 
   /// Replaces the model by a pending checkpoint of it, which a cluster of any size can load.
-  void convert_to_checkpoint(const std::function<bool()>& is_interrupted);
+  void convert_to_checkpoint(const LocalClusterOptions& new_options, const std::function<bool()>& is_interrupted);
   /// Starts the nodes of `launched_record_`, and returns when they serve.
   void start_nodes(const std::filesystem::path& cluster_file, StartMonitor& monitor, bool replaces_model);
   /// Ends the nodes without a checkpoint.

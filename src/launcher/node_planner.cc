@@ -99,6 +99,11 @@ std::string NodePlanner::reserve_address(const std::string& preferred_address) {
   return try_reserve_address(preferred_address) ? preferred_address : reservations_.emplace_back().get_address();
 }
 
+uint64_t choose_memory_limit(const LocalClusterOptions& options) {
+  return options.memory_limit_bytes > 0 ? options.memory_limit_bytes
+                                        : get_default_memory_limit() / options.server_count;
+}
+
 fs::path get_log_path(const fs::path& data_directory, const LocalNode& node) {
   return data_directory / kLogDirectoryName / (node.name + ".log");
 }
@@ -119,11 +124,9 @@ ProcessSpec make_process_spec(const fs::path& cluster_file, const LocalClusterOp
   }
   const uint32_t thread_count =
       options.thread_count > 0 ? options.thread_count : get_default_thread_count(options.server_count);
-  const uint64_t memory_limit_bytes =
-      options.memory_limit_bytes > 0 ? options.memory_limit_bytes : get_default_memory_limit() / options.server_count;
   command.insert(command.end(),
                  {"--name=" + node.name, "--listen=" + node.address, fmt::format("--threads={}", thread_count),
-                  fmt::format("--memory-limit={}", memory_limit_bytes)});
+                  fmt::format("--memory-limit={}", choose_memory_limit(options))});
   if (options.disk_limit_bytes > 0) command.push_back(fmt::format("--disk-limit={}", options.disk_limit_bytes));
   if (node.is_spare) command.emplace_back("--spare");
   command.insert(command.end(), options.server_arguments.begin(), options.server_arguments.end());

@@ -29,6 +29,7 @@ class NodePlanner {
   std::vector<PortReservation> reservations_;
 };
 
+[[nodiscard]] uint64_t choose_memory_limit(const LocalClusterOptions& options);
 [[nodiscard]] std::filesystem::path get_log_path(const std::filesystem::path& data_directory, const LocalNode& node);
 /// Derives the command of `node`. The record holds no path of the data directory, which can therefore be moved.
 [[nodiscard]] ProcessSpec make_process_spec(const std::filesystem::path& cluster_file,

@@ -39,7 +39,9 @@ void remove_node_files(const fs::path& path) {
 std::optional<ProcessId> clear_foreign_processes(const fs::path& data_directory, ClusterRecord& record) {
   const bool is_same_boot = std::exchange(record.boot_id, read_boot_id()) == read_boot_id();
   const std::string directory_id = get_directory_id(data_directory);
-  if (std::exchange(record.directory_id, directory_id) == directory_id && is_same_boot) return std::nullopt;
+  const bool is_same_directory = std::exchange(record.directory_id, directory_id) == directory_id;
+  record.is_copy = record.is_copy || !is_same_directory;
+  if (is_same_directory && is_same_boot) return std::nullopt;
   const bool runs_elsewhere = is_same_boot && has_running_node(record);
   const ProcessId launcher = std::exchange(record.launcher, {});
   for (LocalNode& node : record.nodes) node.process = {};

@@ -18,6 +18,7 @@ constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kPollInterval = 20ms;
 /// After this time without progress, the user learns what the start waits for.
 constexpr Duration kStallReportDelay = 15s;
+constexpr Duration kMissingFilesTimeout = 20s;
 /// Per server, and far more than an idle one reads.
 constexpr uint64_t kMinProgressBytes = 8 * kMiB;
 
@@ -66,6 +67,24 @@ Status check_serving(const StatusResponse& response, const std::vector<LocalNode
                      response.stalled_ranges.size(), response.stalled_ranges.front().reason);
 }
 
+/// Whether a range lacks files, although no server but those of `nodes`, which have all started, can have them.
+bool lacks_own_files(const StatusResponse& response, const std::vector<LocalNode>& nodes) {
+  const auto is_own = [&](ServerId server) {
+    return find_element(nodes, response.map.find_server(server)->info.name, &LocalNode::name) != nullptr;
+  };
+  const auto lacks_files = [&](const RangeConfig& range) {
+    return range.joiners.empty() && std::ranges::all_of(range.list_referenced_servers(), is_own) &&
+           std::ranges::none_of(range.members, [&](ServerId member) {
+             return find_element(response.servers, member, [](const ServerStatus& server) { return server.info.id; })
+                 ->is_reachable;
+           });
+  };
+  return response.store_status.is_ok() &&
+         std::ranges::count(response.servers, true, &ServerStatus::is_reachable) >=
+             std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role) &&
+         std::ranges::any_of(response.map.ranges, lacks_files);
+}
+
 /// Progress is a change in the result of `get_progress`.
 void wait_for_success(const StartMonitor& monitor, const std::function<Status()>& check,
                       const std::function<uint64_t()>& get_progress) {
@@ -110,9 +129,11 @@ void StartMonitor::wait_until_serving() {
   const auto server_count = std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role);
   uint64_t peak_allocated_bytes = 0;
   uint64_t read_bytes = 0;
-  bool is_restoring = false;
+  uint64_t lack_read_unit_count = 0;
+  TimePoint lack_time = TimePoint::clock::now();  // Since when files are missing, and the servers have read no others.
   const auto check_cluster = [&] {
     if (!is_restoring) read_bytes = count_file_read_bytes(nodes);  // A load that fails reads its files again.
+    const TimePoint previous_lack_time = std::exchange(lack_time, TimePoint::clock::now());
     if (Status status = check_etcd_voters(cluster); !status.is_ok()) return status;
     StatusResponse response;
     try {
@@ -120,13 +141,21 @@ void StartMonitor::wait_until_serving() {
     } catch (const Error& error) {
       return error.get_status();
     }
-    is_restoring = response.restore.has_value();
+    is_restoring = response.restore && !response.restore->location.empty();
     if (response.checkpoint) latest_checkpoint = response.checkpoint->directory;
+    if (is_restoring) latest_checkpoint = response.restore->location;
+    if (is_restoring && ends_at_restore) return Status{};
     uint64_t allocated_bytes = 0;
     for (const ServerStatus& server : response.servers)
       allocated_bytes += server.is_reachable ? server.allocated_bytes : 0;
     peak_allocated_bytes = std::max(peak_allocated_bytes, allocated_bytes);
-    return check_serving(response, nodes);
+    const uint64_t read_unit_count = read_bytes / kMinProgressBytes;
+    if (std::exchange(lack_read_unit_count, read_unit_count) == read_unit_count && lacks_own_files(response, nodes))
+      lack_time = previous_lack_time;
+    Status status = check_serving(response, nodes);
+    if (TimePoint::clock::now() - lack_time >= kMissingFilesTimeout)
+      throw_error(StatusCode::kDataLoss, "the servers' files lack a range: {}", status.message);
+    return status;
   };
   wait_for_success(*this, check_cluster,
                    [&] { return (read_bytes + peak_allocated_bytes) / (kMinProgressBytes * server_count); });

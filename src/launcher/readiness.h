@@ -18,6 +18,8 @@ struct StartMonitor {
   std::function<bool()> is_interrupted;
   Duration stall_timeout = 120s;
   std::string latest_checkpoint;  // Its directory, as the managers last reported it.
+  bool ends_at_restore = false;   // An unfinished restore, of `latest_checkpoint`, ends wait_until_serving().
+  bool is_restoring = false;
 
   /// Returns when every etcd member votes.
   void wait_for_etcd() const;

@@ -600,3 +600,18 @@ def test_up_opens_an_output_behind_a_link_in_the_servers_directory(cluster, tmp_
         cluster.start(*arguments, ranges=3)
         assert push_row(cluster) == 2
         cluster.stop()
+
+
+def test_copy_removes_no_checkpoint_that_it_shares_with_the_original(cluster, tmp_path):
+    original = Cluster(tmp_path / "original")
+    for directory in (original.data_directory, tmp_path / "volume"):
+        directory.mkdir()
+    (original.data_directory / "checkpoints").symlink_to(tmp_path / "volume")
+    original.start()
+    original.stop()
+    (checkpoint,) = (tmp_path / "volume").iterdir()
+    shutil.copytree(original.data_directory, cluster.data_directory, symlinks=True)
+    for _ in range(2):
+        cluster.start()
+        cluster.stop()
+    assert (checkpoint / "manifest.chainps").exists()

@@ -247,17 +247,19 @@ def test_start_without_enough_memory_can_be_ended_and_repeated(cluster, start_pr
         assert (client.get_table("item").pull(ids) == 1).all()
 
 
-def test_up_finishes_an_interrupted_restore(cluster, start_process, tmp_path):
+@pytest.mark.parametrize("ending", ["crash", "down", "other layout"])
+def test_up_finishes_an_interrupted_restore(cluster, start_process, tmp_path, ending):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
     cluster.run_command("checkpoint", "--output", tmp_path / "saved")
     push_row(cluster)
     cluster.run_command("stop")
-    restore = start_process("chainps", "restore", tmp_path / "saved", "--cluster", cluster.file)
+    options = ["--servers", 5] if ending == "other layout" else []  # The previous nodes could not finish it.
+    restore = start_process("chainps", "restore", tmp_path / "saved", "--cluster", cluster.file, *options)
     wait_until(lambda: "Start the servers" in restore.log_file.read_text())
     restore.kill()
-    crash_cluster(cluster)
-    run_up(cluster)
+    crash_cluster(cluster) if ending == "crash" else cluster.stop()
+    run_up(cluster, *(["--servers", 4] if options else []))
     assert push_row(cluster) == 2
 
 
@@ -315,7 +317,7 @@ def test_stop_before_the_next_checkpoint_loses_nothing_on_small_disks(namespace_
         for directory in directories:
             original = directory.rename(tmp_path / directory.name)
             directory.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", directory], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=25m", "tmpfs", directory], check=True)
             stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
             shutil.copytree(original, directory, dirs_exist_ok=True)
         block_checkpoints(cluster)
@@ -328,16 +330,46 @@ def test_stop_before_the_next_checkpoint_loses_nothing_on_small_disks(namespace_
             assert (client.get_table("item").pull(ids) == 1).all()
 
 
-def test_restore_without_enough_memory_says_so_and_continues_with_more(cluster, start_process, tmp_path):
-    cluster.start("--threads", 1, ranges=3)
+@pytest.mark.parametrize("restores", [False, True])
+def test_layout_that_cannot_hold_the_model_is_refused_and_changes_nothing(cluster, tmp_path, restores):
+    cluster.start("--threads", 1, "--memory-limit", "48MiB", servers=6, ranges=6)
     ids = np.arange(300_000)
     with chainps.connect(cluster.file) as client:
         client.create_table("item", 32).assign(ids, np.ones((len(ids), 32), np.float32))
     cluster.stop("--output", tmp_path / "saved")
-    up = start_nodes(cluster, start_process, "--restore", tmp_path / "saved", "--memory-limit", "20MiB")
-    wait_until(lambda: "memory" in up.log_file.read_text())
-    up.terminate()
-    assert up.wait(TIMEOUT_S) == 1
-    run_up(cluster, "--memory-limit", "256MiB")
+    options = ["--servers", 3, "--memory-limit", "20MiB", *(["--restore", tmp_path / "saved"] if restores else [])]
+    assert "memory" in run_up(cluster, *options, expect_success=False).stderr
+    run_up(cluster)
+    assert len(list_servers(cluster.get_status(), "serving")) == 6
     with chainps.connect(cluster.file) as client:
         assert (client.get_table("item").pull(ids) == 1).all()
+
+
+def test_up_without_the_files_fails_before_its_stall_timeout(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.data_directory / "servers")
+    assert "--restore" in run_up(cluster, expect_success=False, timeout=TIMEOUT_S).stderr
+
+
+def test_edit_of_the_durability_in_the_cluster_file_applies(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    cluster.stop()
+    cluster.file.write_text(cluster.file.read_text().replace("'memory'", "'disk'"))
+    for value in (2, 3):
+        run_up(cluster)
+        assert push_row(cluster) == value
+        crash_cluster(cluster)
+
+
+@pytest.mark.xfail(reason="without a map, only the stall timeout ends the start", raises=subprocess.TimeoutExpired)
+def test_up_reports_a_lost_model_promptly_after_etcd_was_wiped(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    crash_cluster(cluster)
+    for path in cluster.data_directory.glob("etcd/etcd-?"):
+        shutil.rmtree(path)
+    result = run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False, timeout=30)
+    assert "--restore" in result.stderr

@@ -5,6 +5,7 @@
 #include "membership/cluster_status.h"
 #include "membership/stored_record.h"
 #include "ring/placement.h"
+#include "runtime/trace.h"
 
 namespace chainps::simulation {
 
