@@ -10,8 +10,6 @@ import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
 from harness import Cluster, call_etcd, get_error, list_pids, read_cluster_file, run_chainps, wait_until
 
-import chainps
-
 
 class Deployment(Cluster):
     def __init__(self, directory, start_process, reserve_ports):
