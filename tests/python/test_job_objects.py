@@ -167,6 +167,14 @@ def test_new_rate_that_only_a_scheduler_has_at_the_start_is_refused(cluster, nam
     train(1, 1)
 
 
+@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change may be that of the scheduler's step")
+def test_new_rate_that_precedes_a_scheduler_step_is_kept_or_refused(run_program):
+    run_program(step_scheduler, has_crash=True)
+    with contextlib.suppress(chainps.ConflictError):
+        assert run_program(step_scheduler, setup=lambda _, objects: set_rates(objects, 10))[0] == 33
+
+
 def test_restore_hyperparameters_ignores_a_new_argument(run_program):
     run_program(has_crash=True)
     assert run_program(lr=10, restore_hyperparameters=True) == [6, 6]

@@ -1,5 +1,6 @@
 """Outside its batches, a job writes to the servers only in `run_once`, which is atomic."""
 
+import contextlib
 import copy
 import itertools
 
@@ -309,19 +310,47 @@ def test_new_call_after_a_restart_has_stopped_early_is_refused(cluster, name):
         assert model() == [4, 4]
 
 
-def test_load_keeps_a_push_that_precedes_its_commit(cluster, client, name, monkeypatch):
+def load_during_a_push(cluster, name, monkeypatch, *, has_edit=False, has_crash=False):
+    """Another worker adds 1 to row 0 after the last check of a load of sevens."""
+
+    def load_state():
+        if has_edit:
+            model.weight.data.add_(2)
+        model.load_state_dict({"weight": torch.full((2, 1), 7.0)})
+
     def push_and_commit(*arguments):
-        client.get_table(name).push([0], [[-1]])
-        client.flush()
+        with cluster.connect() as other_client:
+            other_client.get_table(name).push([0], [[-1]])
         commit_snapshot(*arguments)
 
     commit_snapshot = JobStore.commit_snapshot
-    monkeypatch.setattr(JobStore, "commit_snapshot", push_and_commit)
-    with cluster.connect(name) as job_client:
-        model = Embedding(2, 1, client=job_client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
-        with pytest.raises(chainps.ConflictError, match="another worker"):
-            resume(job_client, {}).run_once("load", lambda: model.load_state_dict({"weight": torch.full((2, 1), 7.0)}))
+    with monkeypatch.context() as patch, open_attempt(cluster, name) as client:
+        patch.setattr(JobStore, "commit_snapshot", push_and_commit)
+        if has_crash:
+            patch.setattr(np, "load", crash_if)  # Precedes each staged write.
+        model = Embedding(2, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros())
+        resume(client, {}).run_once("load", load_state)
+
+
+def test_load_keeps_a_push_that_precedes_its_commit(cluster, name, monkeypatch):
+    with pytest.raises(chainps.ConflictError, match="another worker"):
+        load_during_a_push(cluster, name, monkeypatch)
     assert read_counts(cluster, name, 2) == [1, 7]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the load cannot expect the edit's rounded result")
+def test_load_after_an_edit_keeps_a_push_that_precedes_its_commit(cluster, name, monkeypatch):
+    with pytest.raises(chainps.ConflictError, match="another worker"):
+        load_during_a_push(cluster, name, monkeypatch, has_edit=True)
+    assert read_counts(cluster, name, 2) == [3, 7]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the process that has loaded checks for pushes")
+def test_load_that_resume_completes_is_whole_or_reports_a_push(cluster, name, monkeypatch):
+    load_during_a_push(cluster, name, monkeypatch, has_crash=True)
+    with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
+        resume(client, {})
+        assert read_counts(cluster, name, 2) == [8, 7]
 
 
 def test_new_call_before_the_position_keeps_that_position(cluster, name):
