@@ -222,8 +222,9 @@ ReplicaPhase RebuildTarget::get_phase() const {
   if (phase_ != ReplicaPhase::kCopying) return phase_;
   const auto has_crashed = [this](const Step& step) { return server_.map.has_crashed(step.source); };
   if (std::ranges::any_of(steps_, has_crashed)) return ReplicaPhase::kSourceCrashed;
-  const bool is_complete = former_log_ && steps_.empty() && find_awaited_removal() == ServerId{} &&
-                           former_log_->get_durable_index() == former_log_->get_last_index();
+  if (find_awaited_removal() != ServerId{}) return ReplicaPhase::kAwaitsRemoval;
+  const bool is_complete =
+      former_log_ && steps_.empty() && former_log_->get_durable_index() == former_log_->get_last_index();
   return is_complete ? ReplicaPhase::kCaughtUp : ReplicaPhase::kCopying;
 }
 

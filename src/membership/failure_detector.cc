@@ -56,7 +56,7 @@ constexpr Duration kSurveyRequestInterval = 100ms;
 bool needs_decision(const ReplicaReport& report) {
   return report.phase == ReplicaPhase::kCaughtUp || report.phase == ReplicaPhase::kStreamBroken ||
          report.phase == ReplicaPhase::kRebuildFailed || report.phase == ReplicaPhase::kSourceCrashed ||
-         is_out_of_memory(report);
+         report.phase == ReplicaPhase::kAwaitsRemoval || is_out_of_memory(report);
 }
 
 bool has_write_error(const ThreadView& thread) { return !thread.heartbeat.write_error.empty(); }

@@ -276,15 +276,18 @@ class RangePlanner {
 
   [[nodiscard]] std::optional<RangeDecision> plan_rebuild_epoch() const {
     // A target may have given up on a source whose crash verdict has been withdrawn since.
-    if (is_rebuild_running(map_, current_) && !has_reported(current_.rebuild->target, ReplicaPhase::kSourceCrashed))
-      return std::nullopt;
+    const bool is_running =
+        is_rebuild_running(map_, current_) && !has_reported(current_.rebuild->target, ReplicaPhase::kSourceCrashed);
+    if (is_running && !has_reported(current_.rebuild->target, ReplicaPhase::kAwaitsRemoval)) return std::nullopt;
     RangeConfig next = current_;
     next.members.clear();
     next.joiners.clear();
     record_former_members(next);
     prune_repair_state(next);  // The stop files of a removed server may still be readable.
     const RebuildPlan plan = plan_rebuild(map_, next, observations_.stored_replicas);
-    if (!plan.rebuild) return std::nullopt;
+    // The snapshot that the target misses may have been reported since, and is then the most advanced replica.
+    if (!plan.rebuild || (is_running && plan.rebuild->former_member == current_.rebuild->former_member))
+      return std::nullopt;
     // Two old disks are a quorum, so the machines that start together with them get time to report theirs.
     if (plan.skips_absent_disk && observations_.recent_crashes.contains(plan.rebuild->former_member))
       return std::nullopt;

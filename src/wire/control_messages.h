@@ -102,6 +102,7 @@ enum class ReplicaPhase : uint32_t {
   kRebuildFailed,  // A rebuild target or source whose data is incomplete or unreadable.
   kSourceCrashed,  // A joiner or rebuild target that is incomplete, and whose map says that its source crashed.
   kOutOfMemory,    // A joiner that has abandoned its copy for this epoch. It still logs and echoes entries.
+  kAwaitsRemoval,  // A rebuild target: see ReplicaReport::awaited_removal.
 };
 
 struct ReplicaReport {

@@ -258,6 +258,16 @@ TEST_F(MapDecisionTest, FailedRebuildWaitsForALaterFormerMember) {
   EXPECT_EQ(report_phase({1}, ReplicaPhase::kRebuildFailed), "4: [] s1@2 s2@3 s3@3 rebuild s2 from []");
 }
 
+TEST_F(MapDecisionTest, ARebuildThatAwaitsARemovalRestartsOnlyFromALaterReplica) {
+  start_cluster(6);
+  evict_servers({1});
+  evict_servers({2, 3});
+  EXPECT_EQ(admit_server(1), "3: [] s1@2 s2@3 s3@3 rebuild s1 from [s4]");
+  EXPECT_EQ(report_phase({1}, ReplicaPhase::kAwaitsRemoval), "3: [] s1@2 s2@3 s3@3 rebuild s1 from [s4]");
+  EXPECT_EQ(admit_server(2), "3: [] s1@2 s2@3 s3@3 rebuild s1 from [s4]");
+  EXPECT_EQ(report_phase({1}, ReplicaPhase::kAwaitsRemoval), "4: [] s1@2 s2@3 s3@3 rebuild s2 from []");
+}
+
 TEST_F(MapDecisionTest, RangeIsLostOnlyWhenNoReplicaCanReturn) {
   start_cluster(6);
   evict_servers({1, 2, 3});
