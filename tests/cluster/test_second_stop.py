@@ -14,15 +14,19 @@ DIMENSION = 64
 MODEL_BYTES = ROW_COUNT * DIMENSION * 4
 
 
-def start_on_disks_for_one_save(cluster, server_count, syncs_until_checkpoint=False):
-    """The default --disk-limit would refuse this model, but an earlier release may have left it on such disks."""
+def start_on_disks_for_one_save(cluster, server_count, syncs_until_checkpoint=False, has_defaults=False):
+    """The default --disk-limit would refuse this model, but an earlier release may have left it on such disks.
+
+    With `has_defaults`, no node gets an option, and the disks are large enough for the default limit.
+    """
     cluster.configure_nodes(servers=server_count, ranges=4 * server_count, thread_count=4)
-    if not syncs_until_checkpoint:
+    if not syncs_until_checkpoint and not has_defaults:
         for name in cluster.managers:
             cluster.node_commands[name].append("--allow-unsaved-model")
-    disk_bytes = int(1.33 * MODEL_BYTES * 3 / server_count)
+    disk_bytes = int((2.5 if has_defaults else 1.33) * MODEL_BYTES * 3 / server_count)
     for name in cluster.servers:  # The mounts end with the hosts.
-        cluster.node_commands[name].append(f"--disk-limit={2 * disk_bytes}")
+        if not has_defaults:
+            cluster.node_commands[name].append(f"--disk-limit={2 * disk_bytes}")
         directory = cluster.get_data_directory(name)
         directory.mkdir(parents=True)
         cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", f"size={disk_bytes}", "none", directory)
@@ -44,10 +48,10 @@ def downgrade_stop_markers(cluster):
             marker.rename(marker.with_name("-".join([*fields[:2], "0", *fields[3:]]))).write_bytes(b"")
 
 
-@pytest.mark.parametrize("marker_version", [3, 2])
-def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_cluster, marker_version):
+@pytest.mark.parametrize(("marker_version", "has_defaults"), [(3, False), (2, False), (3, True)])
+def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_cluster, marker_version, has_defaults):
     cluster = namespace_cluster
-    start_on_disks_for_one_save(cluster, server_count=3)
+    start_on_disks_for_one_save(cluster, server_count=3, has_defaults=has_defaults)
     ids = np.arange(ROW_COUNT)
     expected = np.ones((ROW_COUNT, DIMENSION), np.float32)
     for name in cluster.servers:  # The copies of a repair now take seconds.
@@ -69,9 +73,10 @@ def test_repeated_stops_during_the_repair_need_space_for_one_save(namespace_clus
         assert (client.get_table("item").pull(ids) == expected).all()
 
 
-def test_stop_after_a_staggered_start_needs_space_for_one_save(namespace_cluster):
+@pytest.mark.parametrize("has_defaults", [False, True])
+def test_stop_after_a_staggered_start_needs_space_for_one_save(namespace_cluster, has_defaults):
     cluster = namespace_cluster
-    start_on_disks_for_one_save(cluster, server_count=6)
+    start_on_disks_for_one_save(cluster, server_count=6, has_defaults=has_defaults)
     cluster.run_command("stop")
     for name in cluster.servers:
         cluster.processes[name].wait()
