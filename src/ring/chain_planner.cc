@@ -301,7 +301,7 @@ class ChainPlanner {
     const bool is_sender = rules.goal.is_above(ratio);
     if (!is_sender && !rules.goal.is_below(ratio)) return std::nullopt;
     std::optional<Transfer> best;
-    const auto search_partners = [&](auto entry, auto end) {
+    const auto search_partners = [&](auto entry, const auto& end) {
       for (size_t partner_count = 0; entry != end && entry->second != outlier && partner_count < kMaxPartnerCount;
            ++entry) {
         const auto [sender, receiver] =

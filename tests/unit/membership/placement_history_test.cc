@@ -1,4 +1,5 @@
 // Properties of the placement after random histories of failures and resizes.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <random>
