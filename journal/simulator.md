@@ -202,5 +202,5 @@ Each fix was applied to that commit, where its seeds then pass.
 | Seed | Cause | Fix |
 |---|---|---|
 | 140321874, 140441240 | A heartbeat that waited for its connection reported a worker that had reconnected meanwhile | Such a heartbeat carries no expiry report. The checker is unchanged |
-| 140631603 | The simulated operator emptied two directories of a range, and omitted the `remove` that `status` asks for | It accepts the loss of each directory that it empties |
+| 140631603 | The simulated operator emptied two directories of a range, and omitted the `remove` that `status` asks for | It sends that command if a range with two emptied directories still waits after 5 s. Sending it for every emptied directory, the first attempt, would have hidden stalls |
 | 140559047 | A server had returned without its data, and its new process had a false crash verdict. A verdict is withdrawn only by adopting a map, and a recovery sends none, so that process never counted | A connected process counts, whatever its verdict |

@@ -106,6 +106,22 @@ void remove_erased_participants(Simulation& simulation) {
   }
 }
 
+/// Follows the advice of `status` for a range that still waits after two of its directories were emptied. One emptied
+/// directory must need no operator.
+void accept_loss_of_erased_directories(Simulation& simulation) {
+  Cluster& cluster = simulation.cluster;
+  const ClusterMap& map = cluster.get_map();
+  for (const RangeConfig& range : map.ranges) {
+    if (std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_available, &map))) continue;
+    std::vector<ServerId> servers = range.list_referenced_servers();
+    std::erase_if(servers, [&](ServerId server) { return !cluster.get_server(server).has_lost_files; });
+    std::set<const VirtualDisk*> disks;
+    for (const ServerId server : servers) disks.insert(&cluster.get_server(server).data_disk);
+    if (disks.size() < 2) continue;
+    for (const ServerId server : servers) accept_loss_of_server(simulation, cluster.get_server(server));
+  }
+}
+
 /// A server that has followed a lost map keeps its data until an operator chooses a branch. This one chooses the
 /// recovered map, so the checkers fail if the other has acknowledged anything.
 void erase_abandoned_servers(Simulation& simulation) {
@@ -118,7 +134,7 @@ void erase_abandoned_servers(Simulation& simulation) {
     write_trace("empty the data directory of {}", server->info.name);
     server->crash();
     for (const ServerId user : server->data_disk.users) cluster.get_server(user).has_lost_files = true;
-    for (const ServerId user : server->data_disk.users) accept_loss_of_server(simulation, cluster.get_server(user));
+    simulation.scheduler.schedule_task(5s, [&simulation] { accept_loss_of_erased_directories(simulation); });
     server->data_disk.restore_image({});
     cluster.restart_server(*server);
   }
