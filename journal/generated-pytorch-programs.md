@@ -11,7 +11,7 @@ earlier bugs were combinations. An independent, model-run check wrote `tests/pyt
 |---|---|---|
 | Expected result | The uninterrupted run, which shares any bug that needs no crash | The same statements on `torch.nn`, with all ranks' batches in one process. Losses are linear, so a repeated batch has the same gradients |
 | Crash | An exception in the test's process: handlers still reach the servers, and other ranks stay in their collectives | A forked process for each rank: SIGKILL before a request, or an exception before a statement. A fork and exit took 0.1 s, and a whole run about 0.55 CPU-s |
-| Points in the default run | All writes of one program and samples of ten: 11.4 CPU-minutes on a loaded machine | Samples of nine programs: 4.1. `CHAINPS_PROGRAM_SEEDS` selects all points |
+| Points in the default run | All writes of one program and samples of ten: 11.4 CPU-minutes on a loaded machine | Samples of six programs. Nine took 4.1 to 7.2, with the load and the checks after each epoch. `CHAINPS_PROGRAM_SEEDS` selects all points |
 
 A single-rank program makes about 400 to 550 requests, of which 90 to 135 write. Only those change what a SIGKILL leaves.
 

@@ -26,8 +26,8 @@ def list_cases():
             pytest.param(seed, "request statement", stride, 5, marks=pytest.mark.timeout(0))
             for seed in range(int(first_seed), int(last_seed or first_seed) + 1)
         ]
-    single_rank_cases = [(seed, "write statement", 100, 1) for seed in (7, 16, 18, 31)]
-    multiple_rank_cases = [(seed, "write statement", 250, 1) for seed in (5, 11, 26, 35)]
+    single_rank_cases = [(seed, "write statement", 100, 1) for seed in (16, 18)]
+    multiple_rank_cases = [(seed, "write statement", 250, 1) for seed in (5, 26, 35)]
     return [(28, "write", 4, 0), *single_rank_cases, *multiple_rank_cases]
 
 
